@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.landfall</groupId>
+    <artifactId>landfall</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>landfall-replication</artifactId>
+  <description>Raft groups on a shared log and shared event loops. Knows nothing of transactions.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.landfall</groupId>
+      <artifactId>landfall-guarded-raft</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

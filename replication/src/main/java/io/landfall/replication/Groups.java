@@ -1,0 +1,52 @@
+package io.landfall.replication;
+
+import io.landfall.replication.loop.Loop;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/// This node's members of many Raft groups. Any thread may call; a group runs on one loop, [#loopOf].
+public interface Groups {
+    /// Where a group should live.
+    ///
+    /// @param founders the voters that it started with, which never change
+    /// @param members the voters that it should have; its leader moves it there, one member at a time
+    /// @param home the member that should lead whenever it is healthy
+    record Placement(List<Integer> founders, List<Integer> members, int home) {}
+
+    /// @param leader a node, or -1 if none is known
+    /// @param catchingUp whether this member is unconfirmed, or is copying state
+    /// @param waitingFor the members that a cold start has yet to hear from
+    record Status(
+            int group,
+            int leader,
+            int term,
+            List<Integer> voters,
+            long appliedIndex,
+            boolean catchingUp,
+            List<Integer> waitingFor) {}
+
+    /// The loop numbered `floorMod(group, loops)`.
+    Loop loopOf(int group);
+
+    /// Starts this node's member, or tells a running one of a new placement. Members found in the log start by
+    /// themselves.
+    ///
+    /// Until [#vouch] is called on a disk that is not known to be current, a group with nothing in the log may be
+    /// one that this node has forgotten, so it starts unconfirmed like the others. Afterwards it is new.
+    void place(int group, Placement placement);
+
+    /// Says that every group that this node can ever have taken part in has been placed.
+    void vouch();
+
+    /// Whether the disk was found current, or has been vouched for since.
+    boolean isVouchedFor();
+
+    /// Lets a cold start go on without these nodes, at the operator's risk.
+    void proceedWithout(Set<Integer> nodes);
+
+    /// Hands the leadership of every group that this node leads to another member.
+    CompletableFuture<Void> stepDown();
+
+    CompletableFuture<List<Status>> status();
+}

@@ -1,0 +1,15 @@
+package io.landfall.replication;
+
+/// One member's leadership of one term. Call on the group's loop, with one call outstanding at a time.
+///
+/// Nothing fails: each call either calls back, never from within the call, or [StateMachine#follow] ends the term.
+public interface Leadership {
+    int term();
+
+    /// Calls back once the entry is committed and applied here. If it ever commits, it does so in this term, with
+    /// nothing but empty entries between it and the one appended before it.
+    void append(byte[] entry, Runnable committed);
+
+    /// Calls back once a majority has confirmed, after this call, that this member still leads.
+    void confirm(Runnable confirmed);
+}

@@ -1,0 +1,31 @@
+package io.landfall.replication;
+
+/// What one member of a group does with its log. Every call comes on the group's loop; one that throws stops the node.
+public interface StateMachine {
+    interface Factory {
+        /// Loads what the [StateStore] holds of the group. Called at start, and again after a copy replaces that.
+        StateMachine open(int group);
+    }
+
+    /// The last index applied. After opening, that is the last one saved.
+    long appliedIndex();
+
+    /// Applies the committed entry after [#appliedIndex]. Raft's own entries arrive empty. The array is never altered.
+    void apply(long index, byte[] entry);
+
+    /// This member leads, and has applied every entry of earlier terms.
+    void lead(Leadership leadership);
+
+    /// The leadership has ended, and none of its callbacks will run. What it appended may or may not commit.
+    void follow();
+
+    /// A hint for routing: the node that leads, or -1.
+    void leaderChanged(int node);
+
+    /// Writes all that has been applied to the [StateStore], though not durably, and then calls back on the loop.
+    /// A state machine may also save whenever it likes.
+    void save(Runnable saved);
+
+    /// Stops all timers and saving, and calls back on the loop once no write is outstanding.
+    void close(Runnable closed);
+}

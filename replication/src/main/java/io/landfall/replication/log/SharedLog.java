@@ -1,0 +1,52 @@
+package io.landfall.replication.log;
+
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/// The node's one log: checksummed blocks, written in order, with one fsync for all that are waiting.
+///
+/// A position counts bytes since the log began, so positions only rise. Any thread may call. A failed write or
+/// fsync stops the node.
+public interface SharedLog extends AutoCloseable {
+    /// What the disk can be trusted to hold.
+    enum Condition {
+        /// Everything that was ever reported durable is here.
+        CURRENT,
+        /// Readable, but it may be an old copy or an empty disk.
+        UNCONFIRMED,
+        /// Corrupt other than by a torn tail. The damaged part and all after it were set aside.
+        DAMAGED
+    }
+
+    interface BlockReader {
+        /// The buffer is valid only during the call.
+        void read(long position, ByteBuf block);
+    }
+
+    /// Call once, before anything else. Reads every block that is kept, oldest first, and repairs a torn tail.
+    Condition replay(BlockReader reader);
+
+    /// Takes ownership of the block. The callback gets its position once it is durable. Callbacks run in the order
+    /// of the calls, on any thread.
+    void append(ByteBuf block, LongConsumer durable);
+
+    /// Reads a durable block in the background. Fails if it was trimmed or is corrupt.
+    CompletableFuture<byte[]> read(long position);
+
+    /// The position of the oldest block that is kept.
+    long start();
+
+    /// The position after the last durable block.
+    long end();
+
+    /// Allows blocks below the position to be deleted. They go a whole file at a time.
+    void trim(long position);
+
+    /// From now on, notes the durable position outside the disk before reporting it, so that the next replay can
+    /// find the log `CURRENT`. A log that was found `CURRENT` does so from the start.
+    void vouch();
+
+    @Override
+    void close();
+}

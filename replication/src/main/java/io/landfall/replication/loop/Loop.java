@@ -1,0 +1,23 @@
+package io.landfall.replication.loop;
+
+import java.util.concurrent.Executor;
+
+/// One thread shared by many groups. Nothing slow runs on it, and a task that throws stops the node.
+///
+/// A *turn* runs the tasks that are ready, and then those that asked to run after it. Work is batched by turn.
+public interface Loop extends Executor {
+    /// This loop's position among the node's loops.
+    int index();
+
+    /// Runs the task later, in order. The only method that other threads may call.
+    @Override
+    void execute(Runnable task);
+
+    void schedule(long delayNanos, Runnable task);
+
+    /// Runs the task once, when this turn's ready tasks are done. It may ask for more of either kind.
+    void afterTurn(Runnable task);
+
+    /// A monotonic clock.
+    long nanoTime();
+}

@@ -1,0 +1,35 @@
+package io.landfall.replication.net;
+
+import io.landfall.replication.loop.Loop;
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+
+/// Messages between the nodes of one cluster. Any of them may be lost, delayed, repeated or reordered, but none is
+/// altered. All that one loop sends to one node in one turn travels together.
+public interface Network {
+    enum Channel {
+        RAFT,
+        /// State and old entries, for a member that has fallen behind. Must not delay the other channels.
+        CATCH_UP,
+        APPLICATION
+    }
+
+    interface Receiver {
+        /// Runs on the loop numbered `floorMod(key, loops)`. The buffer is valid only during the call.
+        void receive(Loop loop, int fromNode, int key, ByteBuf message);
+
+        /// A hint, on any loop, that the node's process has gone: its connection was closed or refused.
+        default void disconnected(int node) {}
+    }
+
+    /// Call on `from`. The writer runs at once, or never if the message is dropped. A node may send to itself.
+    ///
+    /// @param key picks the receiving loop; usually a group
+    void send(Loop from, int toNode, Channel channel, int key, Consumer<ByteBuf> writer);
+
+    /// Messages on a channel are dropped until it has a receiver.
+    void listen(Channel channel, Receiver receiver);
+
+    /// Says where a node listens, as HOST:PORT. Connections open on demand. May be called from any thread.
+    void locate(int node, String address);
+}

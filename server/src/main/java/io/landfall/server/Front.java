@@ -1,0 +1,31 @@
+package io.landfall.server;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Faults;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.ReplaceRequest;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/// A node of a cluster as its API sees it. Any thread may call, and nothing blocks.
+public interface Front {
+    /// Checks and runs the calls. Each gets exactly one answer, with its tag, on any thread, by about its deadline.
+    void call(List<Call> calls, Consumer<Answer> answers);
+
+    /// Everything but the process's CPU time.
+    CompletableFuture<NodeStatus> status(boolean withGroups);
+
+    /// Fails with a [Refusal] if the request is wrong or the directory does not answer.
+    CompletableFuture<Void> replace(ReplaceRequest request);
+
+    void proceedWithout(Set<Integer> nodes);
+
+    /// Replaces the stalls, and steps down if asked to. Faults on links are the network's business.
+    void setFaults(Faults faults);
+
+    /// Hands over every leadership, as before a planned stop.
+    CompletableFuture<Void> stepDown();
+}

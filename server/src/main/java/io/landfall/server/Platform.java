@@ -1,0 +1,22 @@
+package io.landfall.server;
+
+import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Network;
+import io.landfall.storage.Store;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/// All that a node has of the outside world: real in production, and simulated in `landfall simulate`.
+///
+/// @param log not yet replayed
+/// @param wallMicros microseconds since 1970; orders rivals by age, and decides nothing else
+/// @param random used only while the node starts, to seed others
+public record Platform(
+        List<Loop> loops,
+        Network network,
+        SharedLog log,
+        Store store,
+        LongSupplier wallMicros,
+        RandomGenerator random) {}

@@ -1,0 +1,25 @@
+package io.landfall.server;
+
+import io.grpc.Status;
+import io.landfall.api.Failure;
+
+/// A request that was not carried out. The message says what to do next.
+public final class Refusal extends RuntimeException {
+    private final Status.Code code;
+
+    public Refusal(Status.Code code, String message) {
+        super(message, null, false, false);
+        this.code = code;
+    }
+
+    public static Refusal invalid(String message) {
+        return new Refusal(Status.Code.INVALID_ARGUMENT, message);
+    }
+
+    public Failure toFailure() {
+        return Failure.newBuilder()
+                .setCode(code.value())
+                .setMessage(String.valueOf(getMessage()))
+                .build();
+    }
+}

@@ -1,0 +1,86 @@
+package io.landfall.storage;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// The rows of every group on one node. It has no log of its own: a crash takes it back to some earlier moment, no
+/// earlier than the last flush, and never into the middle of a write.
+///
+/// Any thread may call. The work, and the functions passed in, run on the store's threads unless a method says
+/// otherwise. Corruption or a failed write stops the node.
+public interface Store extends AutoCloseable {
+    enum Table {
+        /// A few small rows for each group, rewritten often.
+        STATE,
+        /// Very many rows, written and looked up in no order. Most lookups find nothing.
+        KEYS,
+        /// Large rows, appended in key order and seldom read.
+        HISTORY
+    }
+
+    interface Writer {
+        void put(Table table, byte[] key, byte[] value);
+
+        void delete(Table table, byte[] key);
+    }
+
+    /// One group's rows at one moment. Valid only during the call that it is passed to.
+    interface View {
+        byte @Nullable [] get(Table table, byte[] key);
+
+        /// Visits rows in the unsigned order of their keys, from `start` inclusive, until the visitor returns false.
+        void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor);
+    }
+
+    /// One row of [Table#KEYS].
+    record Lookup(int group, byte[] key) {}
+
+    /// Applies the writes atomically, after the group's earlier ones.
+    CompletableFuture<Void> write(int group, Consumer<Writer> writes);
+
+    /// Finds each row, or null, in the same order. Sees every write that has finished.
+    CompletableFuture<List<byte @Nullable []>> lookUp(List<Lookup> lookups);
+
+    /// For reads that may be slow, which therefore never delay lookups. Sees every write that has finished.
+    <T> CompletableFuture<T> read(int group, Function<View, T> reader);
+
+    /// Reads on the caller's thread. For loading a group's [Table#STATE].
+    <T> T readNow(int group, Function<View, T> reader);
+
+    /// Makes every finished write durable.
+    CompletableFuture<Void> flush();
+
+    /// All of a group's rows at one moment, no older than the last write that finished.
+    CompletableFuture<Export> export(int group);
+
+    /// Starts a copy beside the group's present rows, which stay in use. A crash before it finishes discards it.
+    Import startImport(int group);
+
+    @Override
+    void close();
+
+    interface Export extends AutoCloseable {
+        /// Reads a row of [Table#STATE] as of the export's moment, on the caller's thread.
+        byte @Nullable [] state(byte[] key);
+
+        /// The next page, or an empty one at the end. One call at a time.
+        CompletableFuture<byte[]> nextPage();
+
+        @Override
+        void close();
+    }
+
+    interface Import {
+        /// Pages must come in order, one call at a time.
+        CompletableFuture<Void> add(byte[] page);
+
+        /// Replaces the group's rows with the copy, atomically and durably.
+        CompletableFuture<Void> finish();
+
+        void abandon();
+    }
+}
