@@ -2,6 +2,7 @@ package io.landfall.replication;
 
 import io.landfall.replication.loop.Loop;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,4 +50,7 @@ public interface Groups {
     CompletableFuture<Void> stepDown();
 
     CompletableFuture<List<Status>> status();
+
+    /// How often each notable event has happened since this node started, by name.
+    Map<String, Long> counters();
 }

@@ -1,0 +1,30 @@
+package io.landfall.replication;
+
+import java.time.Duration;
+
+/// The timers and sizes of one node's Raft groups.
+///
+/// @param heartbeat how often an idle leader is heard from; five missed ones start an election
+/// @param heapLogBytes the most that all groups together keep of committed entries on the heap
+/// @param heapLogEntries the most committed entries that one group keeps on the heap
+/// @param checkpointBytes how much the shared log grows between flushes of the state
+/// @param keptLogBytes how much of the shared log is kept for members that fall behind
+/// @param copyBytesPerSecond the most state that this node sends to members that need a copy
+public record RaftSettings(
+        Duration heartbeat,
+        long heapLogBytes,
+        int heapLogEntries,
+        long checkpointBytes,
+        long keptLogBytes,
+        long copyBytesPerSecond) {
+    private static final long MIB = 1 << 20;
+
+    public static RaftSettings defaults() {
+        return new RaftSettings(Duration.ofMillis(250), 192 * MIB, 2048, 256 * MIB, 1024 * MIB, 64 * MIB);
+    }
+
+    /// So little log that a short test trims it, and makes members catch up from disk and by copy.
+    public static RaftSettings tiny() {
+        return new RaftSettings(Duration.ofMillis(250), 64 << 10, 16, 32 << 10, 128 << 10, 4 * MIB);
+    }
+}
