@@ -1,0 +1,72 @@
+package io.landfall.storage;
+
+import io.landfall.storage.Store.Table;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.rocksdb.WriteBatch;
+
+/// Builds a RocksDB write batch in Java, so that it crosses into native code once rather than once a row.
+///
+/// The layout is that of RocksDB's own log, which is stable: a sequence number, a little-endian count, and for each
+/// row a tag, a column family, and the key and value after their lengths.
+final class Batch implements Store.Writer {
+    private static final int COUNT_AT = 8;
+    private static final int HEADER_BYTES = 12;
+    private static final int MOST_ROW_OVERHEAD = 1 + 3 * 5 + Prefix.BYTES;
+    private static final byte DELETE = 4;
+    private static final byte PUT = 5;
+
+    private final Database database;
+    private final Prefix prefix;
+    private ByteBuffer bytes;
+    private int count;
+
+    /// @param scratch used until it is outgrown
+    Batch(Database database, Prefix prefix, byte[] scratch) {
+        this.database = database;
+        this.prefix = prefix;
+        this.bytes = ByteBuffer.wrap(scratch).putLong(0).putInt(0);
+    }
+
+    @Override
+    public void put(Table table, byte[] key, byte[] value) {
+        startRow(PUT, table, key, value.length);
+        putVarint(value.length);
+        bytes.put(value);
+    }
+
+    @Override
+    public void delete(Table table, byte[] key) {
+        startRow(DELETE, table, key, 0);
+    }
+
+    void write() {
+        if (bytes.position() == HEADER_BYTES) {
+            return;
+        }
+        bytes.putInt(COUNT_AT, Integer.reverseBytes(count));
+        try (WriteBatch batch = new WriteBatch(Arrays.copyOf(bytes.array(), bytes.position()))) {
+            database.write(batch);
+        }
+    }
+
+    private void startRow(byte tag, Table table, byte[] key, int valueBytes) {
+        int needed = MOST_ROW_OVERHEAD + key.length + valueBytes;
+        if (bytes.remaining() < needed) {
+            bytes = ByteBuffer.allocate(2 * bytes.capacity() + needed).put(bytes.flip());
+        }
+        count++;
+        bytes.put(tag);
+        putVarint(database.familyId(table));
+        putVarint(Prefix.BYTES + key.length);
+        bytes.putInt(prefix.group()).putInt(prefix.generation()).put(key);
+    }
+
+    private void putVarint(int value) {
+        int rest = value;
+        for (; rest >= 0x80; rest >>>= 7) {
+            bytes.put((byte) (rest | 0x80));
+        }
+        bytes.put((byte) rest);
+    }
+}

@@ -1,0 +1,199 @@
+package io.landfall.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.landfall.storage.Store.Table;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.AbstractEventListener.EnabledEventCallback;
+import org.rocksdb.BackgroundErrorReason;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/// An open RocksDB. Every use goes through [#call], so none outlives the native objects and no error goes unheard.
+final class Database implements AutoCloseable {
+    interface Operation<T extends @Nullable Object> {
+        T on(RocksDB rocks) throws RocksDBException;
+    }
+
+    interface Action {
+        void on(RocksDB rocks) throws RocksDBException;
+    }
+
+    static {
+        loadLibrary();
+    }
+
+    private final Path folder;
+    private volatile Consumer<StoreFailure> stop = _ -> {};
+    private final Tuning tuning = new Tuning();
+    private final WriteOptions unlogged = tuning.own(new WriteOptions()).setDisableWAL(true);
+    private final FlushOptions waiting =
+            tuning.own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
+    /// The store's own rows, and then each table's.
+    private final List<ColumnFamilyHandle> families = new ArrayList<>();
+
+    private final int[] familyIds;
+    private final RocksDB rocks;
+    private final ReadWriteLock closing = new ReentrantReadWriteLock();
+    private boolean closed;
+    private volatile @Nullable StoreFailure failure;
+
+    Database(Path folder) {
+        this.folder = folder;
+        List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+        descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.small()));
+        for (Table table : Table.values()) {
+            byte[] name = table.name().toLowerCase(Locale.ROOT).getBytes(UTF_8);
+            descriptors.add(new ColumnFamilyDescriptor(name, tuning.of(table)));
+        }
+        try {
+            requireCurrentFile(folder);
+            var options = tuning.database().setListeners(List.of(tuning.own(new BackgroundErrors())));
+            rocks = RocksDB.open(options, folder.toString(), descriptors, families);
+        } catch (RocksDBException e) {
+            tuning.close();
+            throw StoreFailure.of(folder, e.getStatus());
+        }
+        familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
+    }
+
+    /// Until this is called, failures are only thrown.
+    void onFailure(Consumer<StoreFailure> stop) {
+        this.stop = stop;
+        StoreFailure earlier = failure;
+        if (earlier != null) {
+            throw earlier;
+        }
+    }
+
+    ColumnFamilyHandle family(Table table) {
+        return families.get(table.ordinal() + 1);
+    }
+
+    int familyId(Table table) {
+        return familyIds[table.ordinal() + 1];
+    }
+
+    <T extends @Nullable Object> T call(Operation<T> operation) {
+        closing.readLock().lock();
+        try {
+            StoreFailure earlier = failure;
+            if (earlier != null) {
+                throw new StoreFailure(earlier.kind(), String.valueOf(earlier.getMessage()), earlier);
+            }
+            if (closed) {
+                throw new IllegalStateException("the store is closed");
+            }
+            return operation.on(rocks);
+        } catch (RocksDBException e) {
+            throw fail(StoreFailure.of(folder, e.getStatus()));
+        } finally {
+            closing.readLock().unlock();
+        }
+    }
+
+    void run(Action action) {
+        call(open -> {
+            action.on(open);
+            return true;
+        });
+    }
+
+    /// Finds each row, or null. RocksDB's `multiGetAsList` will not do: it gives null for a corrupt row too.
+    List<byte @Nullable []> getAll(Table table, List<byte[]> keys) {
+        return call(open -> {
+            List<byte @Nullable []> found = new ArrayList<>(keys.size());
+            for (byte[] key : keys) {
+                found.add(open.get(family(table), key));
+            }
+            return found;
+        });
+    }
+
+    void write(WriteBatch batch) {
+        run(open -> open.write(unlogged, batch));
+    }
+
+    void flush() {
+        run(open -> open.flush(waiting, families));
+    }
+
+    /// Nothing is read or written afterwards, so no later write can land without an earlier one.
+    StoreFailure fail(StoreFailure cause) {
+        failure = cause;
+        stop.accept(cause);
+        return cause;
+    }
+
+    @Override
+    public void close() {
+        closing.writeLock().lock();
+        try {
+            if (!closed) {
+                closed = true;
+                families.forEach(ColumnFamilyHandle::close);
+                rocks.close();
+                tuning.close();
+            }
+        } finally {
+            closing.writeLock().unlock();
+        }
+    }
+
+    /// RocksDB would take a folder that has lost this file for a new one.
+    private static void requireCurrentFile(Path folder) throws RocksDBException {
+        String[] tables = folder.toFile().list((_, name) -> name.endsWith(".sst"));
+        if (tables != null && tables.length > 0 && !Files.exists(folder.resolve("CURRENT"))) {
+            throw new RocksDBException(new Status(Status.Code.Corruption, Status.SubCode.None, "CURRENT is missing"));
+        }
+    }
+
+    /// Deletes the unpacked library at once. Left to RocksDB, every killed process would leave 17 MB behind.
+    private static void loadLibrary() {
+        try {
+            File unpacked = Files.createTempDirectory("landfall-rocksdb").toFile();
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(unpacked.getPath());
+                RocksDB.loadLibrary();
+            } finally {
+                for (File file : Objects.requireNonNull(unpacked.listFiles())) {
+                    file.delete();
+                }
+                unpacked.delete();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot unpack RocksDB into the temporary folder", e);
+        }
+    }
+
+    private final class BackgroundErrors extends AbstractEventListener {
+        BackgroundErrors() {
+            super(EnabledEventCallback.ON_BACKGROUND_ERROR);
+        }
+
+        @Override
+        public void onBackgroundError(BackgroundErrorReason reason, Status status) {
+            var _ = fail(StoreFailure.of(folder, status));
+        }
+    }
+}

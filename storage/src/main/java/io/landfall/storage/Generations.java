@@ -1,0 +1,117 @@
+package io.landfall.storage;
+
+import io.landfall.storage.Store.Table;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+
+/// Which copy of each group's rows is the live one. That is generation 0 until an import replaces it.
+///
+/// Invariant, also after a crash: every generation that has rows is either live or marked as spare. Spare ones are
+/// deleted at the next start, if not before.
+final class Generations {
+    /// The live generations at one moment. Rows read through it are right if it [#isCurrent] afterwards, since a
+    /// generation is deleted only after it has been replaced here.
+    record Live(Map<Integer, Integer> byGroup) {
+        Prefix of(int group) {
+            return new Prefix(group, byGroup.getOrDefault(group, 0));
+        }
+    }
+
+    private static final byte LIVE = 'L';
+    private static final byte SPARE = 'S';
+
+    private final Database database;
+    private final AtomicInteger newest = new AtomicInteger();
+    private volatile Live live;
+
+    Generations(Database database) {
+        this.database = database;
+        Map<Integer, Integer> byGroup = new HashMap<>();
+        for (Prefix prefix : marked(LIVE)) {
+            byGroup.put(prefix.group(), prefix.generation());
+            newest.accumulateAndGet(prefix.generation(), Math::max);
+        }
+        live = new Live(byGroup);
+        marked(SPARE).forEach(this::delete);
+    }
+
+    Live live() {
+        return live;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean isCurrent(Live seen) {
+        return seen == live;
+    }
+
+    Prefix unused(int group) {
+        return new Prefix(group, newest.incrementAndGet());
+    }
+
+    /// Call before the generation's first row is written.
+    void markSpare(Prefix prefix) {
+        database.run(_ -> {
+            try (WriteBatch batch = new WriteBatch()) {
+                batch.put(mark(SPARE, prefix), new byte[0]);
+                database.write(batch);
+            }
+        });
+    }
+
+    /// Call in order with the group's writes.
+    synchronized void makeLive(Prefix next) {
+        Prefix old = live.of(next.group());
+        database.run(_ -> {
+            try (WriteBatch batch = new WriteBatch()) {
+                batch.delete(mark(LIVE, old));
+                batch.put(mark(SPARE, old), new byte[0]);
+                batch.delete(mark(SPARE, next));
+                batch.put(mark(LIVE, next), new byte[0]);
+                database.write(batch);
+            }
+        });
+        Map<Integer, Integer> byGroup = new HashMap<>(live.byGroup());
+        byGroup.put(next.group(), next.generation());
+        live = new Live(byGroup);
+        delete(old);
+    }
+
+    void delete(Prefix spare) {
+        database.run(_ -> {
+            try (WriteBatch batch = new WriteBatch()) {
+                for (Table table : Table.values()) {
+                    batch.deleteRange(database.family(table), spare.start(), spare.end());
+                }
+                batch.delete(mark(SPARE, spare));
+                database.write(batch);
+            }
+        });
+    }
+
+    private List<Prefix> marked(byte kind) {
+        return database.call(rocks -> {
+            List<Prefix> found = new ArrayList<>();
+            try (RocksIterator rows = rocks.newIterator()) {
+                for (rows.seek(new byte[] {kind}); rows.isValid() && rows.key()[0] == kind; rows.next()) {
+                    ByteBuffer key = ByteBuffer.wrap(rows.key());
+                    found.add(new Prefix(key.getInt(1), key.getInt(5)));
+                }
+                rows.status();
+            }
+            return found;
+        });
+    }
+
+    private static byte[] mark(byte kind, Prefix prefix) {
+        return ByteBuffer.allocate(1 + Prefix.BYTES)
+                .put(kind)
+                .put(prefix.start())
+                .array();
+    }
+}

@@ -1,0 +1,79 @@
+package io.landfall.storage;
+
+import io.landfall.storage.Store.Table;
+import java.util.Arrays;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+
+/// One group's rows at one moment. It must not be closed while it is being read.
+final class Moment implements Store.View, AutoCloseable {
+    private final Database database;
+    private final Prefix prefix;
+    private final Snapshot snapshot;
+    private volatile boolean closed;
+
+    private Moment(Database database, Prefix prefix) {
+        this.database = database;
+        this.prefix = prefix;
+        this.snapshot = database.call(RocksDB::getSnapshot);
+    }
+
+    static Moment now(Database database, Generations generations, int group) {
+        while (true) {
+            Generations.Live live = generations.live();
+            Moment moment = new Moment(database, live.of(group));
+            if (generations.isCurrent(live)) {
+                return moment;
+            }
+            moment.close();
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+        return database.call(rocks -> {
+            try (ReadOptions options = options()) {
+                return rocks.get(database.family(table), options, prefix.before(key));
+            }
+        });
+    }
+
+    /// Leaves the cache alone, so that a long scan does not push out the filters that lookups need.
+    @Override
+    public void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
+        database.run(rocks -> {
+            try (Slice end = new Slice(prefix.end());
+                    ReadOptions options = options().setIterateUpperBound(end).setFillCache(false);
+                    RocksIterator rows = rocks.newIterator(database.family(table), options)) {
+                for (rows.seek(prefix.before(start)); rows.isValid(); rows.next()) {
+                    byte[] key = rows.key();
+                    if (!visitor.test(Arrays.copyOfRange(key, Prefix.BYTES, key.length), rows.value())) {
+                        return;
+                    }
+                }
+                // Corruption looks like the end of the rows until this is asked.
+                rows.status();
+            }
+        });
+    }
+
+    private ReadOptions options() {
+        if (closed) {
+            throw new IllegalStateException("this view of the store is closed");
+        }
+        return new ReadOptions().setSnapshot(snapshot);
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            database.run(rocks -> rocks.releaseSnapshot(snapshot));
+        }
+    }
+}

@@ -1,0 +1,268 @@
+package io.landfall.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.WriteBatch;
+
+/// The [Store] in one RocksDB, with its log turned off and all tables flushed together.
+public final class RocksStore implements Store {
+    static final byte[] FORMAT_KEY = "format".getBytes(UTF_8);
+    private static final byte[] FORMAT = {1};
+
+    private final Database database;
+    private final Generations generations;
+    /// A group always writes in the same lane, which keeps its writes in order.
+    private final List<Lane> lanes = List.of(new Lane(), new Lane());
+
+    private final ExecutorService lookups = threads("lookup", 2);
+    private final ExecutorService slowReads = threads("read", 2);
+    private final ExecutorService flushes = threads("flush", 1);
+    private final ExecutorService scrubbing = threads("scrub", 1);
+
+    private RocksStore(Database database, Generations generations) {
+        this.database = database;
+        this.generations = generations;
+        scrubbing.execute(new Scrubber(database));
+    }
+
+    /// Opens the store in the folder, or makes an empty one.
+    ///
+    /// @param stop hears, on any thread, of a failure of the open store, and should end the process
+    /// @throws StoreFailure if it cannot be opened
+    public static RocksStore open(Path folder, Consumer<StoreFailure> stop) {
+        Database database = new Database(folder);
+        try {
+            checkFormat(database, folder);
+            Generations generations = new Generations(database);
+            database.onFailure(stop);
+            return new RocksStore(database, generations);
+        } catch (StoreFailure e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    private static void checkFormat(Database database, Path folder) {
+        database.run(rocks -> {
+            byte[] found = rocks.get(FORMAT_KEY);
+            if (found == null) {
+                // It becomes durable with the first rows.
+                try (WriteBatch batch = new WriteBatch()) {
+                    batch.put(FORMAT_KEY, FORMAT);
+                    database.write(batch);
+                }
+            } else if (!Arrays.equals(found, FORMAT)) {
+                throw new StoreFailure(
+                        StoreFailure.Kind.UNKNOWN_FORMAT,
+                        "the state in %s has format %s, and this version reads %s: run the version that wrote it"
+                                .formatted(folder, Arrays.toString(found), Arrays.toString(FORMAT)),
+                        null);
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> write(int group, Consumer<Writer> writes) {
+        Lane lane = laneOf(group);
+        return run(lane.thread, () -> {
+            Batch batch = new Batch(database, generations.live().of(group), lane.scratch);
+            try {
+                writes.accept(batch);
+            } catch (RuntimeException | Error e) {
+                throw database.fail(
+                        new StoreFailure(StoreFailure.Kind.OTHER, "group " + group + " failed to save: " + e, e));
+            }
+            batch.write();
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<byte @Nullable []>> lookUp(List<Lookup> wanted) {
+        return supply(lookups, () -> {
+            while (true) {
+                Generations.Live live = generations.live();
+                List<byte[]> keys = new ArrayList<>(wanted.size());
+                for (Lookup lookup : wanted) {
+                    keys.add(live.of(lookup.group()).before(lookup.key()));
+                }
+                List<byte @Nullable []> found = database.getAll(Table.KEYS, keys);
+                if (generations.isCurrent(live)) {
+                    return found;
+                }
+            }
+        });
+    }
+
+    @Override
+    public <T> CompletableFuture<T> read(int group, Function<View, T> reader) {
+        return supply(slowReads, () -> readNow(group, reader));
+    }
+
+    @Override
+    public <T> T readNow(int group, Function<View, T> reader) {
+        try (Moment moment = Moment.now(database, generations, group)) {
+            return reader.apply(moment);
+        }
+    }
+
+    /// Flushes that queue up behind one another find little or nothing left to do.
+    @Override
+    public CompletableFuture<Void> flush() {
+        return run(flushes, database::flush);
+    }
+
+    @Override
+    public CompletableFuture<Export> export(int group) {
+        return supply(slowReads, () -> new RocksExport(Moment.now(database, generations, group)));
+    }
+
+    @Override
+    public Import startImport(int group) {
+        return new RocksImport(generations.unused(group));
+    }
+
+    /// Like a crash, this keeps only what has been flushed.
+    @Override
+    public void close() {
+        scrubbing.shutdownNow();
+        lanes.forEach(lane -> lane.thread.close());
+        List.of(lookups, slowReads, flushes, scrubbing).forEach(ExecutorService::close);
+        database.close();
+    }
+
+    private Lane laneOf(int group) {
+        return lanes.get(Math.floorMod(group, lanes.size()));
+    }
+
+    private static CompletableFuture<Void> run(ExecutorService threads, Runnable task) {
+        return CompletableFuture.runAsync(task, threads);
+    }
+
+    private static <T> CompletableFuture<T> supply(ExecutorService threads, Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, threads);
+    }
+
+    private static ExecutorService threads(String name, int count) {
+        return Executors.newFixedThreadPool(
+                count, Thread.ofPlatform().daemon().name("store-" + name).factory());
+    }
+
+    private static final class Lane {
+        final ExecutorService thread = threads("write", 1);
+        final byte[] scratch = new byte[1 << 20];
+    }
+
+    private final class RocksExport implements Export {
+        private final Moment moment;
+        private final Pages pages;
+        private final ReadWriteLock closing = new ReentrantReadWriteLock();
+
+        RocksExport(Moment moment) {
+            this.moment = moment;
+            this.pages = new Pages(moment);
+        }
+
+        @Override
+        public byte @Nullable [] state(byte[] key) {
+            closing.readLock().lock();
+            try {
+                return moment.get(Table.STATE, key);
+            } finally {
+                closing.readLock().unlock();
+            }
+        }
+
+        @Override
+        public CompletableFuture<byte[]> nextPage() {
+            return supply(slowReads, () -> {
+                closing.readLock().lock();
+                try {
+                    return pages.next();
+                } finally {
+                    closing.readLock().unlock();
+                }
+            });
+        }
+
+        /// In the background, because a page may be being read.
+        @Override
+        public void close() {
+            var _ = run(slowReads, () -> {
+                closing.writeLock().lock();
+                try {
+                    moment.close();
+                } finally {
+                    closing.writeLock().unlock();
+                }
+            });
+        }
+    }
+
+    /// Every step runs in the group's lane.
+    private final class RocksImport implements Import {
+        private final Prefix prefix;
+        private final Lane lane;
+        private boolean ended;
+
+        RocksImport(Prefix prefix) {
+            this.prefix = prefix;
+            this.lane = laneOf(prefix.group());
+            var _ = step(() -> generations.markSpare(prefix));
+        }
+
+        @Override
+        public CompletableFuture<Void> add(byte[] page) {
+            return step(() -> {
+                Batch batch = new Batch(database, prefix, lane.scratch);
+                try {
+                    Pages.read(page, batch);
+                } catch (IllegalArgumentException e) {
+                    discard();
+                    throw e;
+                }
+                batch.write();
+            });
+        }
+
+        @Override
+        public CompletableFuture<Void> finish() {
+            return step(() -> {
+                        ended = true;
+                        generations.makeLive(prefix);
+                    })
+                    .thenCompose(_ -> flush());
+        }
+
+        @Override
+        public void abandon() {
+            var _ = step(this::discard);
+        }
+
+        private void discard() {
+            ended = true;
+            generations.delete(prefix);
+        }
+
+        private CompletableFuture<Void> step(Runnable step) {
+            return run(lane.thread, () -> {
+                if (ended) {
+                    throw new IllegalStateException("this import has ended");
+                }
+                step.run();
+            });
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.landfall.storage;
+
+import io.landfall.storage.Store.Table;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksIterator;
+
+/// Slowly reads every row, at start and then daily, so that RocksDB checks every checksum. Otherwise rows that nobody
+/// reads could rot on one member after another, until no good copy was left.
+final class Scrubber implements Runnable {
+    private static final int STEP_BYTES = 1 << 20;
+    private static final int BYTES_CHARGED_PER_ROW = 256;
+    private static final Duration BETWEEN_STEPS = Duration.ofMillis(125);
+    private static final Duration BETWEEN_PASSES = Duration.ofDays(1);
+
+    private final Database database;
+
+    Scrubber(Database database) {
+        this.database = database;
+    }
+
+    @Override
+    public void run() {
+        try {
+            while (true) {
+                for (Table table : Table.values()) {
+                    for (byte[] next = step(table, new byte[0]); next.length > 0; next = step(table, next)) {
+                        Thread.sleep(BETWEEN_STEPS);
+                    }
+                }
+                Thread.sleep(BETWEEN_PASSES);
+            }
+        } catch (InterruptedException | StoreFailure _) {
+            // The store is closing, or has already reported the failure.
+        }
+    }
+
+    /// Returns the key to go on from, or an empty one at the end of the table.
+    private byte[] step(Table table, byte[] start) {
+        return database.call(rocks -> {
+            ByteBuffer ignored = ByteBuffer.allocate(1);
+            try (ReadOptions options = new ReadOptions().setFillCache(false);
+                    RocksIterator rows = rocks.newIterator(database.family(table), options)) {
+                long bytes = 0;
+                for (rows.seek(start); rows.isValid() && bytes < STEP_BYTES; rows.next()) {
+                    bytes += BYTES_CHARGED_PER_ROW + rows.value(ignored.clear());
+                }
+                rows.status();
+                return rows.isValid() ? rows.key() : new byte[0];
+            }
+        });
+    }
+}

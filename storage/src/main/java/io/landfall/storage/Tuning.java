@@ -1,0 +1,125 @@
+package io.landfall.storage;
+
+import io.landfall.storage.Store.Table;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Priority;
+
+/// RocksDB's options, and the native objects behind them. `journal/storage.md` has the measurements.
+///
+/// Memory is taken only as it is used, and is at most the cache and three buffers for each table: about 1.3 GiB.
+final class Tuning implements AutoCloseable {
+    private static final long MIB = 1 << 20;
+    private static final long CACHE_BYTES = 448 * MIB;
+    private static final long LARGE_BUFFER_BYTES = 128 * MIB;
+    private static final long SMALL_BUFFER_BYTES = 32 * MIB;
+
+    private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
+    private final Cache cache = own(new HyperClockCache(CACHE_BYTES, 0, -1, false));
+
+    DBOptions database() {
+        // Compactions can wait. Flushes cannot, because writes and log trimming wait for them.
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+        return own(new DBOptions())
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                // With no log, this alone keeps the tables at one moment after a crash.
+                .setAtomicFlush(true)
+                .setAvoidFlushDuringShutdown(true)
+                .setMaxBackgroundJobs(3)
+                // Keeps little in the disk's queue, since the Raft log's fsync waits behind it.
+                .setBytesPerSync(MIB)
+                .setStrictBytesPerSync(true)
+                .setAllowFAllocate(false)
+                .setEnableWriteThreadAdaptiveYield(false)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setMaxOpenFiles(4096)
+                .setMaxFileOpeningThreads(2)
+                .setMaxBgErrorResumeCount(0)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(4 * MIB)
+                .setKeepLogFileNum(3)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+    }
+
+    ColumnFamilyOptions of(Table table) {
+        return switch (table) {
+            case STATE -> small();
+            case KEYS -> keys();
+            case HISTORY -> history();
+        };
+    }
+
+    ColumnFamilyOptions small() {
+        return family(SMALL_BUFFER_BYTES).setTableFormatConfig(blocks());
+    }
+
+    /// Tiered compaction rewrites each row far less often than levelled, and the filters hide its many runs. They
+    /// grow with the data, so they are cached in small pieces.
+    private ColumnFamilyOptions keys() {
+        return family(LARGE_BUFFER_BYTES)
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setCompactionOptionsUniversal(own(new CompactionOptionsUniversal())
+                        .setSizeRatio(20)
+                        .setMinMergeWidth(4)
+                        .setMaxSizeAmplificationPercent(400))
+                .setLevel0FileNumCompactionTrigger(12)
+                .setTargetFileSizeBase(256 * MIB)
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                .setTableFormatConfig(
+                        blocks().setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true));
+    }
+
+    /// Values go to blob files once, and compaction moves only their keys.
+    private ColumnFamilyOptions history() {
+        return family(LARGE_BUFFER_BYTES)
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(256)
+                .setLevel0FileNumCompactionTrigger(8)
+                .setTableFormatConfig(blocks());
+    }
+
+    private ColumnFamilyOptions family(long bufferBytes) {
+        return own(new ColumnFamilyOptions())
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setWriteBufferSize(bufferBytes)
+                .setMaxWriteBufferNumber(3)
+                .setLevel0SlowdownWritesTrigger(48)
+                .setLevel0StopWritesTrigger(64);
+    }
+
+    private BlockBasedTableConfig blocks() {
+        return new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(8192)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinTopLevelIndexAndFilter(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+    }
+
+    <T extends AbstractNativeReference> T own(T object) {
+        owned.push(object);
+        return object;
+    }
+
+    @Override
+    public void close() {
+        owned.forEach(AbstractNativeReference::close);
+    }
+}

@@ -1,0 +1,291 @@
+package io.landfall.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.landfall.storage.Store.Lookup;
+import io.landfall.storage.Store.Table;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksIterator;
+
+class RocksStoreTest {
+    @TempDir
+    Path folder;
+
+    private final CompletableFuture<StoreFailure> stopped = new CompletableFuture<>();
+    private RocksStore store;
+
+    @BeforeEach
+    void open() {
+        store = RocksStore.open(folder, stopped::complete);
+    }
+
+    @AfterEach
+    void close() {
+        store.close();
+    }
+
+    @Test
+    void groupsAndTablesKeepTheirOwnRowsInUnsignedOrder() {
+        for (int group : new int[] {-1, 0, 1}) {
+            store.write(group, rows -> {
+                        rows.put(Table.KEYS, bytes("é"), bytes("high " + group));
+                        rows.put(Table.KEYS, bytes("a"), bytes(""));
+                        rows.put(Table.KEYS, bytes("gone"), bytes("x"));
+                        rows.delete(Table.KEYS, bytes("gone"));
+                        rows.put(Table.STATE, bytes("s"), bytes("state"));
+                    })
+                    .join();
+        }
+        assertThat(rows(-1)).containsExactly("STATE s=state", "KEYS a=", "KEYS é=high -1");
+        assertThat(rows(0)).containsExactly("STATE s=state", "KEYS a=", "KEYS é=high 0");
+        assertThat(store.lookUp(List.of(lookup(1, "é"), lookup(2, "é"), lookup(0, "a"), lookup(0, "s")))
+                        .join())
+                .containsExactly(bytes("high 1"), null, bytes(""), null);
+    }
+
+    @Test
+    void aGroupsWritesApplyInOrder() {
+        CompletableFuture.allOf(IntStream.range(0, 2000)
+                        .mapToObj(i -> store.write(3, rows -> rows.put(Table.STATE, bytes("n"), bytes("" + i))))
+                        .toArray(CompletableFuture[]::new))
+                .join();
+        assertThat(rows(3)).containsExactly("STATE n=1999");
+    }
+
+    @Test
+    void aCrashKeepsWhatWasFlushed() {
+        fill(1, "old", 10);
+        List<String> flushed = rows(1);
+        store.flush().join();
+        fill(1, "new", 10);
+        crash();
+        assertThat(rows(1)).isEqualTo(flushed);
+    }
+
+    @Test
+    void aTableThatFillsUpIsNeverFlushedWithoutTheOthers() {
+        byte[] large = new byte[4 << 20];
+        for (int i = 0; i < 40; i++) {
+            byte[] count = {(byte) i};
+            store.write(1, rows -> {
+                        rows.put(Table.STATE, bytes("large"), large);
+                        rows.put(Table.STATE, bytes("count"), count);
+                        rows.put(Table.KEYS, bytes("count"), count);
+                    })
+                    .join();
+        }
+        crash();
+        byte[] count = store.lookUp(List.of(lookup(1, "count"))).join().getFirst();
+        assertThat(count).isNotNull();
+        store.readNow(
+                1, view -> assertThat(view.get(Table.STATE, bytes("count"))).isEqualTo(count));
+    }
+
+    @Test
+    void anImportReplacesTheRowsWithThoseOfTheExportsMomentDurably() {
+        fill(1, "source", 2000);
+        fill(2, "replaced", 3000);
+        List<String> source = rows(1);
+        List<String> replaced = rows(2);
+        Store.Import copy = store.startImport(2);
+        try (Store.Export export = store.export(1).join()) {
+            fill(1, "later", 2500);
+            assertThat(export.state(bytes("key-0"))).startsWith(bytes("source"));
+            assertThat(pour(export, copy)).isGreaterThan(3);
+        }
+        assertThat(rows(2)).isEqualTo(replaced);
+        copy.finish().join();
+        copy.abandon();
+        assertThat(rows(2)).isEqualTo(source);
+        crash();
+        assertThat(rows(2)).isEqualTo(source);
+        assertThat(storedKeys()).isEqualTo(2500 + 2000);
+    }
+
+    @Test
+    void anUnfinishedImportLeavesNothingBehind() {
+        fill(1, "source", 100);
+        fill(2, "kept", 5);
+        List<String> kept = rows(2);
+        Store.Import abandoned = store.startImport(2);
+        for (Store.Import copy : List.of(abandoned, store.startImport(2))) {
+            try (Store.Export export = store.export(1).join()) {
+                pour(export, copy);
+            }
+        }
+        abandoned.abandon();
+        assertThatThrownBy(() -> abandoned.finish().join()).hasMessageContaining("ended");
+        assertThat(storedKeys()).isEqualTo(100 + 5 + 100);
+        assertThat(rows(2)).isEqualTo(kept);
+        assertThat(storedKeys()).isEqualTo(100 + 5);
+    }
+
+    @Test
+    void anImportWithAMalformedPageCannotFinish() {
+        Store.Import copy = store.startImport(1);
+        assertThatThrownBy(() ->
+                        copy.add(new byte[] {1, 0, 127, 0, 0, 0, 0, 0, 0, 0}).join())
+                .hasMessageContaining("malformed");
+        assertThatThrownBy(() -> copy.finish().join()).hasMessageContaining("ended");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", ".blob"})
+    void aFlippedBitIsFoundWithoutAnyoneReadingIt(String suffix) throws Exception {
+        damageLargest(suffix);
+        open();
+        assertThat(stopped.get(60, TimeUnit.SECONDS).kind()).isEqualTo(StoreFailure.Kind.DAMAGED);
+    }
+
+    @Test
+    void aCorruptRowIsNeverTakenForAnAbsentOne() throws IOException {
+        damageLargest(".sst");
+        open();
+        List<Lookup> all =
+                IntStream.range(0, 3000).mapToObj(i -> lookup(1, "key-" + i)).toList();
+        assertThatThrownBy(() -> store.lookUp(all).join()).hasMessageContaining("is damaged");
+    }
+
+    @Test
+    void aCorruptRowIsNeverTakenForTheEndOfAScan() throws IOException {
+        damageLargest(".sst");
+        open();
+        assertThatThrownBy(() -> rows(1)).hasMessageContaining("is damaged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CURRENT", "MANIFEST", ".sst"})
+    void aMissingFileIsDamage(String name) throws IOException {
+        fill(1, "rows", 10);
+        store.flush().join();
+        store.close();
+        Files.delete(largest(name));
+        assertThatThrownBy(this::open)
+                .isInstanceOfSatisfying(
+                        StoreFailure.class, e -> assertThat(e.kind()).isEqualTo(StoreFailure.Kind.DAMAGED));
+    }
+
+    @Test
+    void anUnknownFormatIsRefused() {
+        store.close();
+        try (Database database = new Database(folder)) {
+            database.run(rocks -> rocks.put(RocksStore.FORMAT_KEY, new byte[] {99}));
+            database.flush();
+        }
+        assertThatThrownBy(this::open).hasMessageContaining("run the version that wrote it");
+    }
+
+    @Test
+    void noWriteLandsAfterOneThatFailed() {
+        var _ = store.write(1, _ -> {
+            throw new IllegalStateException("a bug");
+        });
+        assertThatThrownBy(() -> fill(1, "next", 1)).hasMessageContaining("a bug");
+        assertThat(stopped).isDone();
+    }
+
+    private void crash() {
+        store.close();
+        open();
+    }
+
+    /// Rows of [Table#KEYS] are the largest, so the largest table file is theirs.
+    private void fill(int group, String value, int count) {
+        store.write(group, rows -> {
+                    for (int i = 0; i < count; i++) {
+                        rows.put(Table.STATE, bytes("key-" + i), bytes(value));
+                        rows.put(Table.KEYS, bytes("key-" + i), bytes(value.repeat(100)));
+                        rows.put(Table.HISTORY, bytes("key-" + i), bytes(value.repeat(80)));
+                    }
+                })
+                .join();
+    }
+
+    private static int pour(Store.Export export, Store.Import copy) {
+        int pages = 0;
+        for (byte[] page; (page = export.nextPage().join()).length > 0; pages++) {
+            copy.add(page).join();
+        }
+        return pages;
+    }
+
+    private List<String> rows(int group) {
+        List<String> found = new ArrayList<>();
+        return store.read(group, view -> {
+                    for (Table table : Table.values()) {
+                        view.scan(
+                                table,
+                                new byte[0],
+                                (key, value) -> found.add(
+                                        table + " " + new String(key, UTF_8) + "=" + new String(value, UTF_8)));
+                    }
+                    return found;
+                })
+                .join();
+    }
+
+    /// Flushes, counts the rows of [Table#KEYS] in every generation, and restarts.
+    private int storedKeys() {
+        store.flush().join();
+        store.close();
+        try (Database database = new Database(folder)) {
+            return database.call(rocks -> {
+                int count = 0;
+                try (RocksIterator rows = rocks.newIterator(database.family(Table.KEYS))) {
+                    for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+                        count++;
+                    }
+                }
+                return count;
+            });
+        } finally {
+            open();
+        }
+    }
+
+    private void damageLargest(String suffix) throws IOException {
+        fill(1, "value", 3000);
+        store.flush().join();
+        store.close();
+        try (var file = new RandomAccessFile(largest(suffix).toFile(), "rw")) {
+            file.seek(file.length() / 2);
+            int old = file.read();
+            file.seek(file.length() / 2);
+            file.write(old ^ 1);
+        }
+    }
+
+    private Path largest(String name) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.getFileName().toString().contains(name))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+        }
+    }
+
+    private static Lookup lookup(int group, String key) {
+        return new Lookup(group, bytes(key));
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+}
