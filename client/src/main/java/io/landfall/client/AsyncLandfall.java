@@ -1,0 +1,109 @@
+package io.landfall.client;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.ChangesRequest;
+import io.landfall.api.ChangesResponse;
+import io.landfall.api.Collection;
+import io.landfall.api.CreateCollectionRequest;
+import io.landfall.api.ListCollectionsRequest;
+import io.landfall.api.PartialsRequest;
+import io.landfall.api.PartialsResponse;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.ReadResponse;
+import io.landfall.api.ScanRequest;
+import io.landfall.api.ScanResponse;
+import io.landfall.api.Transaction;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The calls of {@link Landfall}, which documents them, without a thread for each. Futures complete, and functions run,
+ * on the client's few network threads, so what follows them must not block.
+ */
+public final class AsyncLandfall {
+    private final Cluster cluster;
+    private final Settings settings;
+    private final long deadlineNanos;
+
+    AsyncLandfall(Cluster cluster, Settings settings, Duration deadline) {
+        this.cluster = cluster;
+        this.settings = settings;
+        this.deadlineNanos = deadline.toNanos();
+    }
+
+    /** The same connections, with another deadline for each call. Cheap enough to use for every call. */
+    public AsyncLandfall withDeadline(Duration deadline) {
+        return new AsyncLandfall(cluster, settings, deadline);
+    }
+
+    public CompletableFuture<Collection> createCollection(String name) {
+        var request = CreateCollectionRequest.newBuilder().setName(name);
+        return call(Call.newBuilder().setCreateCollection(request)).thenApply(Answer::getCollection);
+    }
+
+    public CompletableFuture<List<Collection>> listCollections() {
+        return call(Call.newBuilder().setListCollections(ListCollectionsRequest.getDefaultInstance()))
+                .thenApply(answer -> answer.getCollections().getCollectionsList());
+    }
+
+    public CompletableFuture<ReadResponse> read(String collection, List<String> keys) {
+        var request = ReadRequest.newBuilder().setCollection(collection).addAllKeys(keys);
+        return call(Call.newBuilder().setRead(request)).thenApply(Answer::getRead);
+    }
+
+    public CompletableFuture<ScanResponse> scan(ScanRequest request) {
+        return call(Call.newBuilder().setScan(request)).thenApply(Answer::getScan);
+    }
+
+    public CompletableFuture<ChangesResponse> changes(ChangesRequest request) {
+        return call(Call.newBuilder().setChanges(request)).thenApply(Answer::getChanges);
+    }
+
+    public CompletableFuture<PartialsResponse> partials(PartialsRequest request) {
+        return call(Call.newBuilder().setPartials(request)).thenApply(Answer::getPartials);
+    }
+
+    public CompletableFuture<Outcome> submit(Transaction transaction) {
+        return new Ledger(cluster).submit(transaction, deadline());
+    }
+
+    public CompletableFuture<Optional<Outcome>> lookup(String id) {
+        return new Ledger(cluster).lookup(id, deadline());
+    }
+
+    public CompletableFuture<Outcome> resolve(String id) {
+        return new Ledger(cluster).resolve(id, deadline());
+    }
+
+    /**
+     * An attempt is submitted when the stage that the function returns completes.
+     *
+     * <pre>{@code
+     * async.transact("booking-81", tx -> tx.readInt("invoices", "owed/17")
+     *         .thenAccept(owed -> tx.put("invoices", "owed/17", owed + 950)));
+     * }</pre>
+     */
+    public CompletableFuture<Outcome> transact(String name, Function<AsyncTx, ? extends CompletionStage<?>> function) {
+        return start(name, attempts -> attempts.run(new AsyncTx(attempts), function));
+    }
+
+    CompletableFuture<Outcome> start(String name, Consumer<Attempts> function) {
+        Attempts attempts = new Attempts(cluster, settings, name, deadline(), function);
+        attempts.start();
+        return attempts.result;
+    }
+
+    private CompletableFuture<Answer> call(Call.Builder call) {
+        return cluster.call(call, deadline(), false);
+    }
+
+    private long deadline() {
+        return System.nanoTime() + deadlineNanos;
+    }
+}

@@ -1,0 +1,32 @@
+package io.landfall.client;
+
+import io.landfall.api.Entry;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Like {@link Tx}, but reads return at once and may run side by side. Any thread may use it. */
+public final class AsyncTx extends ReadingDraft {
+    AsyncTx(Attempts attempts) {
+        super(attempts);
+    }
+
+    /** Reads a key that the function may write. An absent key has revision 0 and no value. */
+    public CompletableFuture<Entry> read(String collection, String key) {
+        return fetch(collection, List.of(key), true).thenApply(entries -> entries.get(0));
+    }
+
+    /** Reads several keys in one call. */
+    public CompletableFuture<List<Entry>> read(String collection, List<String> keys) {
+        return fetch(collection, keys, true);
+    }
+
+    /** An absent key is 0. Fails if the key holds text or bytes. */
+    public CompletableFuture<Long> readInt(String collection, String key) {
+        return fetch(collection, List.of(key), true).thenApply(entries -> asInt(entries.get(0)));
+    }
+
+    /** Reads a key that the function depends on but will not write, without queueing behind others who do the same. */
+    public CompletableFuture<Entry> check(String collection, String key) {
+        return fetch(collection, List.of(key), false).thenApply(entries -> entries.get(0));
+    }
+}

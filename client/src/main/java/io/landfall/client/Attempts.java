@@ -1,0 +1,253 @@
+package io.landfall.client;
+
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.Reason;
+import io.landfall.api.Transaction;
+import io.landfall.api.Turn;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of {@code transact}: runs the function and submits {@code name}, {@code name~2} and so on.
+ *
+ * <p>Invariant: an attempt is submitted only once the one before it is known to be lost, and retryably. So a later
+ * call with the same name, which counts from 1 again, walks through the same losses to whichever attempt landed.
+ * Steps follow one another and never overlap, though on any thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Attempts {
+    /** The least time allowed for making sure of a loss, even past the deadline. */
+    private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long RELEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
+
+    final CompletableFuture<Outcome> result = new CompletableFuture<>();
+
+    private final Cluster cluster;
+    private final Ledger ledger;
+    private final Settings settings;
+    private final String name;
+    private final Turn turn;
+    private final Consumer<Attempts> function;
+    private long deadline;
+    private int number = 1;
+
+    /** The function must call {@link #run} once each time it is called. */
+    Attempts(Cluster cluster, Settings settings, String name, long deadline, Consumer<Attempts> function) {
+        if (name.isEmpty() || name.indexOf('~') >= 0) {
+            throw new IllegalArgumentException("A name must not be empty or contain '~', which numbers its attempts.");
+        }
+        this.cluster = cluster;
+        this.ledger = new Ledger(cluster);
+        this.settings = settings;
+        this.name = name;
+        this.deadline = deadline;
+        this.function = function;
+        Instant now = Instant.now();
+        this.turn = Turn.newBuilder()
+                .setName(name)
+                .setSinceMicros(now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000)
+                .build();
+    }
+
+    void start() {
+        if (result.isDone()) {
+            return;
+        }
+        if (System.nanoTime() - deadline >= 0) {
+            settle(outOfTime("Rivals or faults kept it from committing before the deadline."));
+        } else {
+            function.accept(this);
+        }
+    }
+
+    <T extends ReadingDraft> void run(T draft, Function<T, ? extends CompletionStage<?>> body) {
+        CompletionStage<?> ran;
+        try {
+            ran = body.apply(draft);
+        } catch (RuntimeException | Error e) {
+            ran = CompletableFuture.failedFuture(e);
+        }
+        then(ran, (unused, error) -> onRan(draft, error));
+    }
+
+    private void onRan(ReadingDraft draft, @Nullable Throwable error) {
+        Outcome.Lost refusal = draft.refusal();
+        if (error == null && refusal == null && !result.isDone()) {
+            then(ledger.submit(transaction(draft), deadline), (outcome, failure) -> {
+                if (failure == null) {
+                    onOutcome(outcome, draft);
+                } else {
+                    onRejected(failure, draft);
+                }
+            });
+            return;
+        }
+        releaseTurns(draft);
+        if (error instanceof LandfallException e && e.code() == Status.Code.DEADLINE_EXCEEDED) {
+            settle(outOfTime("A read failed. " + e.getMessage()));
+        } else if (error != null) {
+            result.completeExceptionally(error);
+        } else if (refusal != null) {
+            settle(refusal);
+        }
+    }
+
+    private void onOutcome(Outcome outcome, ReadingDraft draft) {
+        if (!(outcome instanceof Outcome.Lost loss)) {
+            result.complete(outcome);
+        } else if (draft.insertedBlindly(loss)) {
+            number++;
+            settle(new Outcome.Lost(loss.id(), loss.parts(), Reason.EXISTS, false, "", loss.message()));
+        } else if (loss.retryable() && needsBackOff(loss, draft)) {
+            long most = Math.min(MAX_BACK_OFF_NANOS, 1_000_000L << Math.min(number++, 10));
+            cluster.after(ThreadLocalRandom.current().nextLong(most), this::start);
+        } else {
+            onKnown(loss, this::start);
+        }
+    }
+
+    /** If the ID is taken, an earlier call with this name took it, and that attempt's outcome stands for this one. */
+    private void onRejected(Throwable error, ReadingDraft draft) {
+        releaseTurns(draft);
+        if (error instanceof LandfallException e && e.code() == Status.Code.ALREADY_EXISTS) {
+            Outcome first = e.first().orElseGet(() -> new Outcome.Pending(id(), List.of(), ""));
+            whenFinal(first, outcome -> onKnown(outcome, this::start));
+        } else {
+            result.completeExceptionally(error);
+        }
+    }
+
+    /** Either this attempt's outcome is the name's, or it moves on to the next attempt. */
+    private void onKnown(Outcome outcome, Runnable next) {
+        if (outcome instanceof Outcome.Lost loss && loss.reason() == Reason.OTHER_ATTEMPT) {
+            whenFinal(new Outcome.Pending(loss.otherAttempt(), List.of(), ""), other -> {
+                if (other instanceof Outcome.Lost) {
+                    number++;
+                    next.run();
+                } else {
+                    result.complete(other);
+                }
+            });
+        } else if (outcome instanceof Outcome.Lost loss && loss.retryable()) {
+            number++;
+            next.run();
+        } else {
+            result.complete(outcome);
+        }
+    }
+
+    /**
+     * Reports a loss that the ledger did not decide, but only after making sure that no earlier call with this name
+     * landed or still can: it follows that call's attempts, and shuts out the first one that the ledger has not seen.
+     */
+    private void settle(Outcome.Lost loss) {
+        long now = System.nanoTime();
+        deadline = now + Math.max(deadline - now, SETTLE_NANOS);
+        then(ledger.lookup(id(), deadline), (known, error) -> {
+            if (error != null) {
+                result.complete(new Outcome.Pending(id(), List.of(), loss.message() + " " + error.getMessage()));
+                return;
+            }
+            whenFinal(known.orElseGet(() -> new Outcome.Pending(id(), List.of(), "")), outcome -> {
+                if (known.isEmpty() && outcome instanceof Outcome.Lost shut && shut.reason() == Reason.RESOLVED) {
+                    result.complete(loss);
+                } else {
+                    onKnown(outcome, () -> settle(loss));
+                }
+            });
+        });
+    }
+
+    /** Passes on the final outcome, or a pending one if the deadline comes first. */
+    private void whenFinal(Outcome soFar, Consumer<Outcome> next) {
+        if (soFar instanceof Outcome.Pending) {
+            then(
+                    ledger.resolve(soFar.id(), deadline),
+                    (outcome, error) -> next.accept(error == null ? outcome : soFar));
+        } else {
+            next.accept(soFar);
+        }
+    }
+
+    /** A stale read needs no pause, since a rival has just finished. Nor does a busy key that it can queue for. */
+    private boolean needsBackOff(Outcome.Lost loss, ReadingDraft draft) {
+        return switch (loss.reason()) {
+            case STALE, EXISTS, RESOLVED, OTHER_ATTEMPT -> false;
+            case BUSY -> settings.turns == Settings.Turns.NEVER || !draft.readWhatItLost(loss);
+            default -> true;
+        };
+    }
+
+    private void releaseTurns(ReadingDraft draft) {
+        for (ReadRequest read : draft.takeTurns()) {
+            ReadRequest.Builder release =
+                    read.toBuilder().setTurn(turn.toBuilder().setRelease(true));
+            cluster.call(Call.newBuilder().setRead(release), System.nanoTime() + RELEASE_NANOS, false);
+        }
+    }
+
+    private Transaction transaction(Draft draft) {
+        Transaction.Builder transaction = draft.toBuilder(id());
+        if (settings.hold != null) {
+            transaction.setHold(Ledger.duration(settings.hold.toNanos()));
+        }
+        if (settings.timeout != null) {
+            transaction.setTimeout(Ledger.duration(settings.timeout.toNanos()));
+        }
+        return transaction.build();
+    }
+
+    private Outcome.Lost outOfTime(String why) {
+        return new Outcome.Lost(id(), List.of(), Reason.TIMED_OUT, true, "", why);
+    }
+
+    /** A step that throws fails the call, rather than leaving it open for ever. */
+    private <T> void then(CompletionStage<T> stage, BiConsumer<T, @Nullable Throwable> step) {
+        stage.whenComplete((value, error) -> {
+            try {
+                step.accept(value, error == null ? null : LandfallException.unwrap(error));
+            } catch (RuntimeException | Error e) {
+                result.completeExceptionally(e);
+            }
+        });
+    }
+
+    int number() {
+        return number;
+    }
+
+    String id() {
+        return number == 1 ? name : name + "~" + number;
+    }
+
+    /** The turn that a read takes, if any. Mere checks share their keys, so they queue only after a loss. */
+    @Nullable
+    Turn turn(boolean mayWrite) {
+        return switch (settings.turns) {
+            case NEVER -> null;
+            case ON_RETRY -> number > 1 ? turn : null;
+            case ALWAYS -> mayWrite || number > 1 ? turn : null;
+        };
+    }
+
+    boolean checksWholeCollections() {
+        return settings.checks == Settings.Checks.WHOLE_COLLECTION;
+    }
+
+    CompletableFuture<Answer> read(ReadRequest request) {
+        return cluster.call(Call.newBuilder().setRead(request), deadline, false);
+    }
+}

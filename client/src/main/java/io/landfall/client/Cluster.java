@@ -1,0 +1,120 @@
+package io.landfall.client;
+
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.epoll.Epoll;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The links to the nodes, and the few threads that run them. */
+final class Cluster implements AutoCloseable {
+    private final Settings settings;
+    private final EventLoopGroup loops;
+    private final List<Link> links = new ArrayList<>();
+    private final NodeChooser chooser = new NodeChooser(links);
+    private final AtomicInteger openCalls = new AtomicInteger();
+    private volatile boolean closed;
+
+    Cluster(List<String> addresses, Settings settings) {
+        if (addresses.isEmpty() || !addresses.stream().allMatch(address -> address.matches("\\S+:\\d{1,5}"))) {
+            throw new IllegalArgumentException("Give the nodes as HOST:PORT[,HOST:PORT...], not as " + addresses + ".");
+        }
+        this.settings = settings;
+        int streams = addresses.size() * settings.streamsPerNode;
+        int threads = Math.max(1, Math.min(streams, Runtime.getRuntime().availableProcessors() / 4));
+        var daemons = new DefaultThreadFactory("landfall-client", true);
+        loops = Epoll.isAvailable()
+                ? new EpollEventLoopGroup(threads, daemons)
+                : new NioEventLoopGroup(threads, daemons);
+        for (int i = 0; i < streams; i++) {
+            EventLoop loop = loops.next();
+            links.add(new Link(addresses.get(i % addresses.size()), loop, settings.linger, this));
+        }
+        links.forEach(Link::start);
+    }
+
+    /**
+     * Fails with a {@link LandfallException} if the call is refused, or has no answer by the deadline.
+     *
+     * @param deadline on the clock of {@link System#nanoTime}
+     * @param untilFinal whether to keep asking while the answer is a pending outcome
+     */
+    CompletableFuture<Answer> call(Call.Builder call, long deadline, boolean untilFinal) {
+        Exchange exchange = new Exchange(this, call, deadline, untilFinal);
+        if (openCalls.incrementAndGet() > settings.maxOpenCalls) {
+            exchange.fail(new LandfallException(
+                    Status.Code.RESOURCE_EXHAUSTED,
+                    "This client already has " + settings.maxOpenCalls + " calls open. Wait for some to finish."));
+        } else {
+            send(exchange, null);
+        }
+        return exchange.result;
+    }
+
+    void send(Exchange exchange, @Nullable Link avoid) {
+        if (closed) {
+            exchange.fail(new LandfallException(Status.Code.CANCELLED, "The client was closed."));
+            return;
+        }
+        Link link = chooser.choose(exchange.call(), avoid);
+        if (link != null) {
+            link.send(exchange);
+        } else {
+            exchange.onNotSent(
+                    null, links.stream().map(Link::problem).distinct().collect(Collectors.joining("; ")));
+        }
+    }
+
+    /** Runs the task after the pause, or as soon as the client is closed. Only for what must be tried again. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void after(long nanos, Runnable task) {
+        try {
+            loops.schedule(task, nanos, TimeUnit.NANOSECONDS).addListener(timer -> {
+                if (timer.isCancelled()) {
+                    task.run();
+                }
+            });
+        } catch (RejectedExecutionException stopped) {
+            task.run();
+        }
+    }
+
+    void finished() {
+        openCalls.decrementAndGet();
+    }
+
+    boolean waitsOutOverload() {
+        return settings.waitOutOverload;
+    }
+
+    boolean anyLinkIsLively() {
+        return links.stream().anyMatch(Link::isLively);
+    }
+
+    boolean ownsCurrentThread() {
+        return links.stream().anyMatch(Link::ownsCurrentThread);
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            links.forEach(Link::close);
+            // The quiet period lets gRPC close its connections on these threads.
+            loops.shutdownGracefully(200, 2_000, TimeUnit.MILLISECONDS);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package io.landfall.client;
+
+import com.google.protobuf.ByteString;
+import io.landfall.api.Action;
+import io.landfall.api.Add;
+import io.landfall.api.Check;
+import io.landfall.api.Delete;
+import io.landfall.api.Part;
+import io.landfall.api.Put;
+import io.landfall.api.Transaction;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checks and actions of a transaction, gathered into one part for each collection. Nothing is sent until it is
+ * submitted. A later put or delete of a key replaces the earlier action on it.
+ *
+ * <pre>{@code
+ * landfall.submit(new Draft().insert("orders", "order/81", "2 pallets").add("capacity", "lane/7", -2, 0).build("booking-81"));
+ * }</pre>
+ */
+public sealed class Draft permits ReadingDraft {
+    private static final class PartDraft {
+        final Map<String, Long> checks = new LinkedHashMap<>(4);
+        final Map<String, Action> actions = new LinkedHashMap<>(4);
+
+        @Nullable
+        Long revision;
+    }
+
+    private final Map<String, PartDraft> parts = new LinkedHashMap<>();
+
+    public Draft put(String collection, String key, String text) {
+        return put(collection, Put.newBuilder().setKey(key).setText(text));
+    }
+
+    public Draft put(String collection, String key, long integer) {
+        return put(collection, Put.newBuilder().setKey(key).setInt(integer));
+    }
+
+    public Draft put(String collection, String key, byte[] bytes) {
+        return put(collection, Put.newBuilder().setKey(key).setBytes(ByteString.copyFrom(bytes)));
+    }
+
+    /** A put that is valid only if the key is absent. */
+    public Draft insert(String collection, String key, String text) {
+        return expectAbsent(collection, key).put(collection, key, text);
+    }
+
+    public Draft insert(String collection, String key, long integer) {
+        return expectAbsent(collection, key).put(collection, key, integer);
+    }
+
+    public Draft insert(String collection, String key, byte[] bytes) {
+        return expectAbsent(collection, key).put(collection, key, bytes);
+    }
+
+    public Draft delete(String collection, String key) {
+        return act(
+                collection,
+                key,
+                Action.newBuilder().setDelete(Delete.newBuilder().setKey(key)));
+    }
+
+    /** Adds to an integer, or to 0 if the key is absent. It needs no read, so rivals run side by side. */
+    public Draft add(String collection, String key, long delta) {
+        return add(collection, key, delta, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    /** An add that is valid only if the sum is at least {@code min}. */
+    public Draft add(String collection, String key, long delta, long min) {
+        return add(collection, key, delta, min, Long.MAX_VALUE);
+    }
+
+    /** An add that is valid only if the sum is within these bounds, both inclusive. */
+    public synchronized Draft add(String collection, String key, long delta, long min, long max) {
+        if (actionOn(collection, key) != null) {
+            throw new IllegalStateException("This transaction already writes " + key + ". Make it one action.");
+        }
+        Add.Builder add = Add.newBuilder().setKey(key).setDelta(delta);
+        if (min != Long.MIN_VALUE) {
+            add.setMin(min);
+        }
+        if (max != Long.MAX_VALUE) {
+            add.setMax(max);
+        }
+        return act(collection, key, Action.newBuilder().setAdd(add));
+    }
+
+    /** Valid only while the key is at this revision. 0 means absent. */
+    public synchronized Draft expect(String collection, String key, long revision) {
+        Long earlier = part(collection).checks.putIfAbsent(key, revision);
+        if (earlier != null && earlier != revision) {
+            onContradiction(collection, key);
+        }
+        return this;
+    }
+
+    /** Valid only while the whole collection is at this revision. Of several, the oldest counts. */
+    public synchronized Draft expectCollection(String collection, long revision) {
+        PartDraft part = part(collection);
+        part.revision = part.revision == null ? revision : Math.min(revision, part.revision);
+        return this;
+    }
+
+    public Transaction build(String id) {
+        return toBuilder(id).build();
+    }
+
+    /** For setting a hold or a timeout. */
+    public synchronized Transaction.Builder toBuilder(String id) {
+        Transaction.Builder transaction = Transaction.newBuilder().setId(id);
+        parts.forEach((collection, draft) -> {
+            Part.Builder part = Part.newBuilder().setCollection(collection);
+            if (draft.revision != null) {
+                part.setRevision(draft.revision);
+            }
+            draft.checks.forEach((key, revision) ->
+                    part.addChecks(Check.newBuilder().setKey(key).setRevision(revision)));
+            draft.actions.forEach((key, action) -> part.addActions(action));
+            transaction.addParts(part);
+        });
+        return transaction;
+    }
+
+    Draft expectAbsent(String collection, String key) {
+        return expect(collection, key, 0);
+    }
+
+    void onContradiction(String collection, String key) {
+        throw new IllegalStateException(key + " in " + collection + " is expected to be at two different revisions.");
+    }
+
+    synchronized @Nullable Action actionOn(String collection, String key) {
+        PartDraft part = parts.get(collection);
+        return part == null ? null : part.actions.get(key);
+    }
+
+    synchronized boolean isEmpty() {
+        return parts.isEmpty();
+    }
+
+    private Draft put(String collection, Put.Builder put) {
+        return act(collection, put.getKey(), Action.newBuilder().setPut(put));
+    }
+
+    private synchronized Draft act(String collection, String key, Action.Builder action) {
+        part(collection).actions.put(key, action.build());
+        return this;
+    }
+
+    private PartDraft part(String collection) {
+        return parts.computeIfAbsent(collection, unused -> new PartDraft());
+    }
+}

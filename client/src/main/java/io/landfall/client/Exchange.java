@@ -1,0 +1,143 @@
+package io.landfall.client;
+
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.CallOrBuilder;
+import io.landfall.api.Failure;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call, sent again and again until it has an answer or its deadline passes. Every call is safe to repeat, and
+ * every copy is identical. One thread owns it at a time: the one whose link or timer holds it.
+ */
+final class Exchange {
+    /** A node that is cut off from the others keeps a call this long, before another node is asked. */
+    private static final long FIRST_TRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** The time allowed for a node's last-moment answer to arrive. */
+    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    final CompletableFuture<Answer> result = new CompletableFuture<>();
+
+    private final Cluster cluster;
+    private final Call.Builder call;
+    private final long deadline;
+    private final boolean untilFinal;
+    private long tryDeadline;
+    private int tries;
+    private int setbacks;
+    private boolean mayHaveArrived;
+    private String lastProblem = "no node answered";
+    private @Nullable Answer lastPending;
+
+    Exchange(Cluster cluster, Call.Builder call, long deadline, boolean untilFinal) {
+        this.cluster = cluster;
+        this.call = call;
+        this.deadline = deadline;
+        this.untilFinal = untilFinal;
+        this.tryDeadline = deadline;
+    }
+
+    CallOrBuilder call() {
+        return call;
+    }
+
+    /** Builds the next copy to send. */
+    Call nextTry(long tag, long now) {
+        long allowed = Math.min(deadline - now, FIRST_TRY_NANOS * Math.min(++tries, 3));
+        tryDeadline = now + allowed;
+        return call.setTag(tag)
+                .setDeadlineMillis((int) Math.max(1, allowed / 1_000_000))
+                .build();
+    }
+
+    boolean isTryOverdue(long now) {
+        return now - tryDeadline > GRACE_NANOS;
+    }
+
+    boolean isExpired(long now) {
+        return now - deadline >= 0;
+    }
+
+    void onAnswer(Answer answer, Link from) {
+        if (answer.hasFailure()) {
+            onFailure(answer.getFailure(), from);
+        } else if (untilFinal && answer.getOutcome().getOutcome() == io.landfall.api.Outcome.Kind.PENDING) {
+            lastPending = answer;
+            mayHaveArrived = true;
+            retry(from, pause());
+        } else {
+            cluster.finished();
+            result.complete(answer);
+        }
+    }
+
+    private void onFailure(Failure failure, Link from) {
+        switch (Status.fromCodeValue(failure.getCode()).getCode()) {
+            case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED, ABORTED, INTERNAL, UNKNOWN ->
+                onNoAnswer(from, failure.getMessage());
+            case RESOURCE_EXHAUSTED -> {
+                if (cluster.waitsOutOverload() || mayHaveArrived) {
+                    lastProblem = failure.getMessage();
+                    retry(from, TimeUnit.MILLISECONDS.toNanos(failure.getRetryAfterMillis()) + pause());
+                } else {
+                    fail(new LandfallException(failure));
+                }
+            }
+            default -> fail(new LandfallException(failure));
+        }
+    }
+
+    /** The copy that was sent may or may not have been carried out. */
+    void onNoAnswer(Link from, String problem) {
+        mayHaveArrived = true;
+        onNotSent(from, from.address() + ": " + problem);
+    }
+
+    void onNotSent(@Nullable Link from, String problem) {
+        lastProblem = problem;
+        retry(from, pause());
+    }
+
+    /** Nothing the first time, and then doubling, with jitter. */
+    private long pause() {
+        int earlier = setbacks++;
+        if (earlier == 0) {
+            return 0;
+        }
+        long most = Math.min(MAX_PAUSE_NANOS, 2_000_000L << Math.min(earlier, 10));
+        return ThreadLocalRandom.current().nextLong(most / 2, most);
+    }
+
+    private void retry(@Nullable Link avoid, long pauseNanos) {
+        long left = deadline - System.nanoTime();
+        if (left <= 0) {
+            expire();
+        } else if (pauseNanos == 0) {
+            cluster.send(this, avoid);
+        } else if (pauseNanos >= left) {
+            cluster.after(left, this::expire);
+        } else {
+            cluster.after(pauseNanos, () -> cluster.send(this, avoid));
+        }
+    }
+
+    void expire() {
+        if (lastPending != null) {
+            cluster.finished();
+            result.complete(lastPending);
+        } else {
+            fail(new LandfallException(Status.Code.DEADLINE_EXCEEDED, "No answer in time (" + lastProblem + ")."));
+        }
+    }
+
+    void fail(LandfallException error) {
+        cluster.finished();
+        result.completeExceptionally(error);
+    }
+}

@@ -1,0 +1,245 @@
+package io.landfall.client;
+
+import io.grpc.Status;
+import io.landfall.api.Change;
+import io.landfall.api.ChangesRequest;
+import io.landfall.api.ChangesResponse;
+import io.landfall.api.Collection;
+import io.landfall.api.Entry;
+import io.landfall.api.PartialsRequest;
+import io.landfall.api.PartialsResponse;
+import io.landfall.api.ReadResponse;
+import io.landfall.api.ScanRequest;
+import io.landfall.api.ScanResponse;
+import io.landfall.api.Transaction;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * A client of a Landfall cluster. Make one and share it between threads.
+ *
+ * <pre>{@code
+ * try (Landfall landfall = Landfall.connect("127.0.0.1:7400,127.0.0.1:7402")) {
+ *     Outcome outcome = landfall.transact("booking-81", tx -> {
+ *         long free = tx.readInt("capacity", "lane/HAM-LIS");
+ *         if (free < 2) {
+ *             tx.giveUp("sold out");
+ *             return;
+ *         }
+ *         tx.put("capacity", "lane/HAM-LIS", free - 2);
+ *         tx.insert("orders", "order/81", "2 pallets, Hamburg to Lisbon");
+ *     });
+ * }
+ * }</pre>
+ *
+ * <p>Every call moves to another of the given nodes when one fails or falls silent, and is sent again until its
+ * deadline. A call that is refused, or a read with no answer by then, throws {@link LandfallException}.
+ */
+public final class Landfall implements AutoCloseable {
+    private final Cluster cluster;
+    private final AsyncLandfall async;
+
+    private Landfall(Cluster cluster, AsyncLandfall async) {
+        this.cluster = cluster;
+        this.async = async;
+    }
+
+    /** Takes {@code HOST:PORT[,HOST:PORT...]}. Returns at once, and connects in the background. */
+    public static Landfall connect(String nodes) {
+        return connect(nodes, Settings.defaults());
+    }
+
+    public static Landfall connect(String nodes, Settings settings) {
+        return connect(Arrays.stream(nodes.split(",")).map(String::strip).toList(), settings);
+    }
+
+    public static Landfall connect(List<String> nodes) {
+        return connect(nodes, Settings.defaults());
+    }
+
+    public static Landfall connect(List<String> nodes, Settings settings) {
+        Cluster cluster = new Cluster(nodes, settings);
+        return new Landfall(cluster, new AsyncLandfall(cluster, settings, settings.deadline));
+    }
+
+    /** The same calls on the same connections, returning futures. */
+    public AsyncLandfall async() {
+        return async;
+    }
+
+    /** The same connections, with another deadline for each call. Closing either client closes both. */
+    public Landfall withDeadline(Duration deadline) {
+        return new Landfall(cluster, async.withDeadline(deadline));
+    }
+
+    /** Harmless to repeat. Returns once the collection serves. */
+    public Collection createCollection(String name) {
+        return await(blocking().createCollection(name));
+    }
+
+    public List<Collection> listCollections() {
+        return await(blocking().listCollections());
+    }
+
+    /** An up-to-date read. An absent key has revision 0 and no value. */
+    public Entry read(String collection, String key) {
+        return read(collection, List.of(key)).getEntries(0);
+    }
+
+    /** An up-to-date read of several keys, all at one revision. */
+    public ReadResponse read(String collection, List<String> keys) {
+        return await(blocking().read(collection, keys));
+    }
+
+    /** One page of keys in order. */
+    public ScanResponse scan(ScanRequest request) {
+        return await(blocking().scan(request));
+    }
+
+    /** Every key with this prefix, in order. Pages are fetched as they are needed, each at its own revision. */
+    public Stream<Entry> scan(String collection, String prefix) {
+        var request = ScanRequest.newBuilder().setCollection(collection).setPrefix(prefix);
+        return pages(
+                        scan(request.build()),
+                        page -> !page.getNextPageToken().isEmpty(),
+                        page -> scan(
+                                request.setPageToken(page.getNextPageToken()).build()))
+                .flatMap(page -> page.getEntriesList().stream());
+    }
+
+    /** One page of the commit order. */
+    public ChangesResponse changes(ChangesRequest request) {
+        return await(blocking().changes(request));
+    }
+
+    /** The commit order, from the revision after this one until it has caught up. */
+    public Stream<Change> changes(String collection, long after) {
+        var request = ChangesRequest.newBuilder().setCollection(collection).setAfter(after);
+        return pages(
+                        changes(request.build()),
+                        page -> page.getChangesCount() > 0 && lastRevision(page) < page.getRevision(),
+                        page -> changes(request.setAfter(lastRevision(page)).build()))
+                .flatMap(page -> page.getChangesList().stream());
+    }
+
+    /** One page of the partial outcomes. */
+    public PartialsResponse partials(PartialsRequest request) {
+        return await(blocking().partials(request));
+    }
+
+    /** Every partial outcome. */
+    public Stream<Outcome.Partial> partials() {
+        var request = PartialsRequest.newBuilder();
+        return pages(
+                        partials(request.build()),
+                        page -> !page.getNextPageToken().isEmpty(),
+                        page -> partials(
+                                request.setPageToken(page.getNextPageToken()).build()))
+                .flatMap(page -> page.getPartialsList().stream())
+                .map(partial -> (Outcome.Partial) Outcome.of(partial));
+    }
+
+    /**
+     * Submits exactly this transaction, which a {@link Draft} can build, and waits for its outcome. It is pending only
+     * if the deadline comes first. Safe to call again.
+     */
+    public Outcome submit(Transaction transaction) {
+        return await(blocking().submit(transaction));
+    }
+
+    /** The outcome so far. Empty if the ID is unknown, which is not yet a loss. */
+    public Optional<Outcome> lookup(String id) {
+        return await(blocking().lookup(id));
+    }
+
+    /** Waits for the outcome. An unknown ID becomes lost for good. */
+    public Outcome resolve(String id) {
+        return await(blocking().resolve(id));
+    }
+
+    /**
+     * Runs the function on this thread and submits what it wrote, again and again until that commits, is refused for
+     * good, or the deadline passes. The function should have no other effects. A partial is never tried again.
+     *
+     * <p>A name lands at most once. After a crash, an exception or a pending outcome, call again with the same name:
+     * if the earlier call landed, that is the outcome.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public Outcome transact(String name, Consumer<Tx> function) {
+        BlockingQueue<Runnable> steps = new LinkedBlockingQueue<>();
+        Function<Tx, CompletableFuture<?>> body = tx -> {
+            function.accept(tx);
+            return CompletableFuture.completedFuture(null);
+        };
+        var outcome = blocking().start(name, attempts -> steps.add(() -> attempts.run(new Tx(attempts), body)));
+        outcome.whenComplete((value, error) -> steps.add(() -> {}));
+        try {
+            while (!outcome.isDone()) {
+                steps.take().run();
+            }
+        } catch (InterruptedException e) {
+            outcome.cancel(false);
+            throw interrupted();
+        }
+        return await(outcome);
+    }
+
+    /** Calls that are still open end at once: reads fail, and transactions are pending. */
+    @Override
+    public void close() {
+        cluster.close();
+    }
+
+    private AsyncLandfall blocking() {
+        if (cluster.ownsCurrentThread()) {
+            throw new IllegalStateException("A callback of the client must not block. Use async() here.");
+        }
+        return async;
+    }
+
+    private static long lastRevision(ChangesResponse page) {
+        return page.getChanges(page.getChangesCount() - 1).getRevision();
+    }
+
+    @SuppressWarnings("NullAway")
+    private static <P> Stream<P> pages(P first, Predicate<P> hasNext, Function<P, P> next) {
+        return Stream.iterate(first, Objects::nonNull, page -> hasNext.test(page) ? next.apply(page) : null);
+    }
+
+    static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.get();
+        } catch (InterruptedException e) {
+            throw interrupted();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof LandfallException refusal) {
+                // The caller's stack says more than a network thread's.
+                refusal.fillInStackTrace();
+            }
+            if (e.getCause() instanceof RuntimeException unchecked) {
+                throw unchecked;
+            }
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw new CompletionException(e.getCause());
+        }
+    }
+
+    private static LandfallException interrupted() {
+        Thread.currentThread().interrupt();
+        return new LandfallException(Status.Code.CANCELLED, "Interrupted. The call may yet be carried out.");
+    }
+}

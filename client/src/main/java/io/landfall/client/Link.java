@@ -1,0 +1,248 @@
+package io.landfall.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.util.collection.LongObjectHashMap;
+import io.landfall.api.Answer;
+import io.landfall.api.Answers;
+import io.landfall.api.Call;
+import io.landfall.api.Calls;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls on their way to one node, and whether that node answers.
+ *
+ * <p>Any thread may add a call. All else belongs to the event loop that also runs the socket, so nothing is locked.
+ * Silence is counted in ticks rather than time, so that a pause of this process is not blamed on the node.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Link implements Session.Listener {
+    private static final long TICK_MILLIS = 100;
+    private static final int TICKS_BEFORE_PING = 3;
+    private static final int TICKS_BEFORE_RECONNECT = 3;
+    private static final int SILENT_TICKS = 12;
+    /** While connecting, or when no other node does better, there is nothing to gain from haste. */
+    private static final int PATIENT_SILENT_TICKS = 50;
+
+    private static final int FULL_MESSAGE_BYTES = 256 << 10;
+    /** Twice what a node accepts. Anything much larger would break the stream for the other calls too. */
+    private static final int MAX_CALL_BYTES = 2 << 20;
+
+    /** A call without a request, which a node refuses at once without asking any other. */
+    private static final Calls PING =
+            Calls.newBuilder().addCalls(Call.newBuilder().setTag(0)).build();
+
+    private final String address;
+    private final EventLoop loop;
+    private final long lingerNanos;
+    private final Cluster cluster;
+    private final Queue<Exchange> unsent = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean flushDue = new AtomicBoolean();
+    private final Runnable flush = this::flush;
+    private final LongObjectHashMap<Exchange> unanswered = new LongObjectHashMap<>();
+    private @Nullable Session session;
+    private long lastTag;
+    private long lastMessageAt = System.nanoTime();
+    private boolean closed;
+
+    // Written by the loop alone.
+    private volatile boolean up;
+    private volatile int openCalls;
+    private volatile int silentTicks;
+    private volatile String problem;
+
+    Link(String address, EventLoop loop, Duration linger, Cluster cluster) {
+        this.address = address;
+        this.loop = loop;
+        this.lingerNanos = linger.toNanos();
+        this.cluster = cluster;
+        this.problem = address + ": has not answered yet";
+    }
+
+    void start() {
+        loop.execute(this::connect);
+        loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    void send(Exchange exchange) {
+        unsent.add(exchange);
+        if (!flushDue.get() && flushDue.compareAndSet(false, true)) {
+            try {
+                loop.execute(flush);
+            } catch (RejectedExecutionException stopped) {
+                flushDue.set(false);
+                handBackUnsent();
+            }
+        }
+    }
+
+    private void flush() {
+        long now = System.nanoTime();
+        long early = lastMessageAt + lingerNanos - now;
+        if (early > 0 && up) {
+            loop.schedule(flush, early, TimeUnit.NANOSECONDS);
+            return;
+        }
+        flushDue.set(false);
+        while (up && session != null && session.isReady() && !unsent.isEmpty()) {
+            lastMessageAt = now;
+            Calls message = nextMessage(now);
+            openCalls = unanswered.size();
+            session.send(message);
+        }
+        if (!up) {
+            handBackUnsent();
+        }
+    }
+
+    private Calls nextMessage(long now) {
+        Calls.Builder message = Calls.newBuilder();
+        int bytes = 0;
+        Exchange exchange;
+        while (bytes < FULL_MESSAGE_BYTES && (exchange = unsent.poll()) != null) {
+            if (exchange.isExpired(now)) {
+                exchange.expire();
+                continue;
+            }
+            Call call = exchange.nextTry(++lastTag, now);
+            if (call.getSerializedSize() > MAX_CALL_BYTES) {
+                exchange.fail(new LandfallException(
+                        Status.Code.INVALID_ARGUMENT, "A request may be 1 MiB at most. Split it into smaller ones."));
+                continue;
+            }
+            unanswered.put(lastTag, exchange);
+            message.addCalls(call);
+            bytes += call.getSerializedSize();
+        }
+        return message.build();
+    }
+
+    @Override
+    public void onReady() {
+        if (!unsent.isEmpty() && flushDue.compareAndSet(false, true)) {
+            loop.execute(flush);
+        }
+    }
+
+    @Override
+    public void onAnswers(Answers answers) {
+        silentTicks = 0;
+        for (Answer answer : answers.getAnswersList()) {
+            Exchange exchange = unanswered.remove(answer.getTag());
+            if (exchange != null) {
+                exchange.onAnswer(answer, this);
+            } else if (answer.getTag() == 0) {
+                // A node that is starting or stopping says so, even to a ping.
+                up = answer.getFailure().getCode() != Status.Code.UNAVAILABLE.value();
+                problem = address + ": " + answer.getFailure().getMessage();
+            }
+        }
+        openCalls = unanswered.size();
+    }
+
+    @Override
+    public void onBroken(String why) {
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+        up = false;
+        problem = address + ": " + why;
+        silentTicks = 0;
+        openCalls = 0;
+        List<Exchange> stranded = new ArrayList<>(unanswered.values());
+        unanswered.clear();
+        stranded.forEach(exchange -> exchange.onNoAnswer(this, why));
+        handBackUnsent();
+    }
+
+    private void handBackUnsent() {
+        for (Exchange exchange; (exchange = unsent.poll()) != null; ) {
+            exchange.onNotSent(this, problem);
+        }
+    }
+
+    private void tick() {
+        int silent = silentTicks + 1;
+        silentTicks = silent;
+        if (session == null) {
+            if (silent >= TICKS_BEFORE_RECONNECT) {
+                connect();
+            }
+        } else if (silent >= PATIENT_SILENT_TICKS || (silent >= SILENT_TICKS && up && cluster.anyLinkIsLively())) {
+            onBroken("silent for " + silent * TICK_MILLIS + " ms");
+        } else {
+            if (silent == TICKS_BEFORE_PING) {
+                session.send(PING);
+            }
+            sweep(System.nanoTime());
+        }
+    }
+
+    /** One pass for all deadlines, in place of a timer for each call. */
+    private void sweep(long now) {
+        List<Long> overdue = new ArrayList<>();
+        for (var entry : unanswered.entries()) {
+            if (entry.value().isTryOverdue(now)) {
+                overdue.add(entry.key());
+            }
+        }
+        overdue.forEach(tag -> requireNonNull(unanswered.remove(tag)).onNoAnswer(this, "did not answer"));
+        openCalls = unanswered.size();
+        for (Exchange oldest; (oldest = unsent.peek()) != null && oldest.isExpired(now); ) {
+            unsent.remove().expire();
+        }
+    }
+
+    private void connect() {
+        silentTicks = 0;
+        if (!closed) {
+            session = new Session(address, loop, this);
+            session.send(PING);
+        }
+    }
+
+    void close() {
+        loop.execute(() -> {
+            closed = true;
+            onBroken("closed");
+            flushDue.set(false);
+        });
+    }
+
+    String address() {
+        return address;
+    }
+
+    boolean isUp() {
+        return up;
+    }
+
+    /** Up, and heard from a moment ago. */
+    boolean isLively() {
+        return up && silentTicks <= 2 * TICKS_BEFORE_PING;
+    }
+
+    int openCalls() {
+        return openCalls;
+    }
+
+    /** Why it is not up. */
+    String problem() {
+        return problem;
+    }
+
+    boolean ownsCurrentThread() {
+        return loop.inEventLoop();
+    }
+}

@@ -1,0 +1,183 @@
+package io.landfall.client;
+
+import io.landfall.api.Action;
+import io.landfall.api.Entry;
+import io.landfall.api.PartOutcome;
+import io.landfall.api.Put;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.ReadResponse;
+import io.landfall.api.Reason;
+import io.landfall.api.Turn;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt of a {@code transact} function. Whatever it reads becomes a check, and reads the same ever after. */
+public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
+    private record Key(String collection, String key) {}
+
+    private final Attempts attempts;
+    private final int attempt;
+    private final Map<Key, Entry> seen = new HashMap<>(8);
+    private final List<ReadRequest> turns = new ArrayList<>(4);
+    private Outcome.@Nullable Lost refusal;
+
+    ReadingDraft(Attempts attempts) {
+        this.attempts = attempts;
+        this.attempt = attempts.number();
+    }
+
+    /** 1 for the first attempt of this name, then 2, and so on. */
+    public int attempt() {
+        return attempt;
+    }
+
+    /**
+     * Submits nothing, whatever else the function does before it returns. The outcome is then a loss with this
+     * message, unless an earlier call with the same name landed.
+     */
+    public void giveUp(String why) {
+        refuse(Reason.REASON_UNSPECIFIED, why);
+    }
+
+    private synchronized void refuse(Reason reason, String why) {
+        if (refusal == null) {
+            refusal = new Outcome.Lost(attempts.id(), List.of(), reason, false, "", why);
+        }
+    }
+
+    @Override
+    synchronized Draft expectAbsent(String collection, String key) {
+        Entry read = seen.get(new Key(collection, key));
+        if (read != null && read.getRevision() != 0) {
+            onContradiction(collection, key);
+        }
+        return super.expectAbsent(collection, key);
+    }
+
+    /** What was read already shows that an insert, or a check made by hand, cannot pass. */
+    @Override
+    synchronized void onContradiction(String collection, String key) {
+        Entry read = seen.get(new Key(collection, key));
+        if (read == null) {
+            super.onContradiction(collection, key);
+        } else {
+            refuse(
+                    read.getRevision() == 0 ? Reason.STALE : Reason.EXISTS,
+                    key + " in " + collection + " is at revision " + read.getRevision() + ".");
+        }
+    }
+
+    CompletableFuture<List<Entry>> fetch(String collection, List<String> keys, boolean mayWrite) {
+        ReadRequest.Builder builder = ReadRequest.newBuilder().setCollection(collection);
+        Turn turn = attempts.turn(mayWrite);
+        ReadRequest request;
+        synchronized (this) {
+            for (String key : keys) {
+                if (!seen.containsKey(new Key(collection, key)) && !overwrites(collection, key)) {
+                    builder.addKeys(key);
+                }
+            }
+            if (builder.getKeysCount() == 0 && !keys.isEmpty()) {
+                return CompletableFuture.completedFuture(view(collection, keys));
+            }
+            request = (turn == null ? builder : builder.setTurn(turn)).build();
+            if (turn != null) {
+                turns.add(request);
+            }
+        }
+        return attempts.read(request).thenApply(answer -> onRead(collection, keys, answer.getRead()));
+    }
+
+    private synchronized List<Entry> onRead(String collection, List<String> keys, ReadResponse response) {
+        if (attempts.checksWholeCollections()) {
+            expectCollection(collection, response.getRevision());
+        }
+        for (Entry entry : response.getEntriesList()) {
+            boolean isNew = seen.putIfAbsent(new Key(collection, entry.getKey()), entry) == null;
+            if (isNew && !attempts.checksWholeCollections()) {
+                expect(collection, entry.getKey(), entry.getRevision());
+            }
+        }
+        return view(collection, keys);
+    }
+
+    private boolean overwrites(String collection, String key) {
+        Action action = actionOn(collection, key);
+        return action != null && !action.hasAdd();
+    }
+
+    private List<Entry> view(String collection, List<String> keys) {
+        List<Entry> entries = new ArrayList<>(keys.size());
+        for (String key : keys) {
+            entries.add(view(seen.get(new Key(collection, key)), key, actionOn(collection, key)));
+        }
+        return entries;
+    }
+
+    /** The stored entry with this attempt's own action applied. */
+    private static Entry view(@Nullable Entry stored, String key, @Nullable Action own) {
+        if (stored != null && own == null) {
+            return stored;
+        }
+        Entry.Builder entry = stored == null ? Entry.newBuilder().setKey(key) : stored.toBuilder();
+        if (own == null || own.hasDelete()) {
+            return entry.clearValue().build();
+        }
+        if (own.hasAdd()) {
+            return entry.setInt(Math.addExact(asInt(entry.build()), own.getAdd().getDelta()))
+                    .build();
+        }
+        Put put = own.getPut();
+        return switch (put.getValueCase()) {
+            case TEXT -> entry.setText(put.getText()).build();
+            case BYTES -> entry.setBytes(put.getBytes()).build();
+            case INT, VALUE_NOT_SET -> entry.setInt(put.getInt()).build();
+        };
+    }
+
+    static long asInt(Entry entry) {
+        if (entry.hasText() || entry.hasBytes()) {
+            throw new IllegalStateException(entry.getKey() + " does not hold an integer.");
+        }
+        return entry.getInt();
+    }
+
+    /** Why there is nothing to submit, or null if there is. */
+    synchronized Outcome.@Nullable Lost refusal() {
+        if (isEmpty()) {
+            giveUp("The function neither read nor wrote anything.");
+        }
+        return refusal;
+    }
+
+    /** Whether the loss was an insert of a key that the function never read, and so would only insert again. */
+    synchronized boolean insertedBlindly(Outcome.Lost loss) {
+        for (PartOutcome part : loss.parts()) {
+            if (part.getReason() == Reason.EXISTS && !seen.containsKey(new Key(part.getCollection(), part.getKey()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether the function read every key that it lost, so that it can wait its turn on them. */
+    synchronized boolean readWhatItLost(Outcome.Lost loss) {
+        for (PartOutcome part : loss.parts()) {
+            if (part.getReason() == Reason.BUSY && !seen.containsKey(new Key(part.getCollection(), part.getKey()))) {
+                return false;
+            }
+        }
+        return !seen.isEmpty();
+    }
+
+    /** The reads that took a turn. Each is returned once. */
+    synchronized List<ReadRequest> takeTurns() {
+        List<ReadRequest> taken = List.copyOf(turns);
+        turns.clear();
+        return taken;
+    }
+}

@@ -1,0 +1,127 @@
+package io.landfall.client;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a client behaves. Immutable: start from {@link #defaults()}, and each {@code with} method returns a copy.
+ *
+ * <p>The naive design is {@code withChecks(WHOLE_COLLECTION).withHold(ZERO).withTurns(NEVER)}.
+ */
+public final class Settings implements Cloneable {
+    /** When a read inside {@code transact} waits its turn on its keys, so that it gets them next. */
+    public enum Turns {
+        NEVER,
+        ON_RETRY,
+        ALWAYS
+    }
+
+    /** What a read inside {@code transact} makes the transaction depend on. */
+    public enum Checks {
+        PER_KEY,
+        WHOLE_COLLECTION
+    }
+
+    Duration deadline = Duration.ofSeconds(30);
+    Turns turns = Turns.ALWAYS;
+    Checks checks = Checks.PER_KEY;
+
+    @Nullable
+    Duration hold;
+
+    @Nullable
+    Duration timeout;
+
+    boolean waitOutOverload = true;
+    int maxOpenCalls = 200_000;
+    int streamsPerNode = 1;
+    Duration linger = Duration.ofNanos(200_000);
+
+    private Settings() {}
+
+    public static Settings defaults() {
+        return new Settings();
+    }
+
+    /** How long a call, or a whole {@code transact}, keeps trying. 30 s by default. */
+    public Settings withDeadline(Duration deadline) {
+        Settings copy = clone();
+        copy.deadline = deadline;
+        return copy;
+    }
+
+    /** {@code ALWAYS} by default. */
+    public Settings withTurns(Turns turns) {
+        Settings copy = clone();
+        copy.turns = turns;
+        return copy;
+    }
+
+    /** {@code PER_KEY} by default. */
+    public Settings withChecks(Checks checks) {
+        Settings copy = clone();
+        copy.checks = checks;
+        return copy;
+    }
+
+    /** How long a part that {@code transact} staged is safe from rivals. By default the cluster decides. */
+    public Settings withHold(Duration hold) {
+        Settings copy = clone();
+        copy.hold = hold;
+        return copy;
+    }
+
+    /** How long one attempt of {@code transact} may take to stage its parts. By default the cluster decides. */
+    public Settings withTimeout(Duration timeout) {
+        Settings copy = clone();
+        copy.timeout = timeout;
+        return copy;
+    }
+
+    /**
+     * By default a call that an overloaded node refuses is sent again when the node says. With {@code false} it fails
+     * with {@code RESOURCE_EXHAUSTED}, unless an earlier copy of it may have got through.
+     */
+    public Settings withWaitOutOverload(boolean waitOutOverload) {
+        Settings copy = clone();
+        copy.waitOutOverload = waitOutOverload;
+        return copy;
+    }
+
+    /** Bounds memory: further calls fail with {@code RESOURCE_EXHAUSTED}. 200,000 by default. */
+    public Settings withMaxOpenCalls(int maxOpenCalls) {
+        Settings copy = clone();
+        copy.maxOpenCalls = positive(maxOpenCalls);
+        return copy;
+    }
+
+    /** Each stream has its own connection. 1 by default. */
+    public Settings withStreamsPerNode(int streamsPerNode) {
+        Settings copy = clone();
+        copy.streamsPerNode = positive(streamsPerNode);
+        return copy;
+    }
+
+    /** The least time between two messages on a stream, so that a busy one fills them. 0.2 ms by default. */
+    public Settings withLinger(Duration linger) {
+        Settings copy = clone();
+        copy.linger = linger;
+        return copy;
+    }
+
+    private static int positive(int value) {
+        if (value < 1) {
+            throw new IllegalArgumentException("Must be at least 1, but was " + value + ".");
+        }
+        return value;
+    }
+
+    @Override
+    protected Settings clone() {
+        try {
+            return (Settings) super.clone();
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.landfall.client;
+
+import io.landfall.api.Entry;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a blocking {@code transact} function reads and writes through. The writes land only if every key that was read
+ * is still unchanged. Reads see the function's own writes.
+ */
+public final class Tx extends ReadingDraft {
+    Tx(Attempts attempts) {
+        super(attempts);
+    }
+
+    /** Reads a key that the function may write. An absent key has revision 0 and no value. */
+    public Entry read(String collection, String key) {
+        return read(collection, List.of(key)).get(0);
+    }
+
+    /** Reads several keys in one call. */
+    public List<Entry> read(String collection, List<String> keys) {
+        return Landfall.await(fetch(collection, keys, true));
+    }
+
+    /** An absent key is 0. Throws if the key holds text or bytes. */
+    public long readInt(String collection, String key) {
+        return asInt(read(collection, key));
+    }
+
+    /** Empty if the key is absent. Throws if it holds an integer or bytes. */
+    public Optional<String> readText(String collection, String key) {
+        Entry entry = read(collection, key);
+        if (entry.hasInt() || entry.hasBytes()) {
+            throw new IllegalStateException(key + " does not hold text.");
+        }
+        return entry.hasText() ? Optional.of(entry.getText()) : Optional.empty();
+    }
+
+    public boolean exists(String collection, String key) {
+        return read(collection, key).getValueCase() != Entry.ValueCase.VALUE_NOT_SET;
+    }
+
+    /** Reads a key that the function depends on but will not write, without queueing behind others who do the same. */
+    public Entry check(String collection, String key) {
+        return Landfall.await(fetch(collection, List.of(key), false)).get(0);
+    }
+}
