@@ -1,0 +1,279 @@
+package io.landfall.replication.log;
+
+import io.landfall.replication.log.PositionNote.Mark;
+import io.landfall.replication.loop.Halt;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// The [SharedLog] as a row of [Segment] files.
+///
+/// One batch at a time is written, synced, noted and reported, while the next gathers. Each of those steps is its own
+/// task, so that a simulation can crash between them. Every run starts a new segment, which cuts off a torn tail.
+public final class FileSharedLog implements SharedLog {
+    private static final Logger LOG = LoggerFactory.getLogger(FileSharedLog.class);
+    private static final int SEGMENT_BYTES = 64 << 20;
+    private static final int MAX_BATCH_BYTES = 8 << 20;
+
+    /// Where the log's slow work runs.
+    public interface Workers {
+        /// Runs one task at a time.
+        Executor writer();
+
+        /// For reading and trimming.
+        Executor background();
+
+        /// Waits for running tasks, and drops those that come later.
+        default void stop() {}
+    }
+
+    private record Append(ByteBuf block, LongConsumer durable) {}
+
+    private record Written(long position, LongConsumer durable) {}
+
+    private interface DiskWork {
+        void run() throws IOException;
+    }
+
+    private final Disk disk;
+    private final Segments segments;
+    private final PositionNote note;
+    private final Workers workers;
+    private final RandomGenerator salts;
+    private final int segmentBytes;
+
+    // Guarded by this.
+    private final Queue<Append> waiting = new ArrayDeque<>();
+    private boolean writing;
+    private boolean vouched;
+    private boolean closed;
+    private volatile Mark durable = new Mark(0, 0, 0);
+
+    // Used only by the writer, once replay has set them.
+    private @Nullable Segment tail;
+    private long writtenEnd;
+    private long writtenHistory;
+    private ByteBuffer batch = ByteBuffer.allocate(0);
+
+    /// The log of a real node, in a folder of its own that is made if need be.
+    public static FileSharedLog open(Path folder, String cluster, int node) throws IOException {
+        Disk disk = new RealDisk(folder);
+        PositionNote note = SharedMemoryNote.open(cluster, node);
+        return new FileSharedLog(disk, note, new LogThreads(), new SecureRandom(), SEGMENT_BYTES);
+    }
+
+    public FileSharedLog(Disk disk, PositionNote note, Workers workers, RandomGenerator salts, int segmentBytes) {
+        this.disk = disk;
+        this.segments = new Segments(disk);
+        this.note = note;
+        this.workers = workers;
+        this.salts = salts;
+        this.segmentBytes = segmentBytes;
+    }
+
+    @Override
+    public Condition replay(BlockReader reader) {
+        try {
+            Replay.Result found = new Replay(segments, note.read(), reader).run();
+            if (found.condition() != Condition.CURRENT) {
+                // This run will not keep the note up, and a stale one could vouch for an old copy.
+                note.write(null);
+            }
+            if (found.condition() == Condition.DAMAGED) {
+                LOG.warn(
+                        "The log in {} is damaged; it is read up to position {}. Peers will restore the rest.",
+                        disk,
+                        found.end());
+                segments.setAside(found.unusable());
+            }
+            writtenEnd = found.end();
+            writtenHistory = found.history();
+            startSegment();
+            synchronized (this) {
+                vouched = found.condition() == Condition.CURRENT;
+                publish(new Mark(segments.firstBase(), writtenEnd, writtenHistory));
+            }
+            return found.condition();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot open the log in " + disk + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void append(ByteBuf block, LongConsumer durable) {
+        synchronized (this) {
+            if (closed) {
+                block.release();
+                return;
+            }
+            waiting.add(new Append(block, durable));
+            if (writing) {
+                return;
+            }
+            writing = true;
+        }
+        run(workers.writer(), this::writeBatch);
+    }
+
+    private void writeBatch() throws IOException {
+        List<Append> appends = takeBatch();
+        if (appends.isEmpty()) {
+            return;
+        }
+        if (writtenEnd - Objects.requireNonNull(tail).base() >= segmentBytes) {
+            startSegment();
+        }
+        Segment segment = Objects.requireNonNull(tail);
+        List<Written> written = new ArrayList<>(appends.size());
+        for (Append append : appends) {
+            written.add(new Written(writtenEnd + batch.position(), append.durable));
+            makeRoom(Segment.BLOCK_HEADER_BYTES + append.block.readableBytes());
+            writtenHistory = Segment.extend(writtenHistory, segment.encode(batch, writtenEnd, append.block));
+            append.block.release();
+        }
+        segment.file().write(writtenEnd - segment.base(), batch.flip());
+        writtenEnd += batch.limit();
+        batch.clear();
+        run(workers.writer(), () -> {
+            segment.file().sync();
+            run(workers.writer(), () -> report(written));
+        });
+    }
+
+    private synchronized List<Append> takeBatch() {
+        List<Append> appends = new ArrayList<>(waiting.size());
+        long bytes = 0;
+        while (!waiting.isEmpty() && bytes < MAX_BATCH_BYTES) {
+            appends.add(waiting.remove());
+            bytes += appends.getLast().block.readableBytes();
+        }
+        writing = !appends.isEmpty();
+        return appends;
+    }
+
+    private void makeRoom(int bytes) {
+        if (batch.remaining() < bytes) {
+            batch = ByteBuffer.allocate(2 * batch.position() + bytes).put(batch.flip());
+        }
+    }
+
+    private void report(List<Written> written) throws IOException {
+        synchronized (this) {
+            if (closed) {
+                return;
+            }
+            publish(new Mark(durable.start(), writtenEnd, writtenHistory));
+        }
+        for (Written block : written) {
+            block.durable.accept(block.position);
+        }
+        writeBatch();
+    }
+
+    private void startSegment() throws IOException {
+        tail = segments.add(writtenEnd, salts.nextLong(), writtenHistory);
+        writtenEnd += Segment.HEADER_BYTES;
+        writtenHistory = tail.historyAtStart();
+    }
+
+    private synchronized void publish(Mark mark) {
+        if (vouched && !closed) {
+            note.write(mark);
+        }
+        durable = mark;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> read(long position) {
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        workers.background().execute(() -> {
+            try {
+                Segment segment = segments.holding(position);
+                if (segment == null || position >= end()) {
+                    throw new IOException("position " + position + " is not in the log");
+                }
+                result.complete(segment.readBlock(position));
+            } catch (IOException e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public long start() {
+        return durable.start() + Segment.HEADER_BYTES;
+    }
+
+    @Override
+    public long end() {
+        return durable.end();
+    }
+
+    @Override
+    public synchronized void trim(long position) {
+        // Stops short of the end, so that the noted end always lies in a segment that is kept.
+        Segment keep = segments.holding(Math.min(position, end() - 1));
+        if (keep != null && keep.base() > durable.start()) {
+            publish(new Mark(keep.base(), durable.end(), durable.history()));
+            run(workers.background(), () -> segments.removeBefore(keep.base()));
+        }
+    }
+
+    @Override
+    public synchronized void vouch() {
+        vouched = true;
+        publish(durable);
+    }
+
+    /// Blocks that are not yet durable are dropped, as in a crash.
+    @Override
+    public void close() {
+        synchronized (this) {
+            if (closed) {
+                return;
+            }
+            closed = true;
+            waiting.forEach(append -> append.block.release());
+            waiting.clear();
+        }
+        workers.stop();
+        note.close();
+        try {
+            segments.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /// After a failed write or fsync nobody knows what the file holds, so trying again could lose data.
+    private void run(Executor executor, DiskWork work) {
+        executor.execute(() -> {
+            try {
+                work.run();
+            } catch (IOException e) {
+                throw Halt.because(
+                        "cannot write the log in " + disk + " (" + e.getMessage()
+                                + "). Free some space or replace the disk, then start the node again",
+                        e);
+            } catch (RuntimeException | Error e) {
+                throw Halt.because("the log's writer failed. This is a bug; restart the node", e);
+            }
+        });
+    }
+}

@@ -1,0 +1,110 @@
+package io.landfall.replication.log;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/// A folder of the file system.
+final class RealDisk implements Disk {
+    /// The JDK copies each transfer through a native buffer of the same size, and keeps that buffer.
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+    private final Path folder;
+
+    RealDisk(Path folder) throws IOException {
+        this.folder = Files.createDirectories(folder).toAbsolutePath();
+        sync(this.folder.resolve(".."));
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.map(file -> file.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public File open(String name) throws IOException {
+        return new RealFile(FileChannel.open(folder.resolve(name), CREATE, READ, WRITE));
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.deleteIfExists(folder.resolve(name));
+    }
+
+    @Override
+    public void syncFolder() throws IOException {
+        sync(folder);
+    }
+
+    @Override
+    public String toString() {
+        return folder.toString();
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private record RealFile(FileChannel channel) implements File {
+        @Override
+        public long size() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer into) throws IOException {
+            long at = offset;
+            while (into.hasRemaining()) {
+                int count = channel.read(nextPiece(into), at);
+                if (count < 0) {
+                    throw new EOFException("the file ends at " + at);
+                }
+                into.position(into.position() + count);
+                at += count;
+            }
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer bytes) throws IOException {
+            long at = offset;
+            while (bytes.hasRemaining()) {
+                int count = channel.write(nextPiece(bytes), at);
+                bytes.position(bytes.position() + count);
+                at += count;
+            }
+        }
+
+        private static ByteBuffer nextPiece(ByteBuffer buffer) {
+            return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.landfall.replication.log;
+
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/// The log's files. One thread adds at the end while another removes from the start.
+///
+/// A file gets a segment's name only once its header is durable, so a bad header is always damage. Trimmed files are
+/// kept as spares and written over, because syncing a file that does not grow leaves the file system's journal alone.
+final class Segments {
+    private static final int MAX_SPARES = 8;
+    private static final Pattern SEGMENT_NAME = Pattern.compile("[0-3][0-9a-f]{15}\\.log");
+    private static final String SPARE = ".spare";
+    private static final String DAMAGED = ".damaged";
+
+    private final Disk disk;
+    private final NavigableMap<Long, Segment> byBase = new ConcurrentSkipListMap<>();
+    private final Queue<String> spares = new ConcurrentLinkedQueue<>();
+
+    Segments(Disk disk) {
+        this.disk = disk;
+    }
+
+    /// Returns the base of each segment on the disk, in order, and clears away the spares of earlier runs.
+    List<Long> find() throws IOException {
+        List<String> names = disk.list();
+        for (String name : names) {
+            if (name.endsWith(SPARE)) {
+                disk.delete(name);
+            }
+        }
+        return names.stream()
+                .filter(SEGMENT_NAME.asMatchPredicate())
+                .map(name -> Long.parseLong(name.substring(0, 16), 16))
+                .toList();
+    }
+
+    /// Opens a segment that was found, or returns null if its header is damaged.
+    @Nullable
+    Segment open(long base) throws IOException {
+        Disk.File file = disk.open(name(base));
+        Segment segment = Segment.readHeader(file, base);
+        if (segment == null) {
+            file.close();
+        } else {
+            byBase.put(base, segment);
+        }
+        return segment;
+    }
+
+    /// Takes segments out of the log, and keeps them for inspection in place of any set aside before.
+    void setAside(List<Long> bases) throws IOException {
+        for (String name : disk.list()) {
+            if (name.endsWith(DAMAGED)) {
+                disk.delete(name);
+            }
+        }
+        for (long base : bases.reversed()) {
+            Segment opened = byBase.remove(base);
+            if (opened != null) {
+                opened.file().close();
+            }
+            disk.rename(name(base), name(base) + DAMAGED);
+            disk.syncFolder();
+        }
+    }
+
+    /// Durably starts a segment. All before `base` must be durable already.
+    Segment add(long base, long salt, long historyBefore) throws IOException {
+        String spare = spares.poll();
+        String draft = spare == null ? "new" + SPARE : spare;
+        Segment segment = new Segment(disk.open(draft), base, salt, historyBefore);
+        segment.writeHeader();
+        segment.file().sync();
+        disk.rename(draft, name(base));
+        disk.syncFolder();
+        byBase.put(base, segment);
+        return segment;
+    }
+
+    /// Removes the segments that begin before `base`, oldest first, so that power loss leaves no gap.
+    synchronized void removeBefore(long base) throws IOException {
+        for (Segment segment : List.copyOf(byBase.headMap(base).values())) {
+            byBase.remove(segment.base());
+            segment.file().close();
+            String name = name(segment.base());
+            if (spares.size() < MAX_SPARES) {
+                disk.rename(name, name + SPARE);
+                disk.syncFolder();
+                spares.add(name + SPARE);
+            } else {
+                disk.delete(name);
+                disk.syncFolder();
+            }
+        }
+    }
+
+    @Nullable
+    Segment holding(long position) {
+        Map.Entry<Long, Segment> entry = byBase.floorEntry(position);
+        return entry == null ? null : entry.getValue();
+    }
+
+    long firstBase() {
+        return byBase.firstKey();
+    }
+
+    void close() throws IOException {
+        for (Segment segment : byBase.values()) {
+            segment.file().close();
+        }
+    }
+
+    private static String name(long base) {
+        return HexFormat.of().toHexDigits(base) + ".log";
+    }
+}

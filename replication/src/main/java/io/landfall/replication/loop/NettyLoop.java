@@ -1,0 +1,180 @@
+package io.landfall.replication.loop;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/// A [Loop] on one of Netty's threads, which reads sockets between turns.
+public final class NettyLoop implements Loop {
+    /// After this long a turn puts off its remaining tasks, so that its messages leave and sockets are read.
+    private static final long TURN_NANOS = 2_000_000;
+
+    private static final int TASKS_PER_CLOCK_READ = 16;
+
+    private record Timer(long dueNanos, long sequence, Runnable task) implements Comparable<Timer> {
+        @Override
+        public int compareTo(Timer other) {
+            return dueNanos != other.dueNanos
+                    ? Long.compare(dueNanos, other.dueNanos)
+                    : Long.compare(sequence, other.sequence);
+        }
+    }
+
+    private final int index;
+    private final EventLoop thread;
+    private final Runnable turn = this::turn;
+
+    private final Queue<Runnable> fromOtherThreads = new ConcurrentLinkedQueue<>();
+    /// Set while a turn is running or on its way, so that most tasks need not wake the thread.
+    private final AtomicBoolean awake = new AtomicBoolean();
+
+    private final Queue<Runnable> ready = new ArrayDeque<>();
+    private final Queue<Runnable> after = new ArrayDeque<>();
+    private final Queue<Runnable> last = new ArrayDeque<>();
+
+    private final Queue<Timer> timers = new PriorityQueue<>();
+    private long timersMade;
+    /// Netty holds one timer, for the earliest of ours.
+    private @Nullable Future<?> alarm;
+
+    private long alarmNanos;
+
+    NettyLoop(int index, EventLoop thread) {
+        this.index = index;
+        this.thread = thread;
+    }
+
+    public EventLoop eventLoop() {
+        return thread;
+    }
+
+    @Override
+    public int index() {
+        return index;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        (thread.inEventLoop() ? ready : fromOtherThreads).add(task);
+        wake();
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        requireOwnThread();
+        timers.add(new Timer(nanoTime() + Math.min(delayNanos, Long.MAX_VALUE / 2), timersMade++, task));
+        wake();
+    }
+
+    @Override
+    public void afterTurn(Runnable task) {
+        requireOwnThread();
+        after.add(task);
+        wake();
+    }
+
+    /// Runs the task as the last thing in this turn, after those of [#afterTurn]. For writing to sockets.
+    public void atTurnEnd(Runnable task) {
+        requireOwnThread();
+        last.add(task);
+        wake();
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    private void requireOwnThread() {
+        if (!thread.inEventLoop()) {
+            throw new IllegalStateException("called from " + Thread.currentThread() + ", not from loop " + index);
+        }
+    }
+
+    private void wake() {
+        if (!awake.get() && awake.compareAndSet(false, true)) {
+            try {
+                thread.execute(turn);
+            } catch (RejectedExecutionException closed) {
+                fromOtherThreads.clear();
+            }
+        }
+    }
+
+    private void turn() {
+        if (thread.isShuttingDown()) {
+            return;
+        }
+        try {
+            long start = nanoTime();
+            collect(start);
+            do {
+                runReady(start + TURN_NANOS);
+                runPresent(after);
+            } while (!(ready.isEmpty() && after.isEmpty()) && nanoTime() - start < TURN_NANOS);
+            runPresent(last);
+            rest();
+        } catch (Throwable failure) {
+            throw Halt.because("a task on loop " + index + " failed. This is a bug; restart the node", failure);
+        }
+    }
+
+    private void collect(long now) {
+        for (Runnable task = fromOtherThreads.poll(); task != null; task = fromOtherThreads.poll()) {
+            ready.add(task);
+        }
+        for (Timer timer = timers.peek(); timer != null && timer.dueNanos <= now; timer = timers.peek()) {
+            ready.add(timers.remove().task);
+        }
+    }
+
+    private void runReady(long deadlineNanos) {
+        for (int count = 1; !ready.isEmpty(); count++) {
+            ready.remove().run();
+            if (count % TASKS_PER_CLOCK_READ == 0 && nanoTime() > deadlineNanos) {
+                return;
+            }
+        }
+    }
+
+    private static void runPresent(Queue<Runnable> tasks) {
+        for (int left = tasks.size(); left > 0; left--) {
+            tasks.remove().run();
+        }
+    }
+
+    private void rest() {
+        awake.set(false);
+        if (ready.isEmpty() && after.isEmpty() && last.isEmpty() && fromOtherThreads.isEmpty()) {
+            setAlarm();
+        } else if (awake.compareAndSet(false, true)) {
+            // Netty would run a plain task at once. It looks at its sockets before it looks at its timers.
+            var _ = thread.schedule(turn, 0, NANOSECONDS);
+        }
+    }
+
+    private void setAlarm() {
+        Timer first = timers.peek();
+        if (first == null || (alarm != null && alarmNanos <= first.dueNanos)) {
+            return;
+        }
+        if (alarm != null) {
+            alarm.cancel(false);
+        }
+        alarmNanos = first.dueNanos;
+        alarm = thread.schedule(this::onAlarm, alarmNanos - nanoTime(), NANOSECONDS);
+    }
+
+    private void onAlarm() {
+        alarm = null;
+        wake();
+    }
+}

@@ -1,0 +1,26 @@
+package io.landfall.replication.net;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Logs trouble with peers. They retry many times a second, so each line appears once in a while, and only a few do.
+final class Complaints {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+    private static final long PERIOD_NANOS = 30_000_000_000L;
+    private static final int MAX_PER_PERIOD = 20;
+
+    private final Set<String> logged = new HashSet<>();
+    private long periodStartNanos = System.nanoTime();
+
+    synchronized void log(String problem) {
+        if (System.nanoTime() - periodStartNanos > PERIOD_NANOS) {
+            periodStartNanos = System.nanoTime();
+            logged.clear();
+        }
+        if (logged.size() < MAX_PER_PERIOD && logged.add(problem)) {
+            LOG.warn("{}", problem);
+        }
+    }
+}

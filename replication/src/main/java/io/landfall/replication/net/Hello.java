@@ -1,0 +1,76 @@
+package io.landfall.replication.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+
+/// The first frame on a connection. The sender waits for the [Reply] before it sends more.
+///
+/// @param address where the sender listens
+/// @param to the node that the sender expects to have reached
+/// @param loop the sender's loop
+/// @param introduction what an empty node needs in order to become node `to`
+record Hello(String cluster, int from, String address, int to, int loop, byte[] introduction) {
+    static final int MAX_BYTES = 1 << 20;
+    static final int WIRE_VERSION = 1;
+
+    private static final int MAGIC = 0x4c4e4446; // "LNDF"
+
+    /// The single bytes that travel back. `WELCOME` is repeated now and then, as a sign of life.
+    enum Reply {
+        WELCOME("it is listening"),
+        NO_IDENTITY("it belongs to no cluster yet"),
+        OTHER_VERSION("it speaks another wire version. Run compatible releases on all nodes"),
+        OTHER_CLUSTER("it belongs to another cluster. Check its --peer address and its data folder"),
+        OTHER_NODE("it is another node of this cluster. Check its --peer address and its data folder");
+
+        final String meaning;
+
+        Reply(String meaning) {
+            this.meaning = meaning;
+        }
+    }
+
+    void write(ByteBuf out) {
+        out.writeInt(MAGIC).writeInt(WIRE_VERSION).writeInt(from).writeInt(to).writeInt(loop);
+        writeBytes(out, cluster.getBytes(UTF_8));
+        writeBytes(out, address.getBytes(UTF_8));
+        writeBytes(out, introduction);
+    }
+
+    /// Reads the part that is the same in every version.
+    static int readVersion(ByteBuf in) {
+        if (in.readInt() != MAGIC) {
+            throw new CorruptedFrameException("it is not a Landfall node");
+        }
+        return in.readInt();
+    }
+
+    /// Reads what follows the version.
+    static Hello read(ByteBuf in) {
+        int from = in.readInt();
+        int to = in.readInt();
+        int loop = in.readInt();
+        if (from < 0 || to < 0) {
+            throw new CorruptedFrameException("its hello names a negative node");
+        }
+        String cluster = new String(readBytes(in), UTF_8);
+        String address = new String(readBytes(in), UTF_8);
+        return new Hello(cluster, from, address, to, loop, readBytes(in));
+    }
+
+    private static void writeBytes(ByteBuf out, byte[] bytes) {
+        out.writeInt(bytes.length).writeBytes(bytes);
+    }
+
+    private static byte[] readBytes(ByteBuf in) {
+        int length = in.readInt();
+        if (length < 0 || length > in.readableBytes()) {
+            throw new CorruptedFrameException("its hello is cut short");
+        }
+        byte[] bytes = new byte[length];
+        in.readBytes(bytes);
+        return bytes;
+    }
+}

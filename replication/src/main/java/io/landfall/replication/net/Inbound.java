@@ -1,0 +1,124 @@
+package io.landfall.replication.net;
+
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Hello.Reply;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// The receiving end of a connection. Anything malformed closes it, and harms nothing else.
+final class Inbound extends ByteToMessageDecoder {
+    private static final long SIGN_OF_LIFE_NANOS = 500_000_000;
+
+    /// What a connection needs of its node.
+    interface Host {
+        Reply admit(Hello hello);
+
+        /// Moves the connection to the loop that matches the sender's, and calls back there.
+        void move(Channel connection, int senderLoop, Consumer<Loop> moved);
+
+        void complain(String problem);
+    }
+
+    private enum State {
+        AWAITING_HELLO,
+        MOVING,
+        OPEN,
+        CLOSED
+    }
+
+    private final Host host;
+    private final Dispatcher dispatcher;
+    private State state = State.AWAITING_HELLO;
+    private @Nullable Loop loop;
+    private int sender;
+    private long repliedNanos;
+
+    Inbound(Host host, Dispatcher dispatcher) {
+        this.host = host;
+        this.dispatcher = dispatcher;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf stream, List<Object> unused) {
+        switch (state) {
+            case AWAITING_HELLO -> readHello(context, stream);
+            case MOVING -> throw new IllegalStateException("it sent more before it was welcomed");
+            case OPEN -> readMessages(context, stream);
+            case CLOSED -> stream.skipBytes(stream.readableBytes());
+        }
+    }
+
+    private void readHello(ChannelHandlerContext context, ByteBuf stream) {
+        ByteBuf body = Frames.readBody(stream, Hello.MAX_BYTES);
+        if (body == null) {
+            return;
+        }
+        int version = Hello.readVersion(body);
+        if (version != Hello.WIRE_VERSION) {
+            host.complain("Refused a peer with wire version " + version + "; this node has " + Hello.WIRE_VERSION);
+            refuse(context, Reply.OTHER_VERSION);
+            return;
+        }
+        Hello hello = Hello.read(body);
+        Reply verdict = host.admit(hello);
+        if (verdict != Reply.WELCOME) {
+            refuse(context, verdict);
+            return;
+        }
+        state = State.MOVING;
+        sender = hello.from();
+        host.move(context.channel(), hello.loop(), home -> {
+            if (state == State.MOVING) {
+                state = State.OPEN;
+                loop = home;
+                signOfLife(context, home.nanoTime());
+            }
+        });
+    }
+
+    private void readMessages(ChannelHandlerContext context, ByteBuf stream) {
+        Loop here = Objects.requireNonNull(loop);
+        long now = here.nanoTime();
+        if (now - repliedNanos > SIGN_OF_LIFE_NANOS) {
+            signOfLife(context, now);
+        }
+        ByteBuf body = Frames.readBody(stream, Frames.MAX_BODY_BYTES);
+        if (body != null) {
+            dispatcher.dispatch(here, sender, body);
+        }
+    }
+
+    private void signOfLife(ChannelHandlerContext context, long now) {
+        repliedNanos = now;
+        if (context.channel().isWritable()) {
+            var _ = context.writeAndFlush(encode(context, Reply.WELCOME));
+        }
+    }
+
+    private void refuse(ChannelHandlerContext context, Reply reply) {
+        state = State.CLOSED;
+        context.writeAndFlush(encode(context, reply)).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private static ByteBuf encode(ChannelHandlerContext context, Reply reply) {
+        return context.alloc().buffer(1).writeByte(reply.ordinal());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (state != State.CLOSED && !(cause instanceof IOException)) {
+            host.complain("Closed a connection to the peer port from "
+                    + context.channel().remoteAddress() + ": " + cause);
+        }
+        state = State.CLOSED;
+        var _ = context.close();
+    }
+}

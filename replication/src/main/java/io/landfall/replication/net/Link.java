@@ -1,0 +1,216 @@
+package io.landfall.replication.net;
+
+import io.landfall.replication.loop.NettyLoop;
+import io.landfall.replication.net.Hello.Reply;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/// One loop's connection to one peer. It opens when there is something to send. Used only on that loop.
+final class Link implements Outbox.Route {
+    /// Beyond this much unsent, messages are dropped.
+    private static final int MAX_UNSENT_BYTES = 16 << 20;
+
+    private static final long MIN_BACKOFF_NANOS = 10_000_000;
+    private static final long MAX_BACKOFF_NANOS = 200_000_000;
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    /// Silence is counted in pings rather than in time, so that a pause of this process blames nobody.
+    private static final long PING_NANOS = 1_000_000_000;
+
+    private static final int MAX_UNANSWERED_PINGS = 3;
+    private static final int MAX_IDLE_PINGS = 120;
+
+    private final NettyNetwork network;
+    private final NettyLoop loop;
+    private final int peer;
+    private final Bootstrap bootstrap;
+
+    /// Frames that wait for the present attempt to connect. They are dropped if it fails.
+    private final Queue<ByteBuf> waiting = new ArrayDeque<>();
+
+    private long waitingBytes;
+    private @Nullable Connection connection;
+    private long backoffNanos;
+
+    Link(NettyNetwork network, NettyLoop loop, int peer, Class<? extends Channel> socketType) {
+        this.network = network;
+        this.loop = loop;
+        this.peer = peer;
+        this.bootstrap = new Bootstrap()
+                .group(loop.eventLoop())
+                .channel(socketType)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(
+                        ChannelOption.WRITE_BUFFER_WATER_MARK,
+                        new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
+    }
+
+    @Override
+    public boolean hasRoom() {
+        Channel open = connection == null ? null : connection.welcomed;
+        return open != null ? open.isWritable() : waitingBytes < MAX_UNSENT_BYTES;
+    }
+
+    @Override
+    public void carry(ByteBuf frame) {
+        Frames.seal(frame);
+        long delayNanos = network.faults().delayNanos(peer);
+        if (delayNanos == 0) {
+            write(frame);
+        } else {
+            loop.schedule(delayNanos, () -> write(frame));
+        }
+    }
+
+    private void write(ByteBuf frame) {
+        if (connection == null) {
+            connection = new Connection();
+            loop.schedule(backoffNanos, connection::resolve);
+        }
+        connection.idlePings = 0;
+        if (connection.welcomed != null) {
+            send(connection.welcomed, frame);
+        } else {
+            waiting.add(frame);
+            waitingBytes += frame.capacity();
+        }
+    }
+
+    private static void send(Channel channel, ByteBuf frame) {
+        var _ = channel.writeAndFlush(frame, channel.voidPromise());
+    }
+
+    /// One attempt to connect, and the life of the connection if it succeeds.
+    private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+        private @Nullable Channel socket;
+        private @Nullable Channel welcomed;
+        private int unansweredPings;
+        private int idlePings;
+        private boolean ended;
+
+        void resolve() {
+            String address = network.addressOf(peer);
+            if (address == null) {
+                end();
+                return;
+            }
+            var _ = Addresses.resolve(address)
+                    .whenComplete((resolved, failure) -> loop.execute(() -> {
+                        if (failure == null) {
+                            connect(resolved);
+                        } else {
+                            network.complain(
+                                    "Cannot find node " + peer + " at " + address + ": " + failure.getMessage());
+                            end();
+                        }
+                    }));
+        }
+
+        private void connect(InetSocketAddress address) {
+            ChannelFuture attempt = bootstrap.clone().handler(this).connect(address);
+            socket = attempt.channel();
+            attempt.addListener(_ -> {
+                if (attempt.isSuccess()) {
+                    greet(attempt.channel());
+                } else if (attempt.cause() instanceof ConnectException failure
+                        && !(failure instanceof ConnectTimeoutException)) {
+                    peerHasGone();
+                } else {
+                    end();
+                }
+            });
+        }
+
+        private void greet(Channel channel) {
+            ByteBuf frame = Frames.begin(channel.alloc().buffer());
+            network.helloFor(peer, loop.index()).write(frame);
+            send(channel, Frames.seal(frame));
+            loop.schedule(PING_NANOS, this::ping);
+        }
+
+        private void ping() {
+            if (ended || ++unansweredPings > MAX_UNANSWERED_PINGS || ++idlePings > MAX_IDLE_PINGS) {
+                end();
+                return;
+            }
+            if (welcomed != null) {
+                send(welcomed, Frames.seal(Frames.begin(welcomed.alloc().buffer(Frames.HEADER_BYTES))));
+            }
+            loop.schedule(PING_NANOS, this::ping);
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf replies) {
+            if (ended || !replies.isReadable()) {
+                return;
+            }
+            int reply = replies.readUnsignedByte();
+            if (reply != Reply.WELCOME.ordinal()) {
+                refused(reply);
+                return;
+            }
+            unansweredPings = 0;
+            if (welcomed == null) {
+                welcomed = context.channel();
+                backoffNanos = 0;
+                waitingBytes = 0;
+                while (!waiting.isEmpty()) {
+                    send(context.channel(), waiting.remove());
+                }
+            }
+        }
+
+        private void refused(int reply) {
+            if (reply != Reply.NO_IDENTITY.ordinal()) {
+                String why = reply < Reply.values().length ? Reply.values()[reply].meaning : "it is not a peer port";
+                network.complain("Cannot use " + network.addressOf(peer) + " as node " + peer + ": " + why);
+            }
+            end();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            peerHasGone();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            peerHasGone();
+        }
+
+        private void peerHasGone() {
+            if (!ended) {
+                end();
+                network.disconnected(loop, peer);
+            }
+        }
+
+        private void end() {
+            if (ended) {
+                return;
+            }
+            ended = true;
+            connection = null;
+            backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+            waitingBytes = 0;
+            waiting.forEach(ByteBuf::release);
+            waiting.clear();
+            if (socket != null && socket.isRegistered()) {
+                var _ = socket.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+package io.landfall.replication.net;
+
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.loop.NettyLoop;
+import io.landfall.replication.loop.NettyLoops;
+import io.landfall.replication.net.Hello.Reply;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// The [Network] over TCP. Each loop has its own connection to each peer that it talks to, and a second one for
+/// catching up, so sending takes no lock. Nodes with equally many loops also receive without changing threads.
+///
+/// It listens before the node knows who it is, so that an empty node can learn that from its peers.
+public final class NettyNetwork implements Network, AutoCloseable {
+    /// Told of each hello that comes before [#identify]. Runs on a loop, so slow work belongs on another thread.
+    /// The peer keeps trying until it is let in.
+    public interface Invitations {
+        /// @param node who the peer expects this node to be
+        void invited(String cluster, int node, byte[] introduction);
+    }
+
+    private record Self(String cluster, int node, byte[] introduction) {}
+
+    private final NettyLoops loops;
+    private final Invitations invitations;
+    private final Dispatcher dispatcher;
+    private final LinkFaults faults = new LinkFaults();
+    private final Complaints complaints = new Complaints();
+    private final Map<Integer, String> addresses = new ConcurrentHashMap<>();
+    /// For each loop, and used only on it.
+    private final List<IntObjectMap<Outbox>> outboxes = new ArrayList<>();
+
+    private final ChannelFuture listening;
+    private final String address;
+    private volatile @Nullable Self self;
+    private volatile boolean closed;
+
+    /// Listens at HOST:PORT, which is also what peers are told. Port 0 picks a free one.
+    ///
+    /// @throws IOException if the address is taken or is not this machine's
+    public static NettyNetwork bind(NettyLoops loops, String address, Invitations invitations) throws IOException {
+        try {
+            return new NettyNetwork(loops, address, invitations);
+        } catch (IOException | RuntimeException e) {
+            throw new IOException(
+                    "Cannot listen for peers at " + address + " (" + e.getMessage()
+                            + "). Stop what is using it, or choose another --peer address.",
+                    e);
+        }
+    }
+
+    private NettyNetwork(NettyLoops loops, String address, Invitations invitations) throws IOException {
+        this.loops = loops;
+        this.invitations = invitations;
+        this.dispatcher = new Dispatcher(loops.loops());
+        for (int i = 0; i < loops.count(); i++) {
+            outboxes.add(new IntObjectHashMap<>());
+        }
+        this.listening = listen(loops, Addresses.resolveNow(address), new Doorway(), dispatcher);
+        int port = ((InetSocketAddress) listening.channel().localAddress()).getPort();
+        this.address = Addresses.host(address) + ":" + port;
+    }
+
+    private static ChannelFuture listen(NettyLoops loops, InetSocketAddress at, Inbound.Host host, Dispatcher to)
+            throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops.get(0).eventLoop())
+                .channel(loops.serverSocketType())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(4096, 16 << 10, 1 << 20))
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        channel.pipeline().addLast(new Inbound(host, to));
+                    }
+                })
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .bind(at)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(bound.cause().getMessage(), bound.cause());
+        }
+        return bound;
+    }
+
+    /// HOST:PORT, with the port that was bound.
+    public String address() {
+        return address;
+    }
+
+    /// Call once. Until then nothing is sent or received.
+    ///
+    /// @param introduction handed to the [Invitations] of any peer that turns out to be empty
+    public void identify(String cluster, int node, byte[] introduction) {
+        self = new Self(cluster, node, introduction.clone());
+    }
+
+    public LinkFaults faults() {
+        return faults;
+    }
+
+    @Override
+    public void send(Loop from, int toNode, Channel channel, int key, Consumer<ByteBuf> writer) {
+        Self me = self;
+        if (me == null || closed || toNode < 0 || (toNode != me.node && faults.isCut(toNode))) {
+            return;
+        }
+        IntObjectMap<Outbox> mine = outboxes.get(from.index());
+        int slot = 2 * toNode + (channel == Channel.CATCH_UP ? 1 : 0);
+        Outbox outbox = mine.get(slot);
+        if (outbox == null) {
+            NettyLoop loop = loops.get(from.index());
+            outbox = new Outbox(
+                    loop,
+                    toNode == me.node
+                            ? new ToSelf(loop, toNode, dispatcher)
+                            : new Link(this, loop, toNode, loops.socketType()));
+            mine.put(slot, outbox);
+        }
+        outbox.add(channel, key, writer);
+    }
+
+    @Override
+    public void listen(Channel channel, Receiver receiver) {
+        dispatcher.listen(channel, receiver);
+    }
+
+    @Override
+    public void locate(int node, String address) {
+        addresses.put(node, address);
+    }
+
+    /// Stops listening and sending. Open connections end with the loops.
+    @Override
+    public void close() {
+        closed = true;
+        if (listening.channel().isOpen()) {
+            listening.channel().close().awaitUninterruptibly();
+        }
+    }
+
+    @Nullable
+    String addressOf(int node) {
+        return addresses.get(node);
+    }
+
+    Hello helloFor(int peer, int loop) {
+        Self me = Objects.requireNonNull(self);
+        return new Hello(me.cluster, me.node, address, peer, loop, me.introduction);
+    }
+
+    void disconnected(Loop loop, int peer) {
+        if (!closed) {
+            loop.execute(() -> dispatcher.disconnected(peer));
+        }
+    }
+
+    void complain(String problem) {
+        complaints.log(problem);
+    }
+
+    private record ToSelf(Loop loop, int node, Dispatcher dispatcher) implements Outbox.Route {
+        @Override
+        public boolean hasRoom() {
+            return true;
+        }
+
+        @Override
+        public void carry(ByteBuf frame) {
+            loop.execute(() -> {
+                dispatcher.dispatch(loop, node, frame.skipBytes(Frames.HEADER_BYTES));
+                frame.release();
+            });
+        }
+    }
+
+    private final class Doorway implements Inbound.Host {
+        @Override
+        public Reply admit(Hello hello) {
+            if (self == null) {
+                invitations.invited(hello.cluster(), hello.to(), hello.introduction());
+            }
+            Self me = self;
+            if (me == null) {
+                return Reply.NO_IDENTITY;
+            }
+            if (!me.cluster.equals(hello.cluster()) || me.node != hello.to() || me.node == hello.from()) {
+                complain("Refused node %d of cluster %s at %s: it wants node %d, and this is node %d of cluster %s"
+                        .formatted(hello.from(), hello.cluster(), hello.address(), hello.to(), me.node, me.cluster));
+                return me.cluster.equals(hello.cluster()) ? Reply.OTHER_NODE : Reply.OTHER_CLUSTER;
+            }
+            locate(hello.from(), hello.address());
+            return Reply.WELCOME;
+        }
+
+        @Override
+        public void move(io.netty.channel.Channel connection, int senderLoop, Consumer<Loop> moved) {
+            NettyLoop home = loops.get(senderLoop);
+            connection
+                    .deregister()
+                    .addListener(_ -> home.eventLoop().register(connection).addListener(registration -> {
+                        if (registration.isSuccess()) {
+                            moved.accept(home);
+                        }
+                    }));
+        }
+
+        @Override
+        public void complain(String problem) {
+            complaints.log(problem);
+        }
+    }
+}

@@ -1,0 +1,274 @@
+package io.landfall.replication.net;
+
+import static io.landfall.replication.net.Network.Channel.CATCH_UP;
+import static io.landfall.replication.net.Network.Channel.RAFT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.loop.NettyLoops;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyNetworkTest {
+    private static final byte[] INTRODUCTION = {4, 2};
+
+    private record Received(int loop, boolean onThatLoop, int from, int key, byte[] bytes) {}
+
+    private record Invitation(String cluster, int node, byte[] introduction) {}
+
+    private final List<Peer> peers = new ArrayList<>();
+
+    private final class Peer implements Network.Receiver {
+        final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
+        final BlockingQueue<Integer> gone = new LinkedBlockingQueue<>();
+        final BlockingQueue<Invitation> invitations = new LinkedBlockingQueue<>();
+        final NettyLoops loops;
+        final NettyNetwork network;
+
+        Peer(int loopCount, String address) throws IOException {
+            loops = new NettyLoops(loopCount);
+            network = NettyNetwork.bind(loops, address, (c, n, i) -> invitations.add(new Invitation(c, n, i)));
+            network.listen(RAFT, this);
+            network.listen(CATCH_UP, this);
+            peers.add(this);
+        }
+
+        @Override
+        public void receive(Loop loop, int from, int key, ByteBuf message) {
+            boolean onThatLoop = loops.get(key).eventLoop().inEventLoop();
+            received.add(new Received(loop.index(), onThatLoop, from, key, ByteBufUtil.getBytes(message)));
+        }
+
+        @Override
+        public void disconnected(int node) {
+            gone.add(node);
+        }
+
+        void send(int to, int key, byte[] bytes) {
+            Loop loop = loops.get(1);
+            loop.execute(() -> network.send(loop, to, RAFT, key, out -> out.writeBytes(bytes)));
+        }
+
+        /// Any message may be lost, so senders repeat themselves.
+        <T> T sendUntil(int to, BlockingQueue<T> effect) throws InterruptedException {
+            while (true) {
+                send(to, 0, new byte[1]);
+                T seen = effect.poll(50, MILLISECONDS);
+                if (seen != null) {
+                    return seen;
+                }
+            }
+        }
+
+        void close() {
+            network.close();
+            loops.close();
+        }
+    }
+
+    /// Ports below the ephemeral range, which no outgoing connection takes while a peer restarts.
+    private Peer empty(int loops) {
+        while (true) {
+            try (ServerSocket probe = new ServerSocket(20_000 + new Random().nextInt(12_000))) {
+                int port = probe.getLocalPort();
+                probe.close();
+                return new Peer(loops, "127.0.0.1:" + port);
+            } catch (IOException taken) {
+                // try another
+            }
+        }
+    }
+
+    private Peer node(String cluster, int id, int loops) {
+        Peer peer = empty(loops);
+        peer.network.identify(cluster, id, INTRODUCTION);
+        return peer;
+    }
+
+    private final Peer a = node("c", 0, 2);
+    private final Peer b = node("c", 1, 3);
+
+    NettyNetworkTest() {
+        a.network.locate(1, b.network.address());
+    }
+
+    @AfterEach
+    void closeAll() {
+        peers.forEach(Peer::close);
+    }
+
+    @Test
+    void eachMessageReachesTheLoopOfItsKey() throws Exception {
+        a.sendUntil(1, b.received);
+        for (int to = 0; to < 2; to++) {
+            Peer receiver = to == 0 ? a : b;
+            List<Integer> keys = new ArrayList<>();
+            for (int key = 1; key <= 300; key++) {
+                a.send(to, -key, new byte[key]);
+            }
+            while (keys.size() < 300) {
+                Received message = receiver.received.take();
+                if (message.key != 0) {
+                    assertThat(message.loop).isEqualTo(Math.floorMod(message.key, receiver.loops.count()));
+                    assertThat(message.onThatLoop).isTrue();
+                    assertThat(message.from).isZero();
+                    assertThat(message.bytes).hasSize(-message.key);
+                    keys.add(message.key);
+                }
+            }
+            assertThat(keys).doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void aReceiverLearnsWhereToAnswer() throws Exception {
+        a.sendUntil(1, b.received);
+        assertThat(b.sendUntil(0, a.received).from).isEqualTo(1);
+    }
+
+    @Test
+    void theLargestMessageArrivesWholeAndALargerOneIsDropped() throws Exception {
+        byte[] largest = new byte[Frames.MAX_MESSAGE_BYTES];
+        new Random(1).nextBytes(largest);
+        a.send(1, 4, new byte[largest.length + 1]);
+        a.send(1, 4, largest);
+        assertThat(b.received.take().bytes).isEqualTo(largest);
+    }
+
+    @Test
+    void aStoppedPeerIsReportedAndReachedAgainWhenItReturns() throws Exception {
+        a.sendUntil(1, b.received);
+        b.close();
+        assertThat(a.gone.take()).isEqualTo(1);
+        Peer again = new Peer(1, b.network.address());
+        again.network.identify("c", 1, INTRODUCTION);
+        assertThat(a.sendUntil(1, again.received).from).isZero();
+    }
+
+    @Test
+    void anEmptyNodeIsToldWhoItShouldBe() throws Exception {
+        Peer empty = empty(2);
+        a.network.locate(7, empty.network.address());
+        Invitation invitation = a.sendUntil(7, empty.invitations);
+        assertThat(invitation).usingRecursiveComparison().isEqualTo(new Invitation("c", 7, INTRODUCTION));
+        assertThat(empty.received).isEmpty();
+        empty.network.identify("c", 7, INTRODUCTION);
+        assertThat(a.sendUntil(7, empty.received).from).isZero();
+    }
+
+    @Test
+    void anotherClusterNodeOrVersionIsRefused() throws Exception {
+        assertThat(replyTo(hello("c", 1))).isEqualTo(Hello.Reply.WELCOME.ordinal());
+        assertThat(replyTo(hello("other", 1))).isEqualTo(Hello.Reply.OTHER_CLUSTER.ordinal());
+        assertThat(replyTo(hello("c", 2))).isEqualTo(Hello.Reply.OTHER_NODE.ordinal());
+        assertThat(replyTo(hello("c", 1).setInt(12, 99))).isEqualTo(Hello.Reply.OTHER_VERSION.ordinal());
+    }
+
+    @Test
+    void garbageClosesOnlyItsOwnConnection() throws Exception {
+        a.sendUntil(1, b.received);
+        try (Socket stranger = connectToB()) {
+            stranger.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+            assertThat(stranger.getInputStream().read()).isEqualTo(-1);
+        }
+        b.received.clear();
+        a.sendUntil(1, b.received);
+        assertThat(a.gone).isEmpty();
+    }
+
+    @Test
+    void aPeerThatStopsReadingCostsBoundedMemoryAndIsGivenUp() throws Exception {
+        try (ServerSocket silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            a.network.locate(2, "127.0.0.1:" + silent.getLocalPort());
+            a.send(2, 0, new byte[1]);
+            try (Socket first = silent.accept()) {
+                DataInputStream in = new DataInputStream(first.getInputStream());
+                in.skipNBytes(in.readInt() + 4L);
+                first.getOutputStream().write(Hello.Reply.WELCOME.ordinal());
+                in.readInt();
+
+                AtomicInteger accepted = new AtomicInteger();
+                Loop loop = a.loops.get(1);
+                CompletableFuture.runAsync(
+                                () -> {
+                                    for (int i = 0; i < 200; i++) {
+                                        a.network.send(loop, 2, RAFT, 0, out -> {
+                                            out.writeZero(1 << 20);
+                                            accepted.incrementAndGet();
+                                        });
+                                    }
+                                },
+                                loop)
+                        .get(30, SECONDS);
+                assertThat(accepted.get()).isBetween(1, 64);
+
+                BlockingQueue<Socket> second = new LinkedBlockingQueue<>();
+                var _ = ForkJoinPool.commonPool().submit(() -> second.add(silent.accept()));
+                a.sendUntil(2, second).close();
+            }
+        }
+    }
+
+    @Test
+    void aCutLinkCarriesNothingAndADelayedOneIsLate() throws Exception {
+        a.network.faults().set(Map.of(1, new LinkFaults.Fault(true, Duration.ZERO)));
+        a.send(1, 1, new byte[1]);
+        a.sendUntil(0, a.received);
+
+        a.network.faults().set(Map.of(1, new LinkFaults.Fault(false, Duration.ofMillis(300))));
+        long start = System.nanoTime();
+        a.send(1, 1, new byte[2]);
+        assertThat(b.received.take().bytes).hasSize(2);
+        assertThat(System.nanoTime() - start).isGreaterThan(300_000_000);
+    }
+
+    @Test
+    void aTakenPortSaysWhatToDo() {
+        assertThatThrownBy(() -> NettyNetwork.bind(a.loops, b.network.address(), (_, _, _) -> {}))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("choose another --peer address");
+    }
+
+    private static ByteBuf hello(String cluster, int to) {
+        ByteBuf frame = Frames.begin(Unpooled.buffer());
+        new Hello(cluster, 5, "127.0.0.1:1", to, 0, INTRODUCTION).write(frame);
+        return frame;
+    }
+
+    private int replyTo(ByteBuf hello) throws IOException {
+        try (Socket socket = connectToB()) {
+            socket.getOutputStream().write(ByteBufUtil.getBytes(Frames.seal(hello)));
+            return socket.getInputStream().read();
+        }
+    }
+
+    private Socket connectToB() throws IOException {
+        Socket socket = new Socket();
+        socket.connect(Addresses.resolveNow(b.network.address()));
+        return socket;
+    }
+}
