@@ -1,0 +1,12 @@
+package io.landfall.checker;
+
+/// What a run's faults allow the checker to expect, beyond the promises that always hold.
+///
+/// @param onlyCrashes nodes were killed, but never paused, cut off or stalled for as long as a default hold, so no
+///     transaction with that hold may be partial
+/// @param trueClocks no node's clock ran faster than the history's, so a hold lasts at least as long as it says
+public record Conditions(boolean onlyCrashes, boolean trueClocks) {
+    public static final Conditions ONLY_CRASHES = new Conditions(true, true);
+    public static final Conditions ANY_FAULTS = new Conditions(false, true);
+    public static final Conditions ANY_FAULTS_AND_SKEWED_CLOCKS = new Conditions(false, false);
+}

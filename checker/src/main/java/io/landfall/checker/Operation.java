@@ -1,0 +1,63 @@
+package io.landfall.checker;
+
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import org.jspecify.annotations.Nullable;
+
+/// One call to one node. All times in a history come from one clock.
+///
+/// @param node the ID of the node that was asked
+/// @param startNanos no later than the call was sent
+/// @param endNanos no earlier than the answer came, or when the caller stopped waiting
+/// @param answer null if none came, in which case the call may still take effect at any later time
+public record Operation(
+        int node,
+        long startNanos,
+        long endNanos,
+        Call call,
+        @Nullable Answer answer) {
+    /// The answer, or an empty one if none came.
+    public Answer heard() {
+        return answer == null ? Answer.getDefaultInstance() : answer;
+    }
+
+    public boolean failedWith(Status.Code code) {
+        return heard().hasFailure() && heard().getFailure().getCode() == code.value();
+    }
+
+    /// The collection that this call creates or reads, or "".
+    public String collection() {
+        return switch (call.getRequestCase()) {
+            case CREATE_COLLECTION -> call.getCreateCollection().getName();
+            case READ -> call.getRead().getCollection();
+            case SCAN -> call.getScan().getCollection();
+            case CHANGES -> call.getChanges().getCollection();
+            default -> "";
+        };
+    }
+
+    /// The ID that this call submits or asks about, or "".
+    public String id() {
+        return switch (call.getRequestCase()) {
+            case SUBMIT -> call.getSubmit().getId();
+            case LOOKUP -> call.getLookup().getId();
+            case RESOLVE -> call.getResolve().getId();
+            default -> "";
+        };
+    }
+
+    /// Enough to find the operation in a history file.
+    @Override
+    public String toString() {
+        return "%s %s%s (tag %d, node %d, %.3f-%.3f s)"
+                .formatted(
+                        call.getRequestCase(),
+                        id(),
+                        collection(),
+                        call.getTag(),
+                        node,
+                        startNanos / 1e9,
+                        endNanos / 1e9);
+    }
+}

@@ -1,0 +1,137 @@
+package io.landfall.checker.facts;
+
+import io.grpc.Status;
+import io.landfall.api.Outcome;
+import io.landfall.api.Part;
+import io.landfall.api.PartOutcome;
+import io.landfall.checker.Operation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// Everything that the history says about one ID.
+public final class Dossier {
+    /// An outcome that an operation reported, final or pending.
+    public record Told(Operation by, Outcome outcome) {}
+
+    private final String id;
+    private final List<Operation> calls = new ArrayList<>(2);
+    private final List<Told> told = new ArrayList<>(2);
+    private @Nullable Told firstFinal;
+    private List<Part> parts = List.of();
+    private List<Operation> submits = List.of();
+
+    Dossier(String id) {
+        this.id = id;
+    }
+
+    public static boolean isFinal(Outcome outcome) {
+        return switch (outcome.getOutcome()) {
+            case COMMITTED, LOST, PARTIAL -> true;
+            default -> false;
+        };
+    }
+
+    void asked(Operation call) {
+        calls.add(call);
+    }
+
+    void heard(Operation by, Outcome outcome) {
+        told.add(new Told(by, outcome));
+        if (isFinal(outcome) && by.endNanos() < finalNanos()) {
+            firstFinal = told.getLast();
+        }
+    }
+
+    /// Decides which content owns the ID. When several were sent and no answer tells, it is one that fits the facts.
+    void settle(Predicate<List<Part>> fitsCommitOrders) {
+        List<Operation> all = calls.stream()
+                .filter(call -> call.call().hasSubmit())
+                .sorted(Comparator.comparingLong(Operation::startNanos))
+                .toList();
+        parts = all.stream()
+                .max(Comparator.comparing(
+                                (Operation submit) -> isFinal(submit.heard().getOutcome()))
+                        .thenComparing(submit -> namesTheReportedCollections(content(submit)))
+                        .thenComparing(submit -> fitsCommitOrders.test(content(submit)))
+                        .thenComparing(submit -> !wasRejected(content(submit))))
+                .map(Dossier::content)
+                .orElse(List.of());
+        submits = all.stream().filter(submit -> content(submit).equals(parts)).toList();
+    }
+
+    public static List<Part> content(Operation submit) {
+        return submit.call().getSubmit().getPartsList();
+    }
+
+    public String id() {
+        return id;
+    }
+
+    public String name() {
+        int mark = id.lastIndexOf('~');
+        return mark < 0 ? id : id.substring(0, mark);
+    }
+
+    /// Every submit, lookup and resolve of the ID.
+    public List<Operation> calls() {
+        return calls;
+    }
+
+    public List<Told> told() {
+        return told;
+    }
+
+    /// The content that owns the ID. Empty if none was submitted.
+    public List<Part> parts() {
+        return parts;
+    }
+
+    /// The submits of that content, earliest first.
+    public List<Operation> submits() {
+        return submits;
+    }
+
+    public long submittedNanos() {
+        return submits.isEmpty() ? Long.MAX_VALUE : submits.getFirst().startNanos();
+    }
+
+    public boolean isFinal() {
+        return firstFinal != null;
+    }
+
+    /// The first final outcome that anyone was told, or an empty one.
+    public Outcome outcome() {
+        return firstFinal == null ? Outcome.getDefaultInstance() : firstFinal.outcome();
+    }
+
+    public long finalNanos() {
+        return firstFinal == null ? Long.MAX_VALUE : firstFinal.by().endNanos();
+    }
+
+    /// What the final outcome says about this part, or an empty answer.
+    public PartOutcome outcomeOf(Part part) {
+        return outcome().getPartsList().stream()
+                .filter(each -> each.getCollection().equals(part.getCollection()))
+                .findFirst()
+                .orElse(PartOutcome.getDefaultInstance());
+    }
+
+    /// Whether the final outcome lists the collections of this content, in its order.
+    public boolean namesTheReportedCollections(List<Part> content) {
+        return content.stream()
+                .map(Part::getCollection)
+                .toList()
+                .equals(outcome().getPartsList().stream()
+                        .map(PartOutcome::getCollection)
+                        .toList());
+    }
+
+    private boolean wasRejected(List<Part> content) {
+        return calls.stream()
+                .anyMatch(call -> call.failedWith(Status.Code.ALREADY_EXISTS)
+                        && content(call).equals(content));
+    }
+}

@@ -1,0 +1,103 @@
+package io.landfall.checker.promises;
+
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Outcome;
+import io.landfall.api.Part;
+import io.landfall.api.PartOutcome;
+import io.landfall.checker.Findings;
+import io.landfall.checker.Operation;
+import io.landfall.checker.facts.Dossier;
+import io.landfall.checker.facts.Facts;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+final class AnswersAreWellFormed extends Promise {
+    private static final Set<Status.Code> ERRORS = EnumSet.of(
+            Status.Code.INVALID_ARGUMENT,
+            Status.Code.NOT_FOUND,
+            Status.Code.ALREADY_EXISTS,
+            Status.Code.RESOURCE_EXHAUSTED,
+            Status.Code.UNAVAILABLE);
+
+    AnswersAreWellFormed() {
+        super("well-formed", "Answers fit their calls, agree with themselves, and use the documented errors.");
+    }
+
+    @Override
+    public void check(Facts facts, Findings findings) {
+        var createdNanos = new HashMap<String, Long>();
+        facts.operations().stream()
+                .filter(operation -> operation.heard().hasCollection())
+                .forEach(create -> createdNanos.merge(create.collection(), create.endNanos(), Math::min));
+        for (Operation operation : facts.operations()) {
+            Answer answer = operation.answer();
+            if (answer != null) {
+                findings.require(fits(operation, createdNanos), "%s was answered with %s", operation, answer);
+            }
+        }
+    }
+
+    private static boolean fits(Operation operation, Map<String, Long> createdNanos) {
+        Answer answer = operation.heard();
+        if (answer.hasFailure()) {
+            return ERRORS.stream().anyMatch(operation::failedWith)
+                    && !answer.getFailure().getMessage().isEmpty()
+                    && (!operation.failedWith(Status.Code.NOT_FOUND) || mayBeMissing(operation, createdNanos));
+        }
+        return switch (operation.call().getRequestCase()) {
+            case CREATE_COLLECTION -> answer.getCollection().getName().equals(operation.collection());
+            case LIST_COLLECTIONS -> answer.hasCollections();
+            case READ -> answer.hasRead();
+            case SCAN -> answer.hasScan();
+            case CHANGES -> answer.hasChanges();
+            case SUBMIT, LOOKUP, RESOLVE ->
+                answer.getOutcome().getId().equals(operation.id()) && consistent(answer.getOutcome());
+            case PARTIALS -> answer.hasPartials();
+            case REQUEST_NOT_SET -> false;
+        };
+    }
+
+    /// A collection is never missing once its creation has been answered, and Resolve never misses.
+    private static boolean mayBeMissing(Operation operation, Map<String, Long> createdNanos) {
+        Predicate<String> unknown = name -> createdNanos.getOrDefault(name, Long.MAX_VALUE) >= operation.startNanos();
+        return switch (operation.call().getRequestCase()) {
+            case LOOKUP -> true;
+            case READ, SCAN -> unknown.test(operation.collection());
+            case CHANGES -> operation.call().getChanges().getLocal() || unknown.test(operation.collection());
+            case SUBMIT ->
+                Dossier.content(operation).stream().map(Part::getCollection).anyMatch(unknown);
+            default -> false;
+        };
+    }
+
+    private static boolean consistent(Outcome outcome) {
+        long landed = count(outcome, PartOutcome.State.LANDED);
+        long notLanded = count(outcome, PartOutcome.State.NOT_LANDED);
+        return switch (outcome.getOutcome()) {
+            case COMMITTED -> landed == outcome.getPartsCount();
+            case LOST -> notLanded == outcome.getPartsCount() && saysWhetherToRetry(outcome);
+            case PARTIAL -> landed > 0 && notLanded > 0 && landed + notLanded == outcome.getPartsCount();
+            case PENDING -> true;
+            case KIND_UNSPECIFIED, UNRECOGNIZED -> false;
+        };
+    }
+
+    private static boolean saysWhetherToRetry(Outcome loss) {
+        return switch (loss.getReason()) {
+            case STALE, EXISTS, BUSY, TIMED_OUT, INTERRUPTED, RESOLVED -> loss.getRetryable();
+            case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW -> !loss.getRetryable();
+            case OTHER_ATTEMPT -> true;
+            case NO_ACTIONS, REASON_UNSPECIFIED, UNRECOGNIZED -> false;
+        };
+    }
+
+    private static long count(Outcome outcome, PartOutcome.State state) {
+        return outcome.getPartsList().stream()
+                .filter(part -> part.getState() == state)
+                .count();
+    }
+}

@@ -1,0 +1,37 @@
+package io.landfall.checker.promises;
+
+import io.grpc.Status;
+import io.landfall.api.Outcome;
+import io.landfall.checker.Findings;
+import io.landfall.checker.Operation;
+import io.landfall.checker.facts.Dossier;
+import io.landfall.checker.facts.Facts;
+
+final class OneOutcome extends Promise {
+    OneOutcome() {
+        super("one-outcome", "An ID has one outcome, which is never forgotten.");
+    }
+
+    @Override
+    public void check(Facts facts, Findings findings) {
+        for (Dossier dossier : facts.dossiers()) {
+            Outcome first = dossier.outcome();
+            for (Dossier.Told told : dossier.told()) {
+                if (Dossier.isFinal(told.outcome())) {
+                    findings.require(
+                            same(first, told.outcome()), "first %s, but %s said %s", first, told.by(), told.outcome());
+                }
+            }
+            for (Operation call : dossier.calls()) {
+                if (!call.call().hasSubmit() && call.startNanos() > dossier.finalNanos()) {
+                    findings.require(!call.failedWith(Status.Code.NOT_FOUND), "%s did not find %s", call, first);
+                }
+            }
+        }
+    }
+
+    /// Only the words for people may differ.
+    private static boolean same(Outcome a, Outcome b) {
+        return a.equals(b) || a.toBuilder().setMessage(b.getMessage()).build().equals(b);
+    }
+}

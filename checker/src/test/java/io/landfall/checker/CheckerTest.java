@@ -1,0 +1,189 @@
+package io.landfall.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CheckerTest {
+    private static final String NOT_FOUND = "{failure:{code:5, message:'unknown'}}";
+
+    record Lie(String promise, String about, UnaryOperator<Story> told) {
+        @Override
+        public String toString() {
+            return promise + ": " + about;
+        }
+    }
+
+    static List<Lie> lies() {
+        return List.of(
+                new Lie(
+                        "one-outcome",
+                        "lost, once committed",
+                        s -> s.answer(
+                                "lookup", "{outcome:{id:'book', outcome:'LOST', reason:'BUSY', retryable:true}}")),
+                new Lie("one-outcome", "forgotten", s -> s.answer("lookup", NOT_FOUND)),
+                new Lie(
+                        "true-outcomes",
+                        "another revision",
+                        s -> s.changeAll("state:'LANDED', revision:3", "state:'LANDED', revision:2")),
+                new Lie(
+                        "true-outcomes",
+                        "a loss that appears",
+                        s -> s.changeAll("transaction:'rival'", "transaction:'book~2'")),
+                new Lie(
+                        "true-outcomes",
+                        "a commit that vanished",
+                        s -> s.changeAll(", {revision:3, transaction:'rival', writes:[{key:'seats', int:0}]}", "")),
+                new Lie(
+                        "true-outcomes",
+                        "pending, with a part that never landed",
+                        s -> s.change("half", "state:'STAGED'", "state:'LANDED', revision:3")),
+                new Lie("true-outcomes", "a part left out", s -> s.changeAll(", {collection:'b', state:'LANDED'}", "")),
+                new Lie("applied-once", "two changes", s -> s.changeAll("transaction:'rival'", "transaction:'book'")),
+                new Lie(
+                        "applied-once",
+                        "an add counted twice",
+                        s -> s.changeAll("{key:'seats', int:1}", "{key:'seats', int:0}")),
+                new Lie("applied-once", "an action left out", s -> s.changeAll(", {key:'quote', deleted:true}", "")),
+                new Lie(
+                        "applied-once",
+                        "nobody sent it",
+                        s -> s.changeAll("transaction:'stock'", "transaction:'nobody'")),
+                new Lie("one-attempt", "two land", s -> s.changeAll("'rival'", "'book~3'")),
+                new Lie(
+                        "id-reuse",
+                        "other content accepted",
+                        s -> s.change("reuse", "failure:{code:6, message:'reused', first:", "outcome:")
+                                .change("reuse", "1}]}}}", "1}]}}")),
+                new Lie(
+                        "id-reuse",
+                        "a resend rejected",
+                        s -> s.answer("book", "{failure:{code:6, message:'reused', first:{outcome:'PENDING'}}}")),
+                new Lie("id-reuse", "no first outcome", s -> s.answer("reuse", "{failure:{code:6, message:'reused'}}")),
+                new Lie(
+                        "checks-held",
+                        "a stale key",
+                        s -> s.changeAll("{key:'order', revision:0}", "{key:'order', revision:7}")),
+                new Lie("checks-held", "oversold", s -> s.change("rival", "min:0", "min:1")),
+                new Lie(
+                        "checks-held",
+                        "a stale part of checks alone",
+                        s -> s.change("rival", "collection:'b', revision:2", "collection:'b', revision:1")),
+                new Lie("true-refusals", "sold out only later", s -> s.moveAfter("lookup", "late")),
+                new Lie("true-refusals", "never sold out", s -> s.change("late", "min:0", "min:-1")),
+                new Lie("true-refusals", "nobody resolved it", s -> s.change("ghost", "resolve", "lookup")),
+                new Lie("true-refusals", "the other attempt came later", s -> s.moveAfter("stock", "again")),
+                new Lie("linearizable", "a stale read", s -> s.moveAfter("resend", "early read")),
+                new Lie("linearizable", "a read of the future", s -> s.moveAfter("create", "early read")),
+                new Lie("linearizable", "commits out of order", s -> s.moveAfter("stock", "rival")),
+                new Lie(
+                        "linearizable",
+                        "a read behind another read",
+                        s -> s.moveAfter("book", "scan a").moveAfter("scan a", "early read")),
+                new Lie("right-reads", "a wrong value", s -> s.change("early read", "int:2", "int:1")),
+                new Lie("right-reads", "a wrong writer", s -> s.change("early read", "'stock'", "'book'")),
+                new Lie(
+                        "right-reads",
+                        "a revision that was lost",
+                        s -> s.change("scan a", "{revision:3,", "{revision:4,")),
+                new Lie("right-reads", "a scan that ends early", s -> s.change("scan b", ", nextPageToken:'more'", "")),
+                new Lie("right-reads", "an empty last page", s -> s.answer("page 2", "{scan:{revision:2}}")),
+                new Lie(
+                        "right-reads",
+                        "a key outside the range",
+                        s -> s.change("scan a", "collection:'a'", "collection:'a', end:'seats'")),
+                new Lie("one-order", "a replica differs", s -> s.change("a on 1", "'rival'", "'late'")),
+                new Lie(
+                        "one-order",
+                        "a gap",
+                        s -> s.change(
+                                "a on 1", "{revision:2, transaction:'book', writes:[{key:'seats', int:1}]}, ", "")),
+                new Lie("partials-need-rival", "no rival took it", s -> s.change("half", "min:0", "min:-1")),
+                new Lie("partials-need-rival", "taken within the hold", s -> s.change("half", "0.5s", "2s")),
+                new Lie(
+                        "partials-need-rival",
+                        "crashes alone",
+                        s -> s.change("half", "hold:'0.5s', ", "").under(new Conditions(true, false))),
+                new Lie("partials-listed", "left out", s -> s.answer("partials", "{partials:{}}")),
+                new Lie(
+                        "partials-listed",
+                        "no actions to repair",
+                        s -> s.changeAll("key:'seats', actions:[{add:{key:'seats', delta:-1, min:0}}]", "key:'seats'")),
+                new Lie("well-formed", "a collection forgotten", s -> s.answer("early read", NOT_FOUND)),
+                new Lie(
+                        "well-formed",
+                        "an internal error",
+                        s -> s.answer("book", "{failure:{code:13, message:'oops'}}")),
+                new Lie("well-formed", "wrong advice", s -> s.changeAll(", retryable:true", "")),
+                new Lie(
+                        "finishes",
+                        "still pending",
+                        s -> s.answer("final book", "{outcome:{id:'book', outcome:'PENDING'}}")),
+                new Lie("finishes", "a silent replica", s -> s.answer("b on 1", null)),
+                new Lie("finishes", "a replica that lags", s -> s.answer("b on 1", "{changes:{}}")),
+                new Lie("finishes", "half a scan", s -> s.answer("page 2", null)));
+    }
+
+    @Test
+    void anHonestHistoryKeepsEveryPromise() {
+        Report report = Checker.check(new Story().history());
+        assertThat(report.broken()).isEmpty();
+        assertThat(report.verdicts()).allMatch(verdict -> verdict.checked() > 0);
+        assertThat(report.figures())
+                .containsEntry("committed", 3L)
+                .containsEntry("lost", 3L)
+                .containsEntry("partial", 1L);
+    }
+
+    @Test
+    void aReadMayMissACommitThatNobodyWasToldOf() {
+        assertThat(Checker.check(new Story().moveAfter("book", "early read").history())
+                        .broken())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("lies")
+    void aDoctoredHistoryBreaksItsPromise(Lie lie) {
+        Report report = Checker.check(lie.told().apply(new Story()).history());
+        assertThat(report.broken()).extracting(Verdict::promise).contains(lie.promise());
+    }
+
+    @Test
+    void everyPromiseHasALie() {
+        assertThat(lies().stream().map(Lie::promise).distinct())
+                .containsExactlyElementsOf(Checker.check(new Story().history()).verdicts().stream()
+                        .map(Verdict::promise)
+                        .toList());
+    }
+
+    @Test
+    void theCensusReadsEnoughForEveryPromise() {
+        History whole = new Story().history();
+        var history = History.builder(whole.conditions());
+        whole.operations().stream()
+                .filter(each -> each.startNanos() < whole.healedNanos())
+                .forEach(history::add);
+        history.healed(whole.healedNanos());
+        var census = new Census(history.build());
+        var questions = new ArrayDeque<>(census.start());
+        while (!census.done()) {
+            Census.Question question = questions.remove();
+            Operation result = whole.operations().reversed().stream()
+                    .filter(each -> each.call().equals(question.call()) && each.node() == Math.max(0, question.node()))
+                    .findFirst()
+                    .orElseThrow();
+            if (!question.repeated()) {
+                result = new Operation(result.node(), result.startNanos(), result.endNanos(), result.call(), null);
+            }
+            history.add(result);
+            questions.addAll(census.answered(question, result));
+        }
+        assertThat(Checker.check(history.build()).broken()).isEmpty();
+    }
+}

@@ -1,0 +1,180 @@
+package io.landfall.checker;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.util.JsonFormat;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// An honest history, written by hand, with a case for every promise. Each call has a label, by which a test changes
+/// it. Calls follow one another a second apart, unless a test moves them.
+final class Story {
+    private static final long SECOND = 1_000_000_000L;
+
+    private static final String STOCK = "{id:'stock', parts:[{collection:'a', actions:[{put:{key:'seats', int:2}}]}]}";
+    private static final String STOCKED =
+            "{id:'stock', outcome:'COMMITTED', parts:[{collection:'a', state:'LANDED', revision:1}]}";
+    private static final String TAKE_SEAT = "{collection:'a', actions:[{add:{key:'seats', delta:-1, min:0}}]}";
+    private static final String BOOK = "{id:'book', parts:[" + TAKE_SEAT
+            + ", {collection:'b', checks:[{key:'order', revision:0}], actions:[{put:{key:'order', text:'x'}}]}]}";
+    private static final String BOOKED = "{id:'book', outcome:'COMMITTED', parts:["
+            + "{collection:'a', state:'LANDED', revision:2}, {collection:'b', state:'LANDED', revision:1}]}";
+    private static final String AGAIN = "{id:'book~2', outcome:'LOST', reason:'OTHER_ATTEMPT', otherAttempt:'book'}";
+    private static final String RIVAL_WON = "{id:'rival', outcome:'COMMITTED', parts:["
+            + "{collection:'a', state:'LANDED', revision:3}, {collection:'b', state:'LANDED'}]}";
+    private static final String HALF = "{id:'half', outcome:'PARTIAL', parts:[{collection:'a', state:'NOT_LANDED', "
+            + "reason:'OUT_OF_BOUNDS', key:'seats', actions:[{add:{key:'seats', delta:-1, min:0}}]}, "
+            + "{collection:'b', state:'LANDED', revision:2}]}";
+    private static final String SOLD_OUT = "{id:'late', outcome:'LOST', reason:'OUT_OF_BOUNDS', parts:["
+            + "{collection:'a', state:'NOT_LANDED', reason:'OUT_OF_BOUNDS', key:'seats'}]}";
+    private static final String RESOLVED = "{id:'ghost', outcome:'LOST', reason:'RESOLVED', retryable:true}";
+    private static final String CHANGES_A = "{changes:{revision:3, changes:["
+            + "{revision:1, transaction:'stock', writes:[{key:'seats', int:2}]}, "
+            + "{revision:2, transaction:'book', writes:[{key:'seats', int:1}]}, "
+            + "{revision:3, transaction:'rival', writes:[{key:'seats', int:0}]}]}}";
+    private static final String CHANGES_B = "{changes:{revision:2, changes:["
+            + "{revision:1, transaction:'book', writes:[{key:'order', text:'x'}]}, "
+            + "{revision:2, transaction:'half', writes:[{key:'bill', int:5}, {key:'quote', deleted:true}]}]}}";
+
+    private record Step(
+            String label, int node, String call, @Nullable String answer) {}
+
+    private final List<Step> steps = new ArrayList<>();
+    private Conditions conditions = Conditions.ONLY_CRASHES;
+
+    Story() {
+        add("create", "{createCollection:{name:'a'}}", "{collection:{name:'a'}}");
+        add("stock", "{submit:" + STOCK + "}", "{outcome:" + STOCKED + "}");
+        add(
+                "early read",
+                "{read:{collection:'a', keys:['seats', 'none']}}",
+                "{read:{revision:1, entries:[{key:'seats', revision:1, int:2, transaction:'stock'}, {key:'none'}]}}");
+        add("book", "{submit:" + BOOK + "}", null);
+        add("resend", "{submit:" + BOOK + "}", "{outcome:" + BOOKED + "}");
+        add("lookup", "{lookup:{id:'book'}}", "{outcome:" + BOOKED + "}");
+        add(
+                "reuse",
+                "{submit:{id:'book', parts:[" + TAKE_SEAT + "]}}",
+                "{failure:{code:6, message:'reused', first:" + BOOKED + "}}");
+        add("again", "{submit:{id:'book~2', parts:[" + TAKE_SEAT + "]}}", "{outcome:" + AGAIN + "}");
+        add(
+                "half",
+                "{submit:{id:'half', hold:'0.5s', parts:[" + TAKE_SEAT
+                        + ", {collection:'b', actions:[{put:{key:'bill', int:5}}, {delete:{key:'quote'}}]}]}}",
+                "{outcome:{id:'half', outcome:'PENDING', parts:[{collection:'a', state:'STAGED'}, {collection:'b', state:'LANDED', revision:2}]}}");
+        add(
+                "rival",
+                "{submit:{id:'rival', parts:[" + TAKE_SEAT + ", {collection:'b', revision:2}]}}",
+                "{outcome:" + RIVAL_WON + "}");
+        add("late", "{submit:{id:'late', parts:[" + TAKE_SEAT + "]}}", "{outcome:" + SOLD_OUT + "}");
+        add("ghost", "{resolve:{id:'ghost'}}", "{outcome:" + RESOLVED + "}");
+        add(
+                "list",
+                "{listCollections:{}}",
+                "{collections:{collections:[{name:'a', members:[0, 1]}, {name:'b', members:[0, 1]}]}}");
+        for (String outcome : List.of(STOCKED, BOOKED, AGAIN, HALF, RIVAL_WON, SOLD_OUT, RESOLVED)) {
+            String id = outcome.substring(5, outcome.indexOf('\'', 5));
+            add("final " + id, "{lookup:{id:'" + id + "'}}", "{outcome:" + outcome + "}");
+        }
+        add("partials", "{partials:{}}", "{partials:{partials:[" + HALF + "]}}");
+        add(
+                "scan a",
+                "{scan:{collection:'a'}}",
+                "{scan:{revision:3, entries:[{key:'seats', revision:3, int:0, transaction:'rival'}]}}");
+        add(
+                "scan b",
+                "{scan:{collection:'b'}}",
+                "{scan:{revision:2, entries:[{key:'bill', revision:2, int:5, transaction:'half'}], nextPageToken:'more'}}");
+        add(
+                "page 2",
+                "{scan:{collection:'b', pageToken:'more'}}",
+                "{scan:{revision:2, entries:[{key:'order', revision:1, text:'x', transaction:'book'}]}}");
+        add("changes a", "{changes:{collection:'a'}}", CHANGES_A);
+        add("changes b", "{changes:{collection:'b'}}", CHANGES_B);
+        for (int node = 0; node < 2; node++) {
+            steps.add(new Step("a on " + node, node, "{changes:{collection:'a', local:true}}", CHANGES_A));
+            steps.add(new Step("b on " + node, node, "{changes:{collection:'b', local:true}}", CHANGES_B));
+        }
+    }
+
+    /// Changes text in the call and the answer that have this label.
+    Story change(String label, String from, String to) {
+        return changeWhere(step -> step.label().equals(label), from, to);
+    }
+
+    /// Tells the same lie to everyone.
+    Story changeAll(String from, String to) {
+        return changeWhere(_ -> true, from, to);
+    }
+
+    Story answer(String label, @Nullable String answer) {
+        Step step = steps.get(indexOf(label));
+        steps.set(indexOf(label), new Step(label, step.node(), step.call(), answer));
+        return this;
+    }
+
+    Story moveAfter(String earlier, String label) {
+        Step step = steps.remove(indexOf(label));
+        steps.add(indexOf(earlier) + 1, step);
+        return this;
+    }
+
+    Story under(Conditions other) {
+        conditions = other;
+        return this;
+    }
+
+    History history() {
+        var history = History.builder(conditions);
+        history.healed(indexOf("list") * SECOND);
+        history.note(0, "it \"begins\"");
+        for (int i = 0; i < steps.size(); i++) {
+            Step step = steps.get(i);
+            try {
+                var call = Call.newBuilder();
+                JsonFormat.parser().merge(step.call(), call);
+                var answer = Answer.newBuilder();
+                JsonFormat.parser().merge(step.answer() == null ? "{}" : step.answer(), answer);
+                history.add(new Operation(
+                        step.node(),
+                        i * SECOND,
+                        i * SECOND + SECOND / 10,
+                        call.build(),
+                        step.answer() == null ? null : answer.build()));
+            } catch (InvalidProtocolBufferException e) {
+                throw new IllegalArgumentException(step.toString(), e);
+            }
+        }
+        return history.build();
+    }
+
+    private void add(String label, String call, @Nullable String answer) {
+        steps.add(new Step(label, 0, call, answer));
+    }
+
+    private int indexOf(String label) {
+        return IntStream.range(0, steps.size())
+                .filter(i -> steps.get(i).label().equals(label))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Story changeWhere(Predicate<Step> chosen, String from, String to) {
+        List<Step> before = List.copyOf(steps);
+        steps.replaceAll(step -> !chosen.test(step)
+                ? step
+                : new Step(
+                        step.label(),
+                        step.node(),
+                        step.call().replace(from, to),
+                        step.answer() == null ? null : step.answer().replace(from, to)));
+        if (steps.equals(before)) {
+            throw new IllegalArgumentException("The story does not say " + from);
+        }
+        return this;
+    }
+}
