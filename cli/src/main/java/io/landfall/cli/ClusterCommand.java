@@ -1,0 +1,143 @@
+package io.landfall.cli;
+
+import io.landfall.api.NodeStatus;
+import io.landfall.local.ClusterException;
+import io.landfall.local.Health;
+import io.landfall.local.LocalCluster;
+import io.landfall.local.Poll;
+import io.landfall.local.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "cluster", description = "Runs a cluster on this machine, in the background.")
+final class ClusterCommand {
+    static final int DEFAULT_NODES = 5;
+    static final int DEFAULT_BASE_PORT = 7400;
+
+    private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(60);
+
+    static final class Folder {
+        @Option(names = "--dir", required = true, paramLabel = "D", description = "The cluster's folder.")
+        Path dir = Path.of("");
+
+        @Option(names = "--json", description = "Prints cluster.json instead of a sentence.")
+        boolean json;
+
+        void report(String sentence) throws IOException {
+            System.out.println(json ? Files.readString(dir.resolve("cluster.json")) : sentence);
+        }
+    }
+
+    /// What is left out keeps its default, or what it was when the cluster last ran.
+    static final class Shape {
+        @Option(names = "--nodes", paramLabel = "N", description = "How many nodes (default: 5).")
+        @Nullable
+        Integer nodes;
+
+        @Option(
+                names = "--base-port",
+                paramLabel = "P",
+                description = "Node i serves on P+i, and meets its peers on P+100+i (default: 7400).")
+        @Nullable
+        Integer basePort;
+
+        @Option(names = "--ledger-shards", paramLabel = "N", description = "Fixed for the life of the cluster.")
+        int ledgerShards;
+
+        @Option(names = "--test-faults", description = "Lets anyone inject faults. For tests only.")
+        boolean testFaults;
+
+        Settings forNewCluster() {
+            return Settings.of(nodes == null ? DEFAULT_NODES : nodes, basePort == null ? DEFAULT_BASE_PORT : basePort)
+                    .withLedgerShards(ledgerShards)
+                    .withTestFaults(testFaults);
+        }
+
+        Settings forRestartOf(Settings old, Path dir) {
+            if ((nodes != null && nodes != old.nodes())
+                    || (basePort != null && basePort != old.basePort())
+                    || (ledgerShards != 0 && ledgerShards != old.ledgerShards())) {
+                throw new ClusterException("the cluster in " + dir + " was formed with other options (" + old.nodes()
+                        + " nodes, base port " + old.basePort() + "); leave them out, or use another folder");
+            }
+            return old.withTestFaults(testFaults || old.testFaults());
+        }
+    }
+
+    @Command(description = "Starts a cluster, or restarts the one in D. Returns when it serves.")
+    void up(@Mixin Folder folder, @Mixin Shape shape) throws IOException {
+        try (LocalCluster cluster = LocalCluster.exists(folder.dir)
+                ? reopen(folder.dir, shape)
+                : LocalCluster.create(folder.dir, shape.forNewCluster())) {
+            cluster.up();
+            folder.report("Serving at " + String.join(",", cluster.addresses())
+                    + "\nStop it with: ./landfall cluster down --dir " + folder.dir);
+        }
+    }
+
+    private static LocalCluster reopen(Path dir, Shape shape) {
+        LocalCluster cluster = LocalCluster.open(dir);
+        // If the first try failed on a taken port, other options are welcome.
+        if (!cluster.reshape(shape.forNewCluster())) {
+            cluster.setSettings(shape.forRestartOf(cluster.settings(), dir));
+        }
+        return cluster;
+    }
+
+    @Command(description = "Starts node N again. Returns when it serves, or when it is clear that it must wait.")
+    void start(@Parameters(paramLabel = "N") int index, @Mixin Folder folder) throws IOException {
+        try (LocalCluster cluster = LocalCluster.open(folder.dir)) {
+            if (cluster.node(index).retired()) {
+                throw new ClusterException("node " + index + " has been replaced for good, and cannot come back");
+            }
+            cluster.start(index);
+            var _ = Poll.until(CATCH_UP_WAIT, () -> serves(cluster, index) || mustWait(cluster, index));
+            cluster.requireRunning(index);
+            folder.report("Node " + index
+                    + (serves(cluster, index) ? " serves" : " runs, but does not serve yet (see status),") + " at "
+                    + cluster.node(index).api());
+        }
+    }
+
+    private static boolean serves(LocalCluster cluster, int index) {
+        return cluster.status(index)
+                .filter(status -> status.getState() == NodeStatus.State.SERVING)
+                .isPresent();
+    }
+
+    /// Whether it needs a node that is not running.
+    private static boolean mustWait(LocalCluster cluster, int index) {
+        cluster.requireRunning(index);
+        long running = cluster.members().stream().filter(cluster::isRunning).count();
+        if (running <= cluster.members().size() / 2) {
+            return true;
+        }
+        Health health = cluster.health();
+        return health.nodes().stream()
+                .anyMatch(node -> health.waitingFor().contains(node.getId())
+                        && health.statusOf(node).isEmpty());
+    }
+
+    @Command(description = "Replaces the dead node N for good, with a new one.")
+    void replace(@Parameters(paramLabel = "N") int index, @Mixin Folder folder) throws IOException {
+        try (LocalCluster cluster = LocalCluster.open(folder.dir)) {
+            int fresh = cluster.replace(index, ReplaceCommand.NO_LIMIT, ReplaceCommand.progress());
+            folder.report("Node " + fresh + " at " + cluster.node(fresh).api() + " has replaced node " + index);
+        }
+    }
+
+    @Command(description = "Stops every node, and keeps the data.")
+    void down(@Mixin Folder folder) throws IOException {
+        try (LocalCluster cluster = LocalCluster.open(folder.dir)) {
+            cluster.down();
+            folder.report("Stopped. The data stays in " + folder.dir);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.landfall.cli;
+
+import io.landfall.local.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// Says where to connect.
+final class ClusterOption {
+    @Option(
+            names = "--cluster",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            defaultValue = "127.0.0.1:7400",
+            description = "Any of the cluster's nodes (default: ${DEFAULT-VALUE}).")
+    List<String> seeds = new ArrayList<>();
+
+    @Option(names = "--dir", paramLabel = "D", description = "Instead, the folder of a local cluster.")
+    @Nullable
+    Path dir;
+
+    List<String> addresses() {
+        if (dir == null) {
+            return seeds;
+        }
+        try (LocalCluster cluster = LocalCluster.open(dir)) {
+            return cluster.addresses();
+        }
+    }
+}

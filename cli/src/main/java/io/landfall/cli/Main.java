@@ -1,0 +1,88 @@
+package io.landfall.cli;
+
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/// The `landfall` command. It exits with 0 on success, 1 on failure, and 2 if it was called wrongly.
+@Command(
+        name = "landfall",
+        description = "Commits one transaction across many replicated collections, and says exactly what landed.",
+        footer = "%nNew here? Try ./landfall demo. To run the tests: ./landfall test",
+        subcommands = {
+            ClusterCommand.class,
+            InitCommand.class,
+            StatusCommand.class,
+            ReplaceCommand.class,
+            ProceedWithoutCommand.class,
+        })
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean help;
+
+    private Main() {}
+
+    public static void main(String[] args) throws IOException {
+        openEveryJar();
+        System.exit(new CommandLine(new Main())
+                .setParameterExceptionHandler((e, _) -> misused(e))
+                .setExecutionExceptionHandler((e, _, _) -> failed(e))
+                .execute(args));
+    }
+
+    /// The JVM opens a jar when it first needs it. Were a build to replace them before that, it would mix versions.
+    private static void openEveryJar() throws IOException {
+        var _ = ClassLoader.getSystemResources("no jar has this").hasMoreElements();
+    }
+
+    private static int misused(ParameterException e) {
+        CommandLine command = e.getCommandLine();
+        if ("Missing required subcommand".equals(e.getMessage())) {
+            command.usage(System.err);
+        } else {
+            System.err.println("landfall: " + e.getMessage() + " (see "
+                    + command.getCommandSpec().qualifiedName() + " --help)");
+        }
+        return 2;
+    }
+
+    private static int failed(Exception e) {
+        if (System.getenv("LANDFALL_DEBUG") != null) {
+            e.printStackTrace(System.err);
+        }
+        System.err.println("landfall: " + explain(e));
+        return 1;
+    }
+
+    private static String explain(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return switch (failure) {
+            case CompletionException _, ExecutionException _, UncheckedIOException _
+            when cause != null -> explain(cause);
+            case StatusRuntimeException e
+            when e.getStatus().getDescription() != null ->
+                String.valueOf(e.getStatus().getDescription());
+            case NoSuchFileException e -> e.getFile() + " does not exist";
+            case AccessDeniedException e -> "no permission to use " + e.getFile();
+            case NullPointerException _, ClassCastException _, IndexOutOfBoundsException _ -> bug(failure);
+            default -> failure.getMessage() == null ? bug(failure) : String.valueOf(failure.getMessage());
+        };
+    }
+
+    private static String bug(Throwable failure) {
+        return failure + " (a bug; LANDFALL_DEBUG=1 shows where)";
+    }
+}

@@ -1,0 +1,68 @@
+package io.landfall.cli;
+
+import io.landfall.api.NodeInfo;
+import io.landfall.api.ProceedWithoutRequest;
+import io.landfall.local.Admins;
+import io.landfall.local.ClusterException;
+import io.landfall.local.Health;
+import io.landfall.local.Poll;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "proceed-without",
+        description = {
+            "Lets a cold start go on without nodes that will not come back.",
+            "This can LOSE COMMITTED DATA if a running node has an old or empty disk. Every node logs it."
+        })
+final class ProceedWithoutCommand implements Callable<Integer> {
+    @Parameters(arity = "1..*", split = ",", paramLabel = "NODE", description = "IDs that status is waiting for.")
+    List<Integer> missing = new ArrayList<>();
+
+    @Mixin
+    ClusterOption cluster = new ClusterOption();
+
+    @Option(names = "--wait", paramLabel = "S", description = "Seconds to wait until it serves (default: 60).")
+    int waitSeconds = 60;
+
+    @Option(names = "--json", description = "Prints the status as JSON.")
+    boolean json;
+
+    @Override
+    public Integer call() {
+        try (Admins admins = new Admins()) {
+            Health before = Health.ask(admins, cluster.addresses());
+            missing.forEach(id -> requireMissing(before, id));
+            if (before.isServing()) {
+                throw new ClusterException("the cluster serves, and is waiting for nobody");
+            }
+            ProceedWithoutRequest request =
+                    ProceedWithoutRequest.newBuilder().addAllNodes(missing).build();
+            List<String> running = before.reachable();
+            for (String address : running) {
+                var _ = admins.at(address).proceedWithout(request);
+            }
+            boolean serving = Poll.until(
+                    Duration.ofSeconds(waitSeconds),
+                    () -> Health.ask(admins, running).isServing());
+            new StatusReport(Health.ask(admins, running)).print(json);
+            return serving ? 0 : 1;
+        }
+    }
+
+    private static void requireMissing(Health health, int id) {
+        NodeInfo node = health.nodes().stream()
+                .filter(known -> known.getId() == id)
+                .findFirst()
+                .orElseThrow(() -> new ClusterException("the cluster has no node " + id + "; status lists them"));
+        if (health.statusOf(node).isPresent()) {
+            throw new ClusterException("node " + id + " is running at " + node.getApi() + "; name only missing nodes");
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.landfall.local;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.ConnectivityState;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import io.landfall.api.AdminGrpc;
+import io.landfall.api.AdminGrpc.AdminBlockingStub;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.StatusRequest;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/// Connections to the Admin service of any nodes, by API address.
+public final class Admins implements AutoCloseable {
+    private static final int CALL_SECONDS = 30;
+    private static final int STATUS_SECONDS = 5;
+
+    private final Map<String, ManagedChannel> channels = new HashMap<>();
+
+    /// A stub with a deadline that starts now: get one for each call.
+    public AdminBlockingStub at(String address) {
+        return AdminGrpc.newBlockingStub(channel(address)).withDeadlineAfter(CALL_SECONDS, SECONDS);
+    }
+
+    /// Empty if the node does not answer.
+    public Optional<NodeStatus> status(String address, boolean withGroups) {
+        try {
+            return Optional.of(AdminGrpc.newBlockingStub(channel(address))
+                    .withDeadlineAfter(STATUS_SECONDS, SECONDS)
+                    .status(StatusRequest.newBuilder().setGroups(withGroups).build()));
+        } catch (StatusRuntimeException silent) {
+            return Optional.empty();
+        }
+    }
+
+    /// Asks all at once. Those that do not answer are left out; the others keep their order.
+    public Map<String, NodeStatus> statuses(Collection<String> addresses, boolean withGroups) {
+        Map<String, CompletableFuture<Optional<NodeStatus>>> asked = new LinkedHashMap<>();
+        for (String address : addresses) {
+            asked.put(
+                    address,
+                    CompletableFuture.supplyAsync(() -> status(address, withGroups), Thread::startVirtualThread));
+        }
+        Map<String, NodeStatus> answers = new LinkedHashMap<>();
+        asked.forEach((address, answer) -> answer.join().ifPresent(status -> answers.put(address, status)));
+        return answers;
+    }
+
+    /// A channel that has failed would fail calls until its backoff ends, even if the node is back. So it is replaced.
+    public synchronized ManagedChannel channel(String address) {
+        ManagedChannel channel = channels.get(address);
+        if (channel == null || channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+            if (channel != null) {
+                channel.shutdown();
+            }
+            if (!address.matches("[\\w.\\-\\[\\]:]+:\\d{1,5}")) {
+                throw new ClusterException(
+                        "'" + address + "' is not an address; write HOST:PORT, as in 127.0.0.1:7400");
+            }
+            channel = Grpc.newChannelBuilder("dns:///" + address, InsecureChannelCredentials.create())
+                    .maxInboundMessageSize(Integer.MAX_VALUE)
+                    .build();
+            channels.put(address, channel);
+        }
+        return channel;
+    }
+
+    @Override
+    public synchronized void close() {
+        channels.values().forEach(ManagedChannel::shutdownNow);
+        channels.clear();
+    }
+}

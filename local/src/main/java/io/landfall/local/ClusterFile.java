@@ -1,0 +1,88 @@
+package io.landfall.local;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/// `cluster.json`. Several commands may use one cluster at once, so it is read afresh and changed under a lock.
+final class ClusterFile {
+    /// @param cluster its name; empty until it has been formed
+    record Content(List<LocalNode> nodes, String cluster, Settings settings) {
+        /// Replaces the node with that index, or adds the next one.
+        Content with(LocalNode node) {
+            List<LocalNode> changed = new ArrayList<>(nodes);
+            if (node.index() < changed.size()) {
+                changed.set(node.index(), node);
+            } else {
+                changed.add(node);
+            }
+            return new Content(changed, cluster, settings);
+        }
+
+        LocalNode node(int index) {
+            if (index < 0 || index >= nodes.size()) {
+                throw new ClusterException("there is no node " + index + "; they are 0 to " + (nodes.size() - 1));
+            }
+            return nodes.get(index);
+        }
+    }
+
+    private static final ObjectMapper JSON =
+            new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private final Path path;
+
+    ClusterFile(Path dir) {
+        path = dir.resolve("cluster.json");
+    }
+
+    boolean exists() {
+        return Files.exists(path);
+    }
+
+    Content read() {
+        try {
+            return JSON.readValue(path.toFile(), Content.class);
+        } catch (IOException e) {
+            throw new ClusterException(path + " is not a local cluster's file; restore it, or use another folder");
+        }
+    }
+
+    void write(Content content) {
+        try {
+            Path next = path.resolveSibling(".cluster.json.new");
+            JSON.writerWithDefaultPrettyPrinter().writeValue(next.toFile(), content);
+            try (FileChannel written = FileChannel.open(next, WRITE)) {
+                written.force(true);
+            }
+            Files.move(next, path, ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Content update(UnaryOperator<Content> change) {
+        // A file lock keeps out other processes, but not other threads.
+        synchronized (ClusterFile.class) {
+            try (FileChannel lock = FileChannel.open(path.resolveSibling(".cluster.lock"), CREATE, WRITE)) {
+                lock.lock();
+                Content changed = change.apply(read());
+                write(changed);
+                return changed;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.landfall.local;
+
+import io.landfall.api.FormRequest;
+import io.landfall.api.NodeStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/// Forms a cluster from running, empty nodes.
+public final class Formation {
+    private Formation() {}
+
+    /// Does nothing if any of the nodes already belongs to a cluster. An empty node beside those may have lost its
+    /// disk, and must not be told that it is new: its peers tell it who it is, and it catches up first.
+    ///
+    /// @param founders each one's status by its API address, in the order of their future IDs
+    /// @return whether a cluster was formed
+    public static boolean formIfEmpty(Admins admins, Map<String, NodeStatus> founders, int ledgerShards) {
+        List<String> clusters = founders.values().stream()
+                .filter(status -> status.getState() != NodeStatus.State.EMPTY)
+                .map(NodeStatus::getCluster)
+                .distinct()
+                .toList();
+        if (clusters.size() > 1) {
+            throw new ClusterException("these nodes belong to different clusters: " + String.join(", ", clusters));
+        }
+        if (!clusters.isEmpty()) {
+            return false;
+        }
+        FormRequest.Builder form = FormRequest.newBuilder()
+                .setCluster(UUID.randomUUID().toString())
+                .setLedgerShards(ledgerShards);
+        for (NodeStatus founder : founders.values()) {
+            form.addNodes(founder.getSelf().toBuilder().setId(form.getNodesCount()));
+        }
+        FormRequest request = form.build();
+        List<CompletableFuture<NodeStatus>> answers = founders.keySet().stream()
+                .map(address -> CompletableFuture.supplyAsync(
+                        () -> admins.at(address).form(request), Thread::startVirtualThread))
+                .toList();
+        answers.forEach(CompletableFuture::join);
+        return true;
+    }
+}

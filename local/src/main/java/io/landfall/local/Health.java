@@ -1,0 +1,163 @@
+package io.landfall.local;
+
+import io.landfall.api.GroupStatus;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.NodeStatus;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/// A cluster's health, put together from what each node says of itself.
+public final class Health {
+    /// @param spare how many more of its voters may fail; negative if it has no majority
+    /// @param led whether a member that answered says that it leads
+    public record Group(String name, List<Integer> voters, int spare, boolean led) {
+        public boolean isServing() {
+            return led && spare >= 0;
+        }
+    }
+
+    private record Member(int node, GroupStatus status) {}
+
+    private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
+    private final Map<String, NodeStatus> answers;
+    private final List<Group> groups;
+
+    /// @param answers statuses with their groups, by the address that was asked
+    public Health(Map<String, NodeStatus> answers) {
+        this.answers = answers;
+        Map<String, List<Member>> members = new TreeMap<>();
+        for (NodeStatus status : answers.values()) {
+            // Retiring is final, so the node that has heard of it is right.
+            status.getNodesList().forEach(node -> nodes.merge(node.getId(), node, (a, b) -> a.getRetired() ? a : b));
+            for (GroupStatus group : status.getGroupsList()) {
+                members.computeIfAbsent(group.getName(), _ -> new ArrayList<>())
+                        .add(new Member(status.getSelf().getId(), group));
+            }
+        }
+        groups = members.entrySet().stream()
+                .map(entry -> group(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    /// Asks these nodes, and then all the others that they know of.
+    public static Health ask(Admins admins, Collection<String> seeds) {
+        Map<String, NodeStatus> answers = new LinkedHashMap<>(admins.statuses(seeds, true));
+        if (answers.isEmpty()) {
+            throw new ClusterException("no node answers at " + String.join(", ", seeds)
+                    + "; start the cluster, or name its nodes with --cluster");
+        }
+        Health known = new Health(answers);
+        answers.putAll(admins.statuses(
+                known.nodes().stream()
+                        .filter(node ->
+                                !node.getRetired() && known.statusOf(node).isEmpty())
+                        .map(NodeInfo::getApi)
+                        .filter(address -> !seeds.contains(address))
+                        .toList(),
+                true));
+        if (answers.values().stream()
+                        .map(NodeStatus::getCluster)
+                        .filter(name -> !name.isEmpty())
+                        .distinct()
+                        .count()
+                > 1) {
+            throw new ClusterException("the nodes at " + String.join(", ", answers.keySet())
+                    + " belong to different clusters; name the nodes of one");
+        }
+        return new Health(answers);
+    }
+
+    private static Group group(String name, List<Member> members) {
+        List<Integer> voters = members.stream()
+                .map(Member::status)
+                .max(Comparator.comparingInt(GroupStatus::getTerm).thenComparingLong(GroupStatus::getAppliedIndex))
+                .orElseThrow()
+                .getVotersList();
+        int able = (int) members.stream()
+                .filter(member -> !member.status().getCatchingUp())
+                .map(Member::node)
+                .filter(voters::contains)
+                .distinct()
+                .count();
+        boolean led = members.stream()
+                .anyMatch(
+                        member -> member.status().hasLeader() && member.status().getLeader() == member.node());
+        return new Group(name, voters, able - (voters.size() / 2 + 1), led);
+    }
+
+    /// The cluster's name, or nothing if every node that answered is empty.
+    public Optional<String> cluster() {
+        return answers.values().stream()
+                .map(NodeStatus::getCluster)
+                .filter(name -> !name.isEmpty())
+                .findFirst();
+    }
+
+    /// Every node that the cluster has had, by ID.
+    public List<NodeInfo> nodes() {
+        return List.copyOf(nodes.values());
+    }
+
+    /// Empty if the node did not answer.
+    public Optional<NodeStatus> statusOf(NodeInfo node) {
+        return answers.values().stream()
+                .filter(status -> status.getState() == NodeStatus.State.EMPTY
+                        ? status.getSelf().getApi().equals(node.getApi())
+                        : status.getSelf().getId() == node.getId())
+                .findFirst();
+    }
+
+    /// The addresses of the nodes that answered and belong to the cluster.
+    public List<String> reachable() {
+        return answers.entrySet().stream()
+                .filter(answer -> answer.getValue().getState() != NodeStatus.State.EMPTY)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    public List<Group> groups() {
+        return groups;
+    }
+
+    public int collections() {
+        return answers.values().stream()
+                .mapToInt(NodeStatus::getCollections)
+                .max()
+                .orElse(0);
+    }
+
+    public int ledgerShards() {
+        return answers.values().stream()
+                .mapToInt(NodeStatus::getLedgerShards)
+                .max()
+                .orElse(0);
+    }
+
+    /// Groups of which no member answered. The one besides collections and ledger shards is the directory.
+    public int groupsUnheardOf() {
+        return Math.max(0, collections() + ledgerShards() + 1 - groups.size());
+    }
+
+    public boolean isServing() {
+        return groupsUnheardOf() == 0 && groups.stream().allMatch(Group::isServing);
+    }
+
+    /// How many more nodes may fail, whichever they are, with every group keeping its majority.
+    public int failuresTolerated() {
+        return isServing() ? groups.stream().mapToInt(Group::spare).min().orElse(0) : 0;
+    }
+
+    /// The nodes that a cold start is waiting for.
+    public List<Integer> waitingFor() {
+        TreeSet<Integer> ids = new TreeSet<>();
+        answers.values().forEach(status -> ids.addAll(status.getWaitingForList()));
+        return List.copyOf(ids);
+    }
+}

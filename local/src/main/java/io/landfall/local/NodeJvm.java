@@ -1,0 +1,64 @@
+package io.landfall.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The one place that decides a node's JVM flags: an equal share of the machine for each JVM on it.
+///
+/// `LANDFALL_NODE_JAVA_OPTS` is added last, so it overrides any of them. No collector is named for that reason: the
+/// JVM picks G1, or the serial one when the share is a single core.
+public record NodeJvm(int machineCores, long machineMiB, int jvms) {
+    private static final long MIN_HEAP_MIB = 256;
+    private static final long MAX_HEAP_MIB = 4096;
+
+    public static NodeJvm onThisMachine(int jvms) {
+        long bytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return new NodeJvm(Runtime.getRuntime().availableProcessors(), bytes >> 20, jvms);
+    }
+
+    /// Prints the flags of a node that has the machine to itself, for `./landfall node`.
+    public static void main(String[] args) {
+        System.out.println(String.join(" ", onThisMachine(1).flags()));
+    }
+
+    public int cores() {
+        return Math.max(1, Math.round((float) machineCores / jvms));
+    }
+
+    /// The other half of the cores is for the API, the log, RocksDB and the collector.
+    public int loops() {
+        return Math.clamp(cores() / 2, 1, 8);
+    }
+
+    /// Leaves more than half of the memory to RocksDB, network buffers and the page cache.
+    public long heapMiB() {
+        return Math.clamp(machineMiB * 2 / 5 / jvms, MIN_HEAP_MIB, MAX_HEAP_MIB);
+    }
+
+    public List<String> flags() {
+        List<String> flags = new ArrayList<>(List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Xms" + heapMiB() / 4 + "m",
+                "-Xmx" + heapMiB() + "m",
+                // Sizes the collector's, the compiler's and every library's thread pools.
+                "-XX:ActiveProcessorCount=" + cores(),
+                "-XX:MaxGCPauseMillis=20",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+ExitOnOutOfMemoryError",
+                // The JVM's statistics file is on disk, where an fsync of the log could stall a safepoint.
+                "-XX:+PerfDisableSharedMem"));
+        if (machineCores < jvms) {
+            // With less than a core each, the optimising compilers would starve the nodes.
+            flags.add("-XX:TieredStopAtLevel=1");
+        }
+        String extra = System.getenv("LANDFALL_NODE_JAVA_OPTS");
+        if (extra != null && !extra.isBlank()) {
+            flags.addAll(List.of(extra.strip().split("\\s+", -1)));
+        }
+        return flags;
+    }
+}

@@ -1,0 +1,104 @@
+package io.landfall.local;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.ReplaceRequest;
+import io.landfall.api.StatusRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+
+/// Replaces a dead node with an empty one. The cluster finishes by itself once it has decided, so it is safe to
+/// interrupt this and to run it again.
+public final class Replacement {
+    private final Admins admins;
+    private final List<String> cluster;
+    private final int dead;
+
+    public Replacement(Admins admins, List<String> cluster, int dead) {
+        this.admins = admins;
+        this.cluster = cluster;
+        this.dead = dead;
+    }
+
+    /// Fails unless the node exists and does not answer.
+    public NodeInfo requireDead() {
+        Health health = Health.ask(admins, cluster);
+        NodeInfo node = health.nodes().stream()
+                .filter(known -> known.getId() == dead)
+                .findFirst()
+                .orElseThrow(() -> new ClusterException("the cluster has no node " + dead + "; status lists them"));
+        if (!node.getRetired() && health.statusOf(node).isPresent()) {
+            throw new ClusterException("node " + dead + " is running at " + node.getApi() + "; stop it first");
+        }
+        return node;
+    }
+
+    /// Returns once the directory has decided.
+    public void decide(String replacementApi) {
+        NodeInfo old = requireDead();
+        NodeStatus replacement = admins.status(replacementApi, false)
+                .orElseThrow(() -> new ClusterException(
+                        "no node answers at " + replacementApi + "; start one there with an empty data folder"));
+        Health health = Health.ask(admins, cluster);
+        if (replacement.getState() != NodeStatus.State.EMPTY) {
+            if (old.getRetired() && health.cluster().equals(Optional.of(replacement.getCluster()))) {
+                return;
+            }
+            throw new ClusterException("the node at " + replacementApi
+                    + " already belongs to a cluster; start one with an empty data folder");
+        }
+        ReplaceRequest request = ReplaceRequest.newBuilder()
+                .setDead(dead)
+                .setReplacement(replacement.getSelf())
+                .build();
+        for (String address : health.reachable()) {
+            try {
+                var _ = admins.at(address).replace(request);
+                return;
+            } catch (StatusRuntimeException e) {
+                Status.Code code = e.getStatus().getCode();
+                if (code != Status.Code.UNAVAILABLE && code != Status.Code.DEADLINE_EXCEEDED) {
+                    throw e;
+                }
+            }
+        }
+        throw new ClusterException("the directory did not answer; see status, and run this again when it has a leader");
+    }
+
+    /// Returns the new node's ID once no group is moving.
+    public int await(String replacementApi, Duration limit, IntConsumer groupsLeft) {
+        boolean done = Poll.until(limit, () -> {
+            Health health = Health.ask(admins, cluster);
+            List<NodeStatus> statuses = health.nodes().stream()
+                    .filter(node -> !node.getRetired())
+                    .flatMap(node -> health.statusOf(node).stream())
+                    .toList();
+            int moving = statuses.stream()
+                    .mapToInt(NodeStatus::getGroupsMoving)
+                    .max()
+                    .orElse(0);
+            int counting = (int) health.groups().stream()
+                    .filter(group -> group.voters().contains(dead))
+                    .count();
+            groupsLeft.accept(Math.max(moving, counting));
+            return moving + counting == 0 && serving(replacementApi).isPresent();
+        });
+        if (!done) {
+            throw new ClusterException(
+                    "groups are still moving off node " + dead + "; they go on, and status shows it");
+        }
+        return admins.at(replacementApi)
+                .status(StatusRequest.getDefaultInstance())
+                .getSelf()
+                .getId();
+    }
+
+    private Optional<NodeStatus> serving(String address) {
+        return admins.status(address, false)
+                .filter(status -> status.getState() == NodeStatus.State.SERVING && status.getGroupsCatchingUp() == 0);
+    }
+}

@@ -1,0 +1,64 @@
+package io.landfall.local;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/// How a local cluster's nodes are run. Kept in `cluster.json`, so that a node starts again as it did before.
+///
+/// @param basePort node i has its API on `basePort + i` and meets its peers on `basePort + 100 + i`
+/// @param ledgerShards 0 for the default
+/// @param jvms how many node JVMs share the machine; 0 for just this cluster's
+public record Settings(
+        int nodes,
+        int basePort,
+        int ledgerShards,
+        boolean testFaults,
+        int jvms,
+        List<String> jvmOptions,
+        List<String> nodeOptions) {
+    static final int PEER_OFFSET = 100;
+
+    public Settings {
+        if (nodes < 1 || nodes > PEER_OFFSET) {
+            throw new ClusterException("a local cluster has 1 to 100 nodes, not " + nodes);
+        }
+        if (basePort < 1 || basePort + PEER_OFFSET + nodes > 65536) {
+            throw new ClusterException("base port " + basePort + " leaves no room for the nodes; try 7400");
+        }
+    }
+
+    public static Settings of(int nodes, int basePort) {
+        return new Settings(nodes, basePort, 0, false, 0, List.of(), List.of());
+    }
+
+    /// On free ports, and accepting injected faults.
+    public static Settings forTests(int nodes) {
+        return of(nodes, FreePorts.base()).withTestFaults(true);
+    }
+
+    public Settings withTestFaults(boolean on) {
+        return new Settings(nodes, basePort, ledgerShards, on, jvms, jvmOptions, nodeOptions);
+    }
+
+    public Settings withLedgerShards(int shards) {
+        return new Settings(nodes, basePort, shards, testFaults, jvms, jvmOptions, nodeOptions);
+    }
+
+    /// Sizes each JVM for a machine that runs this many of them, as when several clusters share it.
+    public Settings withJvms(int count) {
+        return new Settings(nodes, basePort, ledgerShards, testFaults, count, jvmOptions, nodeOptions);
+    }
+
+    public Settings withJvmOptions(String... more) {
+        return new Settings(nodes, basePort, ledgerShards, testFaults, jvms, plus(jvmOptions, more), nodeOptions);
+    }
+
+    /// Adds arguments to `landfall node`.
+    public Settings withNodeOptions(String... more) {
+        return new Settings(nodes, basePort, ledgerShards, testFaults, jvms, jvmOptions, plus(nodeOptions, more));
+    }
+
+    private static List<String> plus(List<String> list, String[] more) {
+        return Stream.concat(list.stream(), Stream.of(more)).toList();
+    }
+}
