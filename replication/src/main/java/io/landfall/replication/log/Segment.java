@@ -65,7 +65,7 @@ record Segment(Disk.File file, long base, long salt, long historyBefore) {
         int at = batch.position();
         int length = bytes.readableBytes();
         batch.putInt(0).putLong(batchPosition + at).putInt(length).putInt(at);
-        bytes.getBytes(bytes.readerIndex(), batch.array(), batch.position(), length);
+        bytes.getBytes(bytes.readerIndex(), batch.slice(batch.position(), length));
         batch.position(batch.position() + length);
         int checksum = checksum(salt, batch, at + 4, BLOCK_HEADER_BYTES - 4 + length);
         batch.putInt(at, checksum);
@@ -117,7 +117,7 @@ record Segment(Disk.File file, long base, long salt, long historyBefore) {
     private static int checksum(long salt, ByteBuffer bytes, int offset, int length) {
         CRC32C crc = new CRC32C();
         crc.update(ByteBuffer.allocate(8).putLong(salt).array());
-        crc.update(bytes.array(), offset, length);
+        crc.update(bytes.slice(offset, length));
         return (int) crc.getValue();
     }
 }

@@ -1,12 +1,13 @@
 package io.landfall.replication.loop;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Stops the node at once, when its memory or its disk can no longer be trusted. The other nodes carry on.
 public final class Halt {
     public static final int EXIT_CODE = 70;
 
-    private static final ScopedValue<Boolean> THROWING = ScopedValue.newInstance();
+    private static final ScopedValue<Consumer<Halted>> OBSERVER = ScopedValue.newInstance();
 
     /// Stands for the end of the process, within [#throwing].
     public static final class Halted extends Error {
@@ -19,8 +20,10 @@ public final class Halt {
 
     /// Never returns. Write `throw Halt.because(…)`, so that the compiler knows it too.
     public static Error because(String reason, @Nullable Throwable cause) {
-        if (THROWING.isBound()) {
-            throw cause instanceof Halted first ? first : new Halted(reason, cause);
+        if (OBSERVER.isBound()) {
+            Halted halted = cause instanceof Halted first ? first : new Halted(reason, cause);
+            OBSERVER.get().accept(halted);
+            throw halted;
         }
         try {
             if (cause != null) {
@@ -34,7 +37,8 @@ public final class Halt {
     }
 
     /// Runs simulated nodes: within the call and on this thread, a halt throws [Halted] instead.
-    public static void throwing(Runnable simulation) {
-        ScopedValue.where(THROWING, true).run(simulation);
+    /// The observer is told first, since a future may swallow what is thrown.
+    public static void throwing(Consumer<Halted> observer, Runnable simulation) {
+        ScopedValue.where(OBSERVER, observer).run(simulation);
     }
 }

@@ -1,0 +1,192 @@
+package io.landfall.simulator.world;
+
+import io.landfall.replication.log.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/// A folder in memory that remembers what has not been synced, so that it can lose it.
+public final class SimulatedDisk implements Disk {
+    /// The unit in which a write tears. Smaller than a real sector, as simulated blocks are small.
+    private static final int SECTOR_BYTES = 64;
+
+    private record Overwritten(int offset, byte[] before) {}
+
+    private final RandomGenerator random;
+    private SortedMap<String, MemoryFile> files = new TreeMap<>();
+    /// The folder before each change since it was last synced.
+    private final List<SortedMap<String, MemoryFile>> earlierFolders = new ArrayList<>();
+
+    private long changesUntilFailure = Long.MAX_VALUE;
+
+    public SimulatedDisk(RandomGenerator random) {
+        this.random = random;
+    }
+
+    /// After that many more writes, syncs, renames and deletions, all of them fail until the next [#repair].
+    public void failAfter(int changes) {
+        changesUntilFailure = changes;
+    }
+
+    public boolean hasFailed() {
+        return changesUntilFailure < 0;
+    }
+
+    public void repair() {
+        changesUntilFailure = Long.MAX_VALUE;
+    }
+
+    /// Keeps some of the folder's unsynced changes, in order, and any of the files' unsynced sectors.
+    public void loseUnsynced() {
+        int kept = random.nextInt(earlierFolders.size() + 1);
+        if (kept < earlierFolders.size()) {
+            files = earlierFolders.get(kept);
+        }
+        earlierFolders.clear();
+        files.values().forEach(MemoryFile::loseUnsynced);
+    }
+
+    /// Flips one bit of one file, if there is any.
+    public void flipBit() {
+        List<MemoryFile> filled =
+                files.values().stream().filter(file -> file.size > 0).toList();
+        if (!filled.isEmpty()) {
+            MemoryFile file = filled.get(random.nextInt(filled.size()));
+            file.bytes[random.nextInt(file.size)] ^= (byte) (1 << random.nextInt(8));
+        }
+    }
+
+    public SimulatedDisk copy() {
+        SimulatedDisk copy = new SimulatedDisk(random);
+        files.forEach((name, file) -> copy.files.put(name, copy.new MemoryFile(Arrays.copyOf(file.bytes, file.size))));
+        return copy;
+    }
+
+    @Override
+    public List<String> list() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public File open(String name) throws IOException {
+        MemoryFile file = files.get(name);
+        if (file == null) {
+            changeFolder();
+            file = new MemoryFile(new byte[0]);
+            files.put(name, file);
+        }
+        return file;
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        changeFolder();
+        MemoryFile file = files.remove(from);
+        if (file == null) {
+            throw new NoSuchFileException(from);
+        }
+        files.put(to, file);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        changeFolder();
+        files.remove(name);
+    }
+
+    @Override
+    public void syncFolder() throws IOException {
+        change();
+        earlierFolders.clear();
+    }
+
+    @Override
+    public String toString() {
+        return "a simulated disk";
+    }
+
+    private void changeFolder() throws IOException {
+        change();
+        earlierFolders.add(new TreeMap<>(files));
+    }
+
+    private void change() throws IOException {
+        if (--changesUntilFailure < 0) {
+            throw new IOException("No space left on device");
+        }
+    }
+
+    private final class MemoryFile implements File {
+        private final List<Overwritten> unsynced = new ArrayList<>();
+        private byte[] bytes;
+        private int size;
+        private int syncedSize;
+
+        MemoryFile(byte[] bytes) {
+            this.bytes = bytes;
+            size = bytes.length;
+            syncedSize = size;
+        }
+
+        @Override
+        public long size() {
+            return size;
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer into) throws IOException {
+            if (offset + into.remaining() > size) {
+                throw new EOFException("the file ends at " + size);
+            }
+            into.put(bytes, (int) offset, into.remaining());
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer written) throws IOException {
+            change();
+            int start = Math.toIntExact(offset);
+            int end = start + written.remaining();
+            if (end > bytes.length) {
+                bytes = Arrays.copyOf(bytes, 2 * end);
+            }
+            unsynced.add(new Overwritten(start, Arrays.copyOfRange(bytes, start, end)));
+            written.get(bytes, start, end - start);
+            size = Math.max(size, end);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            change();
+            unsynced.clear();
+            syncedSize = size;
+        }
+
+        @Override
+        public void close() {}
+
+        void loseUnsynced() {
+            double lost = random.nextInt(4) / 3.0;
+            for (Overwritten write : unsynced.reversed()) {
+                for (int at = 0; at < write.before.length; at += SECTOR_BYTES) {
+                    if (random.nextDouble() < lost) {
+                        int length = Math.min(SECTOR_BYTES, write.before.length - at);
+                        System.arraycopy(write.before, at, bytes, write.offset + at, length);
+                    }
+                }
+            }
+            unsynced.clear();
+            if (random.nextBoolean()) {
+                size = random.nextInt(syncedSize, size + 1);
+                Arrays.fill(bytes, size, bytes.length, (byte) 0);
+            }
+            syncedSize = size;
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.landfall.simulator.world;
+
+import io.landfall.replication.loop.Halt;
+import java.time.Duration;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/// Simulated time and chance, on one thread. The same seed and the same calls give the same run.
+///
+/// ```java
+/// World world = new World(seed);
+/// Machine machine = world.addMachine(0);
+/// Node node = machine.boot(process -> start(process.loops(), process.network(), process.log(), process.store()));
+/// world.runFor(Duration.ofSeconds(1));
+/// machine.crash();
+/// ```
+public final class World {
+    private record Event(long nanos, long sequence, Runnable action) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return nanos != other.nanos ? Long.compare(nanos, other.nanos) : Long.compare(sequence, other.sequence);
+        }
+    }
+
+    private final SplittableRandom random;
+    private final Queue<Event> events = new PriorityQueue<>();
+    private final Wires wires = new Wires(this);
+    private long nowNanos;
+    private long eventsMade;
+    private long trace;
+    private Halt.@Nullable Halted halted;
+
+    public World(long seed) {
+        random = new SplittableRandom(seed);
+    }
+
+    /// A machine with an empty disk, switched off, that is node `node` on the network.
+    public Machine addMachine(int node) {
+        Machine machine = new Machine(this, node);
+        wires.connect(machine);
+        return machine;
+    }
+
+    public Wires wires() {
+        return wires;
+    }
+
+    /// True time, which no node can see.
+    public long nowNanos() {
+        return nowNanos;
+    }
+
+    public RandomGenerator random() {
+        return random;
+    }
+
+    public boolean chance(double probability) {
+        return probability > 0 && random.nextDouble() < probability;
+    }
+
+    public <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    /// A time in that range, with each order of magnitude as likely as the next.
+    public long nanosBetween(Duration least, Duration most) {
+        return (long)
+                (least.toNanos() * StrictMath.pow((double) most.toNanos() / least.toNanos(), random.nextDouble()));
+    }
+
+    public void after(long delayNanos, Runnable action) {
+        events.add(new Event(nowNanos + Math.max(0, delayNanos), eventsMade++, action));
+    }
+
+    public void runFor(Duration time) {
+        runUntil(() -> false, time);
+    }
+
+    /// Tests the condition after each event, and returns whether it came true in time. Throws if a node halts or
+    /// throws, other than for a disk failure that was injected.
+    public boolean runUntil(BooleanSupplier condition, Duration limit) {
+        long deadline = nowNanos + limit.toNanos();
+        watchingForHalts(() -> {
+            while (!condition.getAsBoolean()) {
+                Event next = events.peek();
+                if (next == null || next.nanos > deadline) {
+                    nowNanos = deadline;
+                    return;
+                }
+                events.remove();
+                nowNanos = next.nanos;
+                record(nowNanos);
+                next.action.run();
+                throwIfHalted();
+            }
+        });
+        return condition.getAsBoolean();
+    }
+
+    /// Adds to the [#trace].
+    public void record(long value) {
+        trace = (trace ^ value) * 0x100000001b3L + 1;
+    }
+
+    /// A digest of when every event ran and what every message held.
+    public long trace() {
+        return trace;
+    }
+
+    void watchingForHalts(Runnable work) {
+        Halt.throwing(halt -> halted = halted == null ? halt : halted, work);
+        throwIfHalted();
+    }
+
+    void excuseHalt() {
+        halted = null;
+    }
+
+    private void throwIfHalted() {
+        if (halted != null) {
+            throw halted;
+        }
+    }
+}
