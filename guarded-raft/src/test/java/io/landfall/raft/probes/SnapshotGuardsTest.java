@@ -1,0 +1,149 @@
+package io.landfall.raft.probes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.landfall.raft.Patch;
+import io.landfall.raft.harness.Build;
+import io.landfall.raft.harness.Flaw;
+import io.landfall.raft.harness.Host;
+import io.landfall.raft.harness.ModelDisk;
+import io.landfall.raft.harness.Peer;
+import io.landfall.raft.probes.ScriptedGroup.Settings;
+import io.microraft.Ordered;
+import io.microraft.RaftNode;
+import io.microraft.RaftRole;
+import io.microraft.model.RaftModelFactory;
+import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.InstallSnapshotResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftNodeReport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/// Each test plays one script twice: without one guard, where the defect must show, and as shipped.
+class SnapshotGuardsTest {
+    private static final Settings SETTINGS = Settings.DEFAULT.withSnapshotEvery(100);
+
+    /// Defect 10.
+    @Test
+    void aSnapshotTakenByHandLeavesTheLogFitToLeadWith() {
+        assertThat(Build.without(Patch.COMPACT_FORWARD_ONLY).run(SnapshotGuardsTest::keepsTheLead))
+                .isFalse();
+        assertThat(keepsTheLead()).isTrue();
+    }
+
+    /// Replica 4 installs a snapshot, soon takes one by hand, and then leads replica 1, which is a little behind.
+    private static boolean keepsTheLead() {
+        ScriptedGroup group = new ScriptedGroup(SETTINGS);
+        group.isolate(4);
+        group.writeMany(95);
+        group.isolate(1, 4);
+        group.writeMany(8);
+        group.isolate(1);
+        group.run(5_000);
+        assertThat(group.await(group.raft(4).takeSnapshot())).isTrue();
+        assertThat(group.await(group.raft(0).transferLeadership(new Peer(4)))).isTrue();
+        group.heal();
+        group.run(60_000);
+        return group.replica(4).leads() && group.errors.isEmpty();
+    }
+
+    /// Defect 11.
+    @Test
+    void aReplicaRestartsAfterACrashBetweenItsSnapshotAndItsVotingFlag() {
+        assertThatThrownBy(() -> votesAfterRestart(Host.with(Flaw.STORED_VOTING_FLAG)))
+                .hasStackTraceContaining("RaftState.restore");
+        assertThat(votesAfterRestart(Host.SOUND)).isTrue();
+    }
+
+    /// A learner lost power after storing a snapshot in which it votes, but before storing its voting flag.
+    private static boolean votesAfterRestart(Host host) {
+        RaftModelFactory models = new DefaultRaftModelFactory();
+        RaftGroupMembersView before = models.createRaftGroupMembersViewBuilder()
+                .setMembers(Peer.first(5))
+                .setVotingMembers(Peer.first(5))
+                .build();
+        RaftGroupMembersView after = models.createRaftGroupMembersViewBuilder()
+                .setLogIndex(5)
+                .setMembers(Peer.first(6))
+                .setVotingMembers(Peer.first(6))
+                .build();
+        ModelDisk disk = new ModelDisk();
+        disk.persistAndFlushLocalEndpoint(models.createRaftEndpointPersistentStateBuilder()
+                .setLocalEndpoint(new Peer(5))
+                .setVoting(false)
+                .build());
+        disk.persistAndFlushInitialGroupMembers(before);
+        disk.persistSnapshotChunk(models.createSnapshotChunkBuilder()
+                .setTerm(1)
+                .setIndex(9)
+                .setOperation(List.of())
+                .setSnapshotChunkCount(1)
+                .setGroupMembersView(after)
+                .build());
+        disk.syncUntil(disk.writtenRecords());
+
+        ScriptedGroup group = new ScriptedGroup(SETTINGS);
+        group.isolate(5);
+        group.start(
+                5,
+                RaftNode.newBuilder()
+                        .setStore(disk)
+                        .setRestoredState(host.restore(disk.recover().orElseThrow())));
+        CompletableFuture<Ordered<RaftNodeReport>> report = group.raft(5).getReport();
+        return group.await(report) && report.join().getResult().getRole() == RaftRole.FOLLOWER;
+    }
+
+    /// Defect 12.
+    @Test
+    void aChunkFromADeposedLeaderBreaksNothing() {
+        assertThat(errorsAfterLateChunk(Host.with(Flaw.UNGUARDED_CHUNKS)))
+                .singleElement()
+                .isInstanceOf(NullPointerException.class);
+        assertThat(errorsAfterLateChunk(Host.SOUND)).isEmpty();
+    }
+
+    /// Replica 4's request for a chunk arrives after the leader has stepped down, and replica 4 has given up on it.
+    private static List<Throwable> errorsAfterLateChunk(Host host) {
+        ScriptedGroup group = new ScriptedGroup(SETTINGS.withHost(host));
+        group.isolate(4);
+        group.writeMany(150);
+        group.heal();
+        RaftMessage request = group.intercept(InstallSnapshotResponse.class);
+        group.isolateEveryone();
+        group.run(10_000);
+        group.isolate(0, 4);
+        group.deliver(0, request);
+        group.run(1_000);
+        group.heal();
+        group.run(30_000);
+        assertThat(group.replica(4).applied()).hasSize(150);
+        return group.errors;
+    }
+
+    /// The price of guard 5: a late hint can send the leader back to a snapshot that the follower is already past.
+    @Test
+    void aFollowerThatIsOfferedAnOldSnapshotStillGetsNewEntries() {
+        assertThat(Build.without(Patch.ANSWER_OLD_SNAPSHOT).run(SnapshotGuardsTest::heldAfterLateHint))
+                .isEqualTo(150);
+        assertThat(heldAfterLateHint()).isEqualTo(160);
+    }
+
+    /// Replica 4 returns empty and refuses a heartbeat. That refusal is delayed until it has caught up.
+    private static int heldAfterLateHint() {
+        ScriptedGroup group = new ScriptedGroup(SETTINGS);
+        group.writeMany(150);
+        group.run(1_000);
+        group.startEmpty(4);
+        RaftMessage refusal = group.intercept(AppendEntriesFailureResponse.class);
+        group.run(10_500); // between two heartbeats, since an acknowledgement in flight would undo the hint
+        group.deliver(0, refusal);
+        group.writeMany(10);
+        group.run(60_000);
+        return group.replica(4).applied().size();
+    }
+}
