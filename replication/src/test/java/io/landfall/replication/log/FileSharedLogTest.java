@@ -1,0 +1,94 @@
+package io.landfall.replication.log;
+
+import static io.landfall.replication.log.SharedLog.Condition.CURRENT;
+import static io.landfall.replication.log.SharedLog.Condition.UNCONFIRMED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/// The log on real files and threads. Crashes and damage are tested on the simulator's disk.
+@Timeout(120)
+class FileSharedLogTest {
+    private final String cluster = UUID.randomUUID().toString();
+
+    @AfterEach
+    void deleteNotes() {
+        SharedMemoryNote.deleteAll(cluster);
+    }
+
+    @Test
+    void blocksFromManyThreadsAreReadAndReplayedAtTheirPositions(@TempDir Path folder) throws Exception {
+        NavigableMap<Long, byte[]> written = new ConcurrentSkipListMap<>();
+        try (SharedLog log = new FileSharedLog(
+                new RealDisk(folder), new PositionNote.InMemory(), new LogThreads(), new Random(), 100_000)) {
+            log.replay((_, _) -> {});
+            for (int round = 0; round < 4; round++) {
+                written.headMap(log.end()).clear();
+                log.trim(log.end());
+                appendFromThreeThreads(log, written);
+            }
+            for (var block : written.entrySet()) {
+                assertThat(log.read(block.getKey()).get()).isEqualTo(block.getValue());
+            }
+        }
+        Map<Long, byte[]> replayed = new TreeMap<>();
+        try (SharedLog log = FileSharedLog.open(folder, cluster, 0)) {
+            log.replay((position, block) -> replayed.put(position, ByteBufUtil.getBytes(block)));
+            assertThat(log.start()).isGreaterThan(100_000);
+        }
+        assertThat(replayed).containsAllEntriesOf(written);
+    }
+
+    @Test
+    void theNoteOutlivesTheLogUntilItIsDeleted(@TempDir Path folder) throws Exception {
+        assumeTrue(Files.isWritable(Path.of("/dev/shm")));
+        assertThat(openAndVouch(folder, 0)).isEqualTo(UNCONFIRMED);
+        assertThat(openAndVouch(folder, 0)).isEqualTo(CURRENT);
+        assertThat(openAndVouch(folder, 0)).isEqualTo(CURRENT);
+        SharedMemoryNote.deleteAll(cluster);
+        assertThat(openAndVouch(folder, 0)).isEqualTo(UNCONFIRMED);
+        assertThat(openAndVouch(folder, 1)).isEqualTo(UNCONFIRMED);
+    }
+
+    private SharedLog.Condition openAndVouch(Path folder, int node) throws IOException {
+        try (SharedLog log = FileSharedLog.open(folder, cluster, node)) {
+            SharedLog.Condition condition = log.replay((_, _) -> {});
+            log.vouch();
+            return condition;
+        }
+    }
+
+    private static void appendFromThreeThreads(SharedLog log, Map<Long, byte[]> written) throws InterruptedException {
+        CountDownLatch durable = new CountDownLatch(300);
+        for (int thread = 0; thread < 3; thread++) {
+            Thread.ofPlatform().start(() -> {
+                Random random = new Random();
+                for (int i = 0; i < 100; i++) {
+                    byte[] bytes = new byte[i == 50 ? 1_500_000 : random.nextInt(1000)];
+                    random.nextBytes(bytes);
+                    log.append(Unpooled.directBuffer().writeBytes(bytes), position -> {
+                        written.put(position, bytes);
+                        durable.countDown();
+                    });
+                }
+            });
+        }
+        durable.await();
+    }
+}

@@ -1,0 +1,129 @@
+package io.landfall.replication.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyLoopTest {
+    private final NettyLoops loops = new NettyLoops(1);
+    private final NettyLoop loop = loops.get(0);
+    private final BlockingQueue<String> ran = new LinkedBlockingQueue<>();
+
+    @AfterEach
+    void close() {
+        loops.close();
+    }
+
+    @Test
+    void aTurnRunsItsTasksThenThoseAfterThenTheLast() throws Exception {
+        loop.execute(() -> {
+            loop.atTurnEnd(() -> ran.add("last"));
+            loop.afterTurn(() -> ran.add("after"));
+            loop.execute(() -> ran.add("task"));
+        });
+        assertThat(List.of(ran.take(), ran.take(), ran.take())).containsExactly("task", "after", "last");
+    }
+
+    @Test
+    void timersRunInOrderOfTheirTimeAndNeverEarly() throws Exception {
+        long start = loop.nanoTime();
+        loop.execute(() -> {
+            loop.schedule(3_600_000_000_000L, () -> ran.add("in an hour"));
+            loop.schedule(50_000_000, () -> loop.schedule(1_000_000, () -> ran.add("second")));
+            loop.schedule(50_000_000, () -> ran.add("first"));
+        });
+        assertThat(List.of(ran.take(), ran.take())).containsExactly("first", "second");
+        assertThat(loop.nanoTime() - start).isGreaterThan(51_000_000);
+    }
+
+    @Test
+    void tasksFromManyThreadsAllRunInTheOrderOfEach() throws Exception {
+        int tasks = 50_000;
+        CountDownLatch done = new CountDownLatch(4);
+        List<List<Integer>> seen = new ArrayList<>();
+        for (int thread = 0; thread < 4; thread++) {
+            List<Integer> mine = new ArrayList<>();
+            seen.add(mine);
+            Thread.ofPlatform().start(() -> {
+                IntStream.range(0, tasks).forEach(i -> loop.execute(() -> mine.add(i)));
+                loop.execute(done::countDown);
+            });
+        }
+        done.await();
+        assertThat(seen).containsOnly(IntStream.range(0, tasks).boxed().toList());
+    }
+
+    @Test
+    void endlessTasksStarveNeitherSocketsNorTimers() throws Exception {
+        Channel server = new ServerBootstrap()
+                .group(loop.eventLoop())
+                .channel(loops.serverSocketType())
+                .childHandler(new SimpleChannelInboundHandler<>() {
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, Object bytes) {
+                        ran.add("read");
+                    }
+                })
+                .bind(InetAddress.getLoopbackAddress(), 0)
+                .sync()
+                .channel();
+        loop.execute(() -> {
+            forever(loop::execute);
+            forever(loop::afterTurn);
+            loop.schedule(1_000_000, () -> ran.add("timer"));
+        });
+        assertThat(ran.take()).isEqualTo("timer");
+        int port = ((InetSocketAddress) server.localAddress()).getPort();
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            // Were sockets read once a second, as Netty's own queue would have it, this would time out.
+            for (int i = 0; i < 200; i++) {
+                socket.getOutputStream().write(i);
+                assertThat(ran.take()).isEqualTo("read");
+            }
+        }
+    }
+
+    @Test
+    void aTaskThatThrowsStopsTheProcessAndSaysWhy() throws Exception {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Process process = new ProcessBuilder(
+                        java, "-cp", System.getProperty("java.class.path"), Failing.class.getName())
+                .redirectErrorStream(true)
+                .start();
+        assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                .contains("this node is stopping", "planted");
+        assertThat(process.waitFor()).isEqualTo(Halt.EXIT_CODE);
+    }
+
+    static final class Failing {
+        static void main() throws Exception {
+            new NettyLoops(1).get(0).execute(() -> {
+                throw new IllegalStateException("planted");
+            });
+            Thread.sleep(30_000);
+        }
+    }
+
+    private static void forever(Consumer<Runnable> queue) {
+        queue.accept(() -> forever(queue));
+    }
+}
