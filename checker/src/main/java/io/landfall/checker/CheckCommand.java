@@ -11,7 +11,6 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "check",
-        mixinStandardHelpOptions = true,
         description = "Judges a recorded history against each promise. Exits with 1 if one was broken.")
 @SuppressWarnings("NullAway.Init")
 public final class CheckCommand implements Callable<Integer> {

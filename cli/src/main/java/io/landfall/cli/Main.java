@@ -1,6 +1,8 @@
 package io.landfall.cli;
 
 import io.grpc.StatusRuntimeException;
+import io.landfall.checker.CheckCommand;
+import io.landfall.torture.TortureCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -24,6 +26,8 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             ReplaceCommand.class,
             ProceedWithoutCommand.class,
+            TortureCommand.class,
+            CheckCommand.class,
         })
 public final class Main {
     @Option(

@@ -1,0 +1,71 @@
+package io.landfall.torture;
+
+import static io.landfall.torture.Requests.call;
+import static io.landfall.torture.Requests.read;
+
+import io.landfall.api.ChangesRequest;
+import io.landfall.api.PartialsRequest;
+import io.landfall.api.ScanRequest;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+
+/// The usual traffic: mostly bookings, and every way to read.
+final class MixedClients implements Traffic.Client {
+    private static final int COLLECTIONS = 16;
+
+    private final Recorder recorder;
+    private final String prefix;
+    private final List<String> collections;
+    private final AtomicLong commits = new AtomicLong();
+
+    MixedClients(Run run) {
+        recorder = run.recorder();
+        prefix = run.name() + "-";
+        collections = run.createCollections("mixed", COLLECTIONS);
+    }
+
+    long commits() {
+        return commits.get();
+    }
+
+    @Override
+    public void run(long number, RandomGenerator random) {
+        String collection = collections.get(random.nextInt(collections.size()));
+        int dice = random.nextInt(1000);
+        if (dice < 750) {
+            commits.addAndGet(new Booker(recorder, collections, random, prefix + number).book() ? 1 : 0);
+        } else if (dice < 930) {
+            recorder.ask(read(collection, Parts.counter(random), Parts.account(random), Parts.item(random), "seats/0"));
+        } else if (dice < 970) {
+            scan(collection, random);
+        } else if (dice < 998) {
+            long revision =
+                    recorder.ask(read(collection, "huge")).heard().getRead().getRevision();
+            recorder.ask(call().setChanges(ChangesRequest.newBuilder()
+                    .setCollection(collection)
+                    .setAfter(Math.max(0, revision - 3))
+                    .setLimit(8)
+                    .setLocal(random.nextBoolean())));
+        } else {
+            recorder.ask(call().setPartials(PartialsRequest.newBuilder().setLimit(5)));
+        }
+    }
+
+    private void scan(String collection, RandomGenerator random) {
+        var request = ScanRequest.newBuilder()
+                .setCollection(collection)
+                .setPrefix(List.of("", "item/", "item/", "seats/").get(random.nextInt(4)))
+                .setLimit(random.nextInt(1, 12));
+        if (random.nextBoolean()) {
+            request.setStart(Parts.item(random));
+        }
+        if (random.nextInt(3) == 0) {
+            request.setEnd(random.nextBoolean() ? Parts.item(random) : "order/");
+        }
+        for (int page = 0; page < 3 && (page == 0 || !request.getPageToken().isEmpty()); page++) {
+            request.setPageToken(
+                    recorder.ask(call().setScan(request)).heard().getScan().getNextPageToken());
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package io.landfall.torture;
+
+import io.grpc.StatusRuntimeException;
+import io.landfall.api.Faults;
+import io.landfall.checker.Findings;
+import io.landfall.local.ClusterException;
+import io.landfall.local.LocalCluster;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/// Does things to the nodes of a local cluster, notes each in the history, and notices a node that stops by itself.
+final class Nodes {
+    private static final int FAULTS_DEADLINE_SECONDS = 5;
+
+    private final Run run;
+    private final LocalCluster cluster;
+    private final Findings staysUp;
+    private final Set<Integer> killed = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> paused = ConcurrentHashMap.newKeySet();
+    /// By whoever injected them, so that faults can overlap.
+    private final Map<Object, Map<Integer, Faults>> injected = new ConcurrentHashMap<>();
+
+    Nodes(Run run, LocalCluster cluster) {
+        this.run = run;
+        this.cluster = cluster;
+        staysUp = run.promise("stays-up", "No node stops unless it is killed.");
+    }
+
+    static Faults stall(Faults.Stall.Step step, List<String> collections) {
+        var faults = Faults.newBuilder();
+        collections.forEach(
+                collection -> faults.addStallsBuilder().setStep(step).setCollection(collection));
+        return faults.build();
+    }
+
+    static Faults stall(Faults.Stall.Step step) {
+        return stall(step, List.of(""));
+    }
+
+    LocalCluster cluster() {
+        return cluster;
+    }
+
+    List<Integer> all() {
+        return cluster.members();
+    }
+
+    List<Integer> shuffled(RandomGenerator random) {
+        var order = new ArrayList<>(all());
+        Collections.shuffle(order, random);
+        return order;
+    }
+
+    void kill(List<Integer> nodes) {
+        noticeExits();
+        run.note("kill " + nodes);
+        killed.addAll(nodes);
+        if (nodes.containsAll(all())) {
+            cluster.killAll();
+        } else {
+            Crowd.forEach(nodes, cluster::kill);
+        }
+    }
+
+    /// Starts whichever nodes are down, and returns when they answer.
+    void restart() {
+        noticeExits();
+        List<Integer> down = List.copyOf(killed);
+        if (down.isEmpty()) {
+            return;
+        }
+        run.note("start " + down);
+        killed.clear();
+        Crowd.forEach(down, node -> {
+            try {
+                cluster.start(node);
+            } catch (ClusterException e) {
+                run.note(String.valueOf(e.getMessage()));
+            }
+        });
+        push(down, false);
+    }
+
+    void pause(List<Integer> nodes) {
+        run.note("pause " + nodes);
+        paused.addAll(nodes);
+        nodes.forEach(cluster::pause);
+    }
+
+    void resume() {
+        List<Integer> nodes = List.copyOf(paused);
+        if (!nodes.isEmpty()) {
+            run.note("resume " + nodes);
+            nodes.forEach(cluster::resume);
+            paused.clear();
+            push(nodes, false);
+        }
+    }
+
+    /// Replaces the faults that this owner injected before.
+    void inject(Object owner, String what, Map<Integer, Faults> faults) {
+        run.note(what);
+        injected.put(owner, faults);
+        push(all(), false);
+    }
+
+    void inject(Object owner, String what, List<Integer> nodes, Faults faults) {
+        inject(owner, what + " on " + nodes, nodes.stream().collect(Collectors.toMap(node -> node, _ -> faults)));
+    }
+
+    void stepDown(List<Integer> nodes) {
+        run.note("step down " + nodes);
+        push(nodes, true);
+    }
+
+    /// Ends every fault.
+    void heal() {
+        injected.clear();
+        resume();
+        restart();
+        var _ = run.await(() -> push(all(), false) || all().stream().anyMatch(node -> !cluster.isRunning(node)));
+    }
+
+    void noticeExits() {
+        for (int node : all()) {
+            if (!killed.contains(node)) {
+                String lastWords = "";
+                try {
+                    cluster.requireRunning(node);
+                } catch (ClusterException e) {
+                    lastWords = String.valueOf(e.getMessage());
+                    killed.add(node);
+                }
+                staysUp.require(lastWords.isEmpty(), "%s", lastWords);
+            }
+        }
+    }
+
+    /// Returns whether all took their faults. One that is down or paused gets them when it is back.
+    private synchronized boolean push(List<Integer> nodes, boolean stepDown) {
+        var missed = new CopyOnWriteArrayList<Integer>();
+        Crowd.forEach(
+                nodes.stream()
+                        .filter(node -> !killed.contains(node) && !paused.contains(node))
+                        .toList(),
+                node -> {
+                    var faults = Faults.newBuilder().setStepDown(stepDown);
+                    injected.values()
+                            .forEach(
+                                    byNode -> faults.mergeFrom(byNode.getOrDefault(node, Faults.getDefaultInstance())));
+                    try {
+                        var _ = cluster.admin(node)
+                                .withDeadlineAfter(FAULTS_DEADLINE_SECONDS, TimeUnit.SECONDS)
+                                .setFaults(faults.build());
+                    } catch (StatusRuntimeException _) {
+                        missed.add(node);
+                    }
+                });
+        return missed.isEmpty();
+    }
+}

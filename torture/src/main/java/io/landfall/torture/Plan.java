@@ -1,0 +1,18 @@
+package io.landfall.torture;
+
+import java.time.Duration;
+/// How hard and how long to torture.
+///
+/// @param seed decides the faults and the clients' choices; their timing against each other is never the same twice
+/// @param rate clients started each second
+/// @param length of the scenarios that have no end of their own
+/// @param patience how long to wait for something that must happen, such as healing, before calling it a failure
+
+public record Plan(long seed, int rate, Duration length, Duration patience) {
+    public static final int DEFAULT_RATE = 600;
+    public static final int DEFAULT_PATIENCE_SECONDS = 120;
+
+    public static Plan of(long seed, Duration length) {
+        return new Plan(seed, DEFAULT_RATE, length, Duration.ofSeconds(DEFAULT_PATIENCE_SECONDS));
+    }
+}
