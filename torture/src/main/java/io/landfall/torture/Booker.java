@@ -63,6 +63,9 @@ final class Booker {
                 .limit(random.nextInt(1, 5))
                 .forEach(index -> transaction.addParts(parts.make(collections.get(index), index == 0, id)));
         if (percent(30)) {
+            transaction.setSinceMicros(parts.sinceMicros());
+        }
+        if (percent(30)) {
             transaction.setHold(
                     duration(Duration.ofMillis(List.of(0, 0, 2, 50, 500).get(random.nextInt(5)))));
         }

@@ -40,6 +40,10 @@ final class Parts {
                 .build();
     }
 
+    long sinceMicros() {
+        return turn.getSinceMicros();
+    }
+
     static String counter(RandomGenerator random) {
         return "count/" + random.nextInt(COUNTERS);
     }
@@ -57,10 +61,11 @@ final class Parts {
     Part make(String collection, boolean strict, String id) {
         Part.Builder part = part(collection);
         if (random.nextInt(100) < (strict ? 50 : 1)) {
-            part.setRevision(recorder.ask(read(collection, counter(random)))
-                    .heard()
-                    .getRead()
-                    .getRevision());
+            Call.Builder call = read(collection, counter(random));
+            if (random.nextInt(3) == 0) {
+                call.getReadBuilder().setTurn(turn.toBuilder().setWhole(true));
+            }
+            part.setRevision(recorder.ask(call).heard().getRead().getRevision());
             return (random.nextInt(4) == 0 ? part : part.addActions(add(counter(random), 1))).build();
         }
         do {
@@ -78,7 +83,7 @@ final class Parts {
             return part.addActions(add(counter(random), random.nextInt(1, 100)));
         } else if (dice < 45) {
             return part.addActions(add(
-                    "seats/" + random.nextInt(2), random.nextInt(1, 4) * (random.nextBoolean() ? 1 : -1), 0, SEATS));
+                    "seats/" + random.nextInt(2), random.nextLong(1, 4) * (random.nextBoolean() ? 1 : -1), 0, SEATS));
         } else if (dice < 65) {
             Entry owed = readAndCheck(part, account(random));
             return part.addActions(put(owed.getKey(), owed.getInt() + 1));

@@ -14,9 +14,9 @@ import io.landfall.api.Transaction;
 import io.landfall.checker.Operation;
 import io.landfall.checker.facts.Dossier;
 import java.time.Duration;
-/// Short ways to write calls.
 import java.util.List;
 
+/// Short ways to write calls.
 final class Requests {
     private static final int DEADLINE_MILLIS = 3000;
 

@@ -1,7 +1,6 @@
 package io.landfall.checker.promises;
 
 import io.grpc.Status;
-/// It also makes sure that the final state was read in full, so that no other promise passes for lack of evidence.
 import io.landfall.api.Answer;
 import io.landfall.api.ChangesRequest;
 import io.landfall.checker.Findings;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 
+/// It also makes sure that the final state was read in full, so that no other promise passes for lack of evidence.
 final class EverythingFinishes extends Promise {
     private record Replica(String collection, int node) {}
 

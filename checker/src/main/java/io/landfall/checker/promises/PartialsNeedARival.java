@@ -1,8 +1,6 @@
 package io.landfall.checker.promises;
 
 import com.google.protobuf.util.Durations;
-/// A part is staged after it is submitted, and stays valid for its hold. So in a partial, some part that did not land
-/// must have gone from valid to invalid later than that, which only a rival's write to its keys can do.
 import io.landfall.api.Outcome;
 import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
@@ -13,6 +11,8 @@ import io.landfall.checker.facts.Facts;
 import io.landfall.checker.facts.Rules;
 import java.time.Duration;
 
+/// A part is staged after it is submitted, and stays valid for its hold. So in a partial, some part that did not land
+/// must have gone from valid to invalid later than that, which only a rival's write to its keys can do.
 final class PartialsNeedARival extends Promise {
     private static final long DEFAULT_HOLD_NANOS = Duration.ofSeconds(10).toNanos();
 
