@@ -1,0 +1,205 @@
+package io.landfall.core.collection;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Mark;
+import io.landfall.core.group.Rounds;
+import io.landfall.core.group.Settings;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Reason;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Decides who gets a collection's keys. Before each round it goes through the waiting parts and turns, oldest first,
+/// so commits and cancels that have arrived always go ahead of new work.
+final class Admission {
+    private static final long WOUND_AGAIN_NANOS = MILLISECONDS.toNanos(100);
+
+    private final Host host;
+    private final Rounds rounds;
+    private final Parts parts;
+    private final Turns turns;
+    private final long patienceNanos;
+    private final List<Waiter> queue = new ArrayList<>();
+    private long pass;
+    private long nowNanos;
+
+    Admission(Host host, Rounds rounds, Parts parts, Turns turns) {
+        this.host = host;
+        this.rounds = rounds;
+        this.parts = parts;
+        this.turns = turns;
+        patienceNanos = host.settings().patience().toNanos();
+    }
+
+    int size() {
+        return queue.size();
+    }
+
+    /// Its slots must be loaded.
+    void enqueue(Waiter waiter) {
+        if (!waiter.waiting) {
+            waiter.waiting = true;
+            waiter.waitingSinceNanos = host.nanoTime();
+        }
+        if (!waiter.listed) {
+            waiter.listed = true;
+            queue.add(waiter);
+        }
+        rounds.request();
+    }
+
+    void admit() {
+        pass++;
+        nowNanos = host.nanoTime();
+        queue.sort(Waiter.OLDEST_FIRST);
+        int kept = 0;
+        for (int i = 0; i < queue.size(); i++) {
+            Waiter waiter = queue.get(i);
+            if (waiter.waiting && !rounds.isFull()) {
+                switch (waiter) {
+                    case LivePart part -> consider(part);
+                    case Turn turn -> consider(turn);
+                }
+            }
+            waiter.listed = waiter.waiting;
+            if (waiter.waiting) {
+                queue.set(kept++, waiter);
+            }
+        }
+        queue.subList(kept, queue.size()).clear();
+    }
+
+    /// The whole of admission, for a PEND and equally for the RESTAGE or COMMIT of a revoked part.
+    private void consider(LivePart part) {
+        for (Need need : part.needs) {
+            Reason obstacle = need.obstacle();
+            if (obstacle != Reason.NONE) {
+                bar(part, obstacle, need);
+                return;
+            }
+        }
+        Need blocked = null;
+        for (Need need : part.needs) {
+            blocked = isBlocked(need) ? need : blocked;
+        }
+        if (blocked == null) {
+            letIn(part);
+        } else if (part.isNew() && (nowNanos - part.deadlineNanos >= 0 || mustGiveWay(part))) {
+            bar(part, Reason.BUSY, blocked);
+        } else {
+            part.needs.forEach(need -> need.slot.claim(need.mode, pass));
+            markBlocked(part, Mark.WAITED_FOR_RIVAL);
+        }
+    }
+
+    private void consider(Turn turn) {
+        boolean free = true;
+        for (Slot slot : turn.slots) {
+            if (!turns.take(turn, slot)) {
+                free = false;
+            } else if (slot.isHeldAgainst(Mode.CHECK)) {
+                // A staged writer would make the value stale before it could be used.
+                pressHolders(turn, slot, false);
+                free &= !slot.isHeldAgainst(Mode.CHECK);
+            }
+        }
+        if (free || turns.hasWaitedEnough(turn)) {
+            turns.begin(turn);
+        } else {
+            markBlocked(turn, Mark.WAITED_FOR_TURN);
+        }
+    }
+
+    private boolean isBlocked(Need need) {
+        if (need.slot.isClaimedAgainst(need.mode, pass) || isBehindOlderTurn(need)) {
+            return true;
+        }
+        if (!need.isBlockedByHolders()) {
+            return false;
+        }
+        pressHolders(need.part, need.slot, true);
+        return need.isBlockedByHolders();
+    }
+
+    private boolean isBehindOlderTurn(Need need) {
+        Turn turn = need.slot.turn;
+        return turn != null
+                && need.mode != Mode.CHECK
+                && need.part.isNew()
+                && turn.isOlderThan(need.part)
+                && !turn.name.equals(need.part.name);
+    }
+
+    /// A part behind an older reader would be stale by its turn, so it had better free its other collections now.
+    private boolean mustGiveWay(LivePart part) {
+        boolean waitDie = host.settings().rivalry() == Settings.Rivalry.WAIT_DIE;
+        for (Need need : part.needs) {
+            if ((need.touch.checks() && isBehindOlderTurn(need)) || (waitDie && waitsForOlder(need))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean waitsForOlder(Need need) {
+        if (need.isBlockedByHolders()) {
+            for (Need holder = need.slot.firstHolder(); holder != null; holder = holder.next) {
+                if (!need.part.isOlderThan(holder.part)) {
+                    return true;
+                }
+            }
+        }
+        return need.slot.isClaimedAgainst(need.mode, pass);
+    }
+
+    /// Revokes the holders whose hold has run out, and wounds the younger ones that have kept the waiter too long.
+    /// Within its hold, a staged part is never displaced by its collection.
+    private void pressHolders(Waiter waiter, Slot slot, boolean mayRevoke) {
+        boolean impatient = host.settings().rivalry() == Settings.Rivalry.WOUND_WAIT
+                && nowNanos - waiter.waitingSinceNanos >= patienceNanos;
+        for (Need need = slot.firstHolder(); need != null; need = need.next) {
+            LivePart holder = need.part;
+            if (mayRevoke && nowNanos - holder.holdStartNanos >= holdAgainst(waiter, holder)) {
+                parts.revoke(holder);
+            } else if (impatient && waiter.isOlderThan(holder) && nowNanos - holder.nextWoundNanos >= 0) {
+                holder.nextWoundNanos = nowNanos + WOUND_AGAIN_NANOS;
+                host.send(holder.ticket.shard(), new ToLedger.Wound(holder.ticket));
+            }
+        }
+    }
+
+    /// Two revoked transactions can neither give up nor be wounded, and could revoke each other for ever. So the
+    /// younger waits out the hold twice.
+    private static long holdAgainst(Waiter waiter, LivePart holder) {
+        boolean younger = waiter instanceof LivePart part && !part.isNew() && holder.isOlderThan(part);
+        return holder.header.holdNanos() * (younger ? 2 : 1);
+    }
+
+    private void letIn(LivePart part) {
+        part.waiting = false;
+        turns.end(part.name);
+        if (part.commitOnAdmission) {
+            host.mark(Mark.COMMITTED_AFTER_REVOCATION);
+            parts.commit(part);
+        } else {
+            parts.stage(part);
+        }
+    }
+
+    private void bar(LivePart part, Reason reason, Need cause) {
+        if (!part.isNew()) {
+            host.mark(Mark.DROPPED_AFTER_REVOCATION);
+        }
+        turns.end(part.name);
+        parts.bar(part, reason, cause.slot.key, true);
+    }
+
+    private void markBlocked(Waiter waiter, Mark mark) {
+        if (!waiter.blockedOnce) {
+            waiter.blockedOnce = true;
+            host.mark(mark);
+        }
+    }
+}

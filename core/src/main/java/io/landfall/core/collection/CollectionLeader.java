@@ -1,0 +1,231 @@
+package io.landfall.core.collection;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Leader;
+import io.landfall.core.group.Mark;
+import io.landfall.core.group.Rounds;
+import io.landfall.core.group.RowCache;
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Cell;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.Value;
+import io.landfall.core.model.Watermark;
+import io.landfall.core.wire.Bytes;
+
+/// A collection's side of the protocol.
+///
+/// Every request looks its part up before anything else, and a part only moves forward. So a request that is repeated,
+/// however late and under whichever leader, finds what it already did and does nothing more.
+final class CollectionLeader implements Leader {
+    private static final long OVERDUE_NANOS = SECONDS.toNanos(1);
+    private static final long OVERDUE_CHECK_NANOS = MILLISECONDS.toNanos(100);
+    private static final int MAX_LIVE_PARTS = 50_000;
+    private static final long MAX_LIVE_BYTES = 64 << 20;
+
+    private final Host host;
+    private final Rounds rounds;
+    private final RowCache<Slot> cache;
+    private final Parts parts;
+    private final Admission admission;
+    private final Turns turns;
+    private final Reads reads;
+    private long nextOverdueCheckNanos;
+
+    CollectionLeader(Host host, Rounds rounds, CollectionReplica replica) {
+        this.host = host;
+        this.rounds = rounds;
+        Slot whole = new Slot(Bytes.EMPTY);
+        whole.cell = new Cell(replica.revision(), Bytes.EMPTY, Value.ABSENT);
+        cache = new RowCache<>(host, rounds, Slot::new);
+        parts = new Parts(host, rounds, cache, whole, replica);
+        turns = new Turns(host, cache, whole);
+        admission = new Admission(host, rounds, parts, turns);
+        reads = new Reads(host, rounds, replica, cache, whole, turns, admission);
+        nextOverdueCheckNanos = host.nanoTime();
+    }
+
+    @Override
+    public void receive(Address from, Message message) {
+        switch (message) {
+            case ToCollection.Pend pend -> pend(from, pend);
+            case ToCollection.Step step -> step(from, step);
+            case ToCollection.Forget(Watermark watermark) -> parts.forget(watermark);
+            case ToCollection.Read read -> reads.read(from, read);
+            case ToCollection.TakeTurn read -> reads.takeTurn(from, read);
+            case ToCollection.EndTurn read -> reads.endTurn(from, read);
+            case ToCollection.Scan scan -> reads.scan(from, scan);
+            case ToCollection.ListChanges changes -> reads.changes(from, changes);
+            default -> {}
+        }
+    }
+
+    private void pend(Address from, ToCollection.Pend pend) {
+        Ticket ticket = pend.ticket();
+        LivePart known = parts.live(ticket);
+        Standing standing = known != null ? known.standing : parts.finished(ticket);
+        if (!(standing instanceof Standing.Absent)) {
+            if (known != null ? known.inherited : parts.finishedUnderAnEarlierLeader(ticket)) {
+                host.mark(Mark.HIDDEN_PEND);
+            }
+            parts.tell(from, ticket, ToCollection.Pend.QUESTION, standing);
+        } else if (parts.isForgotten(ticket)) {
+            host.mark(Mark.IGNORED_BELOW_WATERMARK);
+        } else if (known == null) {
+            pendNew(from, pend);
+        }
+    }
+
+    private void pendNew(Address from, ToCollection.Pend pend) {
+        if (parts.live().size() >= MAX_LIVE_PARTS || parts.liveBytes() >= MAX_LIVE_BYTES) {
+            parts.tell(from, pend.ticket(), ToCollection.Pend.QUESTION, parts.shutOut(pend.ticket(), Reason.BUSY));
+            return;
+        }
+        LivePart part = parts.add(pend.ticket(), pend.header(), pend.body());
+        part.asker = from;
+        part.question = ToCollection.Pend.QUESTION;
+        part.deadlineNanos = host.nanoTime() + MILLISECONDS.toNanos(pend.timeoutMillis());
+        cache.whenLoaded(part.slots, () -> {
+            if (part.isNew()) {
+                admission.enqueue(part);
+            }
+        });
+    }
+
+    private void step(Address from, ToCollection.Step step) {
+        LivePart part = parts.live(step.ticket());
+        if (part == null) {
+            stepWithoutPart(from, step);
+        } else if (part.isNew()) {
+            step(from, step, part);
+        } else {
+            // A part that an earlier leader staged may still be loading its keys.
+            cache.whenLoaded(part.slots, () -> {
+                if (part.standing.isFinal()) {
+                    stepWithoutPart(from, step);
+                } else {
+                    step(from, step, part);
+                }
+            });
+        }
+    }
+
+    private void step(Address from, ToCollection.Step step, LivePart part) {
+        part.lastContactNanos = host.nanoTime();
+        switch (step.verb()) {
+            case INQUIRE -> inquire(from, step, part);
+            case RESTAGE -> restage(from, step, part);
+            case COMMIT -> commit(from, step, part);
+            case CANCEL, DISCARD -> cancel(from, step, part);
+        }
+    }
+
+    private void inquire(Address from, ToCollection.Step step, LivePart part) {
+        if (part.isNew()) {
+            host.mark(Mark.PEND_SHUT_OUT);
+            parts.bar(part, Reason.INTERRUPTED, Bytes.EMPTY, false);
+        }
+        part.holdStartNanos = host.nanoTime();
+        parts.tell(from, part.ticket, step.question(), part.standing);
+    }
+
+    private void restage(Address from, ToCollection.Step step, LivePart part) {
+        if (part.isStaged()) {
+            part.holdStartNanos = host.nanoTime();
+            parts.tell(from, part.ticket, step.question(), part.standing);
+        } else if (!part.isNew()) {
+            askedBy(from, step, part);
+            admission.enqueue(part);
+        }
+    }
+
+    private void commit(Address from, ToCollection.Step step, LivePart part) {
+        if (part.isStaged()) {
+            askedBy(from, step, part);
+            parts.commit(part);
+        } else if (!part.isNew()) {
+            askedBy(from, step, part);
+            part.commitOnAdmission = true;
+            admission.enqueue(part);
+        }
+    }
+
+    private void cancel(Address from, ToCollection.Step step, LivePart part) {
+        boolean wantsAnswer = step.verb() == Verb.CANCEL;
+        if (wantsAnswer) {
+            askedBy(from, step, part);
+        }
+        parts.bar(part, Reason.NONE, Bytes.EMPTY, wantsAnswer);
+    }
+
+    private void stepWithoutPart(Address from, ToCollection.Step step) {
+        Ticket ticket = step.ticket();
+        Standing standing = parts.finished(ticket);
+        if (standing instanceof Standing.Absent) {
+            if (parts.isForgotten(ticket)) {
+                host.mark(Mark.IGNORED_BELOW_WATERMARK);
+                return;
+            }
+            if (step.verb() == Verb.RESTAGE || step.verb() == Verb.COMMIT) {
+                return; // These follow a committed "staged", so only a deposed leader can lack the part.
+            }
+            host.mark(Mark.PEND_SHUT_OUT);
+            standing = parts.shutOut(ticket, Reason.INTERRUPTED);
+        } else if (step.verb() == Verb.COMMIT && parts.finishedUnderAnEarlierLeader(ticket)) {
+            host.mark(Mark.HIDDEN_COMMIT);
+        }
+        if (step.verb() != Verb.DISCARD) {
+            parts.tell(from, ticket, step.question(), standing);
+        }
+    }
+
+    private static void askedBy(Address from, ToCollection.Step step, LivePart part) {
+        part.asker = from;
+        part.question = step.question();
+    }
+
+    @Override
+    public void beforeRound() {
+        admission.admit();
+    }
+
+    @Override
+    public boolean tick() {
+        boolean hasTurns = turns.expire();
+        boolean hasRows = cache.trim();
+        if (admission.size() > 0) {
+            rounds.request();
+        }
+        reportOverdue();
+        return hasTurns || hasRows || !parts.live().isEmpty();
+    }
+
+    /// Only the ledger can tell a part that its transaction is over, so one that hears nothing asks.
+    private void reportOverdue() {
+        long now = host.nanoTime();
+        if (now - nextOverdueCheckNanos < 0) {
+            return;
+        }
+        nextOverdueCheckNanos = now + OVERDUE_CHECK_NANOS;
+        for (LivePart part : parts.live()) {
+            if (!part.isNew() && now - part.lastContactNanos >= OVERDUE_NANOS) {
+                part.lastContactNanos = now;
+                host.doubt(part.ticket.shard());
+                host.send(part.ticket.shard(), new ToLedger.Overdue(part.ticket, host.group(), part.header));
+            }
+        }
+    }
+
+    @Override
+    public int open() {
+        return (int) parts.live().stream().filter(part -> !part.isNew()).count();
+    }
+}

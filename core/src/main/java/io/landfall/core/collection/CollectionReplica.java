@@ -1,0 +1,125 @@
+package io.landfall.core.collection;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Leader;
+import io.landfall.core.group.Replica;
+import io.landfall.core.group.Rounds;
+import io.landfall.core.group.Rows;
+import io.landfall.core.group.SavedSet;
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.Watermark;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/// A collection as its log leaves it. It decides nothing: its leader has done that, and it needs no lookup to apply.
+public final class CollectionReplica extends Replica {
+    /// What a collection's log entries are made of.
+    enum Decision {
+        STAGE,
+        REVOKE,
+        RESTAGE,
+        COMMIT,
+        /// Refuses or drops a part.
+        BAR,
+        FORGET;
+
+        private static final List<Decision> ALL = List.of(values());
+
+        Encoder of(Ticket ticket, Rounds rounds) {
+            return ticket.write(rounds.decide().choice(this));
+        }
+    }
+
+    /// A part that is staged or revoked.
+    record OpenPart(Header header, byte[] body, boolean revoked) {
+        void write(Encoder out) {
+            header.write(out).array(body).flag(revoked);
+        }
+
+        static OpenPart read(Decoder in) {
+            return new OpenPart(Header.read(in), in.array(), in.flag());
+        }
+    }
+
+    private final SavedSet<OpenPart> open;
+    private final Receipts receipts;
+    private final History history;
+
+    public CollectionReplica(Host host, Rows.View saved) {
+        super(host, saved);
+        open = new SavedSet<>('o', saved, OpenPart::read, OpenPart::write);
+        receipts = new Receipts(saved);
+        history = new History(saved);
+    }
+
+    @Override
+    protected void applyDecision(Decoder entry) {
+        Decision decision = entry.choice(Decision.ALL);
+        if (decision == Decision.FORGET) {
+            receipts.forget(Watermark.read(entry));
+            return;
+        }
+        Ticket ticket = Ticket.read(entry);
+        switch (decision) {
+            case STAGE -> open.items().put(ticket, new OpenPart(Header.read(entry), entry.array(), false));
+            case REVOKE, RESTAGE -> {
+                OpenPart part = requireNonNull(open.items().get(ticket));
+                open.items().put(ticket, new OpenPart(part.header, part.body, decision == Decision.REVOKE));
+            }
+            case COMMIT -> commit(ticket, entry.number(), entry.array());
+            default -> {
+                open.items().remove(ticket);
+                receipts.add(ticket, Standing.read(entry));
+            }
+        }
+    }
+
+    private void commit(Ticket ticket, long revision, byte[] sums) {
+        OpenPart part = requireNonNull(open.items().remove(ticket));
+        if (revision > 0) {
+            history.append(revision, part.header.id(), part.body, sums);
+        }
+        receipts.add(ticket, new Standing.Committed(revision));
+    }
+
+    @Override
+    protected Consumer<Rows.Writer> takeUnsaved() {
+        return open.takeUnsaved().andThen(receipts.takeUnsaved()).andThen(history.takeUnsaved());
+    }
+
+    @Override
+    protected Leader lead(Rounds rounds) {
+        return new CollectionLeader(host, rounds, this);
+    }
+
+    @Override
+    public boolean answerLocally(Address from, Message message) {
+        if (message instanceof ToCollection.ListChanges request && request.local()) {
+            answerFromRows(from, rows -> History.changes(rows, request));
+            return true;
+        }
+        return false;
+    }
+
+    long revision() {
+        return history.revision();
+    }
+
+    Map<Ticket, OpenPart> openParts() {
+        return open.items();
+    }
+
+    Receipts receipts() {
+        return receipts;
+    }
+}

@@ -1,0 +1,119 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.group.PageBudget;
+import io.landfall.core.group.Rows;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.Action;
+import io.landfall.core.model.Change;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// A collection's commit order, and the keys that follow from it.
+///
+/// Commits are stored many to a row of [Rows.Table#HISTORY], under the last one's revision. Applying a commit only
+/// copies its bytes; they are taken apart into keys when they are saved, off the group's thread.
+final class History {
+    private static final Bytes REVISION_ROW = Bytes.of("revision");
+    private static final int FULL_ROW_BYTES = 32 << 10;
+
+    private record Row(long lastRevision, byte[] commits) {}
+
+    private List<Row> unsaved = new ArrayList<>();
+    private Encoder openRow = new Encoder();
+    private long revision;
+
+    History(Rows.View saved) {
+        revision = revision(saved);
+    }
+
+    long revision() {
+        return revision;
+    }
+
+    /// @param sums the result of each `add` in the body
+    void append(long nextRevision, TransactionId id, byte[] body, byte[] sums) {
+        if (nextRevision != revision + 1) {
+            throw new IllegalStateException("revision " + nextRevision + " cannot follow " + revision);
+        }
+        revision = nextRevision;
+        openRow.number(revision).bytes(id.bytes()).array(body).array(sums);
+        if (openRow.size() >= FULL_ROW_BYTES) {
+            closeRow();
+        }
+    }
+
+    Consumer<Rows.Writer> takeUnsaved() {
+        closeRow();
+        List<Row> taken = unsaved;
+        unsaved = new ArrayList<>();
+        byte[] revisionRow = new Encoder().number(revision).toArray();
+        return rows -> {
+            taken.forEach(row -> save(row, rows));
+            rows.put(Rows.Table.STATE, REVISION_ROW.array(), revisionRow);
+        };
+    }
+
+    static long revision(Rows.View rows) {
+        byte[] row = rows.get(Rows.Table.STATE, REVISION_ROW.array());
+        return row == null ? 0 : new Decoder(row).number();
+    }
+
+    static ToGateway.Changes changes(Rows.View rows, ToCollection.ListChanges request) {
+        List<Change> changes = new ArrayList<>();
+        PageBudget budget = new PageBudget(request.limit());
+        rows.scan(Rows.Table.HISTORY, key(request.after() + 1), (_, commits) -> {
+            for (Decoder in = new Decoder(commits); in.hasMore() && !budget.isSpent(); ) {
+                int start = in.position();
+                Change change = readCommit(in);
+                if (change.revision() > request.after()) {
+                    changes.add(change);
+                    budget.spend(in.position() - start);
+                }
+            }
+            return !budget.isSpent();
+        });
+        return new ToGateway.Changes(revision(rows), changes);
+    }
+
+    private void closeRow() {
+        if (openRow.size() > 0) {
+            unsaved.add(new Row(revision, openRow.toArray()));
+            openRow = openRow.size() > 2 * FULL_ROW_BYTES ? new Encoder() : openRow.clear();
+        }
+    }
+
+    private static void save(Row row, Rows.Writer rows) {
+        rows.put(Rows.Table.HISTORY, key(row.lastRevision), row.commits);
+        for (Decoder in = new Decoder(row.commits); in.hasMore(); ) {
+            Keys.save(readCommit(in), rows);
+        }
+    }
+
+    private static Change readCommit(Decoder in) {
+        long revision = in.number();
+        Bytes transaction = in.bytes();
+        Part part = Part.decode(in.array());
+        Decoder sums = new Decoder(in.array());
+        List<Change.Write> writes = new ArrayList<>(part.touches().size());
+        for (Part.Touch touch : part.touches()) {
+            switch (touch.action()) {
+                case Action.None _ -> {}
+                case Action.Put(Value value) -> writes.add(new Change.Write(touch.key(), value));
+                case Action.Add _ -> writes.add(new Change.Write(touch.key(), new Value.Int(sums.signed())));
+            }
+        }
+        return new Change(revision, transaction, writes);
+    }
+
+    private static byte[] key(long revision) {
+        return new Encoder(Long.BYTES).fixed(revision).toArray();
+    }
+}

@@ -1,0 +1,87 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.group.RowCache;
+import io.landfall.core.message.Address;
+import io.landfall.core.model.Action;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// A part that its collection's leader has yet to finish: waiting to be staged, staged, or revoked.
+final class LivePart extends Waiter {
+    final Ticket ticket;
+    final Header header;
+    final byte[] body;
+    final boolean writes;
+    final List<Need> needs;
+    /// The slots of its keys, which it keeps pinned.
+    final List<Slot> slots;
+
+    Standing standing = Standing.ABSENT;
+    /// Whether an earlier leader staged it.
+    boolean inherited;
+    /// While it waits: whether admitting it also commits it, when to stop waiting, and whom to tell.
+    boolean commitOnAdmission;
+
+    long deadlineNanos;
+
+    @Nullable
+    Address asker;
+
+    int question;
+
+    long holdStartNanos;
+    long lastContactNanos;
+    long nextWoundNanos;
+
+    LivePart(Ticket ticket, Header header, byte[] body, Slot whole, RowCache<Slot> cache) {
+        super(header.id().name(), header.sinceMicros());
+        this.ticket = ticket;
+        this.header = header;
+        this.body = body;
+        Part part = Part.decode(body);
+        writes = part.writes();
+        needs = new ArrayList<>(part.touches().size() + 1);
+        slots = new ArrayList<>(part.touches().size());
+        for (Part.Touch touch : part.touches()) {
+            Slot slot = cache.pin(touch.key());
+            slots.add(slot);
+            needs.add(new Need(this, slot, touch, Mode.of(touch)));
+        }
+        Part.Touch wholeCheck = new Part.Touch(Bytes.EMPTY, part.revision(), Action.NONE);
+        if (wholeCheck.checks()) {
+            needs.add(new Need(this, whole, wholeCheck, writes ? Mode.EXCLUSIVE : Mode.CHECK));
+        } else if (writes) {
+            needs.add(new Need(this, whole, wholeCheck, Mode.ADD));
+        }
+    }
+
+    boolean isStaged() {
+        return standing instanceof Standing.Staged;
+    }
+
+    /// Whether it has never been staged.
+    boolean isNew() {
+        return standing instanceof Standing.Absent;
+    }
+
+    void reserve(long nowNanos) {
+        needs.forEach(need -> need.slot.reserve(need));
+        standing = Standing.STAGED;
+        holdStartNanos = nowNanos;
+        lastContactNanos = nowNanos;
+        nextWoundNanos = nowNanos;
+    }
+
+    void release() {
+        if (isStaged()) {
+            needs.forEach(need -> need.slot.release(need));
+            standing = Standing.REVOKED;
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Mark;
+import io.landfall.core.group.Rounds;
+import io.landfall.core.group.RowCache;
+import io.landfall.core.message.Address;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Action;
+import io.landfall.core.model.Cell;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.Value;
+import io.landfall.core.model.Watermark;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// The leader's record of where each part stands, and the only way to change that. Each change is logged as it is
+/// made, and the part's asker is told once it has committed.
+final class Parts {
+    private record Receipt(Standing standing, boolean inherited) {}
+
+    private static final byte[] NOTHING = new byte[0];
+
+    private final Host host;
+    private final Rounds rounds;
+    private final RowCache<Slot> cache;
+    private final Slot whole;
+    private final Map<Ticket, LivePart> live = new LinkedHashMap<>();
+    private final Map<Integer, Map<Ticket, Receipt>> receiptsByShard = new HashMap<>();
+    private final Watermarks watermarks = new Watermarks();
+    private long liveBytes;
+
+    /// Takes over the replica's parts. Their holds start again, since the last leader's clock is not ours.
+    Parts(Host host, Rounds rounds, RowCache<Slot> cache, Slot whole, CollectionReplica replica) {
+        this.host = host;
+        this.rounds = rounds;
+        this.cache = cache;
+        this.whole = whole;
+        replica.receipts().watermarks().forEach(watermarks::raise);
+        replica.receipts().forEach((ticket, standing) -> receipts(ticket).put(ticket, new Receipt(standing, true)));
+        replica.openParts().forEach((ticket, open) -> {
+            LivePart part = add(ticket, open.header(), open.body());
+            part.inherited = true;
+            part.standing = Standing.REVOKED;
+            if (!open.revoked()) {
+                part.reserve(host.nanoTime());
+            }
+        });
+    }
+
+    Collection<LivePart> live() {
+        return live.values();
+    }
+
+    long liveBytes() {
+        return liveBytes;
+    }
+
+    @Nullable
+    LivePart live(Ticket ticket) {
+        return live.get(ticket);
+    }
+
+    /// Where a part that is not live stands.
+    Standing finished(Ticket ticket) {
+        Receipt receipt = receipts(ticket).get(ticket);
+        return receipt == null ? Standing.ABSENT : receipt.standing;
+    }
+
+    boolean finishedUnderAnEarlierLeader(Ticket ticket) {
+        Receipt receipt = receipts(ticket).get(ticket);
+        return receipt != null && receipt.inherited;
+    }
+
+    boolean isForgotten(Ticket ticket) {
+        return watermarks.cover(ticket);
+    }
+
+    /// Nothing is logged until the part is staged or refused.
+    LivePart add(Ticket ticket, Header header, byte[] body) {
+        LivePart part = new LivePart(ticket, header, body, whole, cache);
+        part.lastContactNanos = host.nanoTime();
+        live.put(ticket, part);
+        liveBytes += body.length;
+        return part;
+    }
+
+    void stage(LivePart part) {
+        if (part.isNew()) {
+            part.header
+                    .write(CollectionReplica.Decision.STAGE.of(part.ticket, rounds))
+                    .array(part.body);
+        } else {
+            CollectionReplica.Decision.RESTAGE.of(part.ticket, rounds);
+            host.mark(Mark.RESTAGED);
+        }
+        part.reserve(host.nanoTime());
+        tellAsker(part, part.standing);
+    }
+
+    void revoke(LivePart part) {
+        CollectionReplica.Decision.REVOKE.of(part.ticket, rounds);
+        part.release();
+        host.mark(Mark.REVOKED);
+    }
+
+    /// The part must be staged, or have just passed admission.
+    void commit(LivePart part) {
+        long revision = part.writes ? whole.cell.revision() + 1 : 0;
+        Encoder decision =
+                CollectionReplica.Decision.COMMIT.of(part.ticket, rounds).number(revision);
+        Encoder sums = new Encoder(0);
+        Bytes transaction = part.header.id().bytes();
+        for (Need need : part.needs) {
+            if (need.touch.action() instanceof Action.Put(Value value)) {
+                write(need.slot, value instanceof Value.Absent ? Cell.ABSENT : new Cell(revision, transaction, value));
+            } else if (need.touch.action() instanceof Action.Add add) {
+                long sum = Math.addExact(Escrow.number(need.slot.cell.value()), add.delta());
+                sums.signed(sum);
+                write(need.slot, new Cell(revision, transaction, new Value.Int(sum)));
+            }
+        }
+        decision.array(sums.toArray());
+        if (part.writes) {
+            whole.cell = new Cell(revision, transaction, Value.ABSENT);
+        }
+        finish(part, new Standing.Committed(revision));
+    }
+
+    /// Refuses a part that was never staged, and drops one that was.
+    ///
+    /// @param keepBody whether a partial outcome may yet need its actions
+    void bar(LivePart part, Reason reason, Bytes key, boolean keepBody) {
+        Standing standing = part.isNew()
+                ? new Standing.Refused(reason, key)
+                : new Standing.Dropped(reason, key, keepBody ? part.body : NOTHING);
+        standing.write(CollectionReplica.Decision.BAR.of(part.ticket, rounds));
+        finish(part, standing);
+    }
+
+    /// Refuses a part that is absent, so that its PEND can never stage it.
+    Standing shutOut(Ticket ticket, Reason reason) {
+        Standing refused = new Standing.Refused(reason, Bytes.EMPTY);
+        refused.write(CollectionReplica.Decision.BAR.of(ticket, rounds));
+        receipts(ticket).put(ticket, new Receipt(refused, false));
+        return refused;
+    }
+
+    /// Forgets finished parts only. An open one stays until it has asked the ledger, which gives its ID an outcome.
+    void forget(Watermark watermark) {
+        watermark.write(rounds.decide().choice(CollectionReplica.Decision.FORGET));
+        watermarks.raise(watermark);
+        receipts(watermark.floor()).keySet().removeIf(watermark::covers);
+    }
+
+    void tell(Address to, Ticket ticket, int question, Standing standing) {
+        rounds.answer(to, new ToLedger.Stands(ticket, host.group(), question, standing));
+    }
+
+    private void write(Slot slot, Cell cell) {
+        slot.cell = cell;
+        cache.written(slot);
+    }
+
+    private void finish(LivePart part, Standing standing) {
+        part.release();
+        part.waiting = false;
+        part.standing = standing;
+        part.slots.forEach(cache::unpin);
+        live.remove(part.ticket);
+        liveBytes -= part.body.length;
+        receipts(part.ticket).put(part.ticket, new Receipt(standing, false));
+        tellAsker(part, standing);
+    }
+
+    private void tellAsker(LivePart part, Standing standing) {
+        if (part.asker != null) {
+            tell(part.asker, part.ticket, part.question, standing);
+            part.asker = null;
+        }
+    }
+
+    private Map<Ticket, Receipt> receipts(Ticket ofShard) {
+        return receiptsByShard.computeIfAbsent(ofShard.shard(), _ -> new HashMap<>());
+    }
+}

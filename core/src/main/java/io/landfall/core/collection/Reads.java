@@ -1,0 +1,97 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Mark;
+import io.landfall.core.group.Replica;
+import io.landfall.core.group.Rounds;
+import io.landfall.core.group.RowCache;
+import io.landfall.core.message.Address;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.Cell;
+import java.util.ArrayList;
+import java.util.List;
+
+/// Up-to-date reads. Each sees all that the leader has decided, and is answered once that has committed.
+final class Reads {
+    private static final int MAX_ANSWER_BYTES = 3 << 20;
+    private static final int MAX_QUEUE = 10_000;
+
+    private final Host host;
+    private final Rounds rounds;
+    private final Replica replica;
+    private final RowCache<Slot> cache;
+    private final Slot whole;
+    private final Turns turns;
+    private final Admission admission;
+
+    Reads(
+            Host host,
+            Rounds rounds,
+            Replica replica,
+            RowCache<Slot> cache,
+            Slot whole,
+            Turns turns,
+            Admission admission) {
+        this.host = host;
+        this.rounds = rounds;
+        this.replica = replica;
+        this.cache = cache;
+        this.whole = whole;
+        this.turns = turns;
+        this.admission = admission;
+    }
+
+    /// Takes no lock, and never waits for a staged part.
+    void read(Address from, ToCollection.Read request) {
+        List<Slot> slots = pin(request);
+        cache.whenLoaded(slots, () -> answer(from, slots));
+    }
+
+    void takeTurn(Address from, ToCollection.TakeTurn request) {
+        if (admission.size() >= MAX_QUEUE) {
+            host.mark(Mark.OVERLOADED);
+            host.reply(from, new ToGateway.Declined(ToGateway.Declined.Why.OVERLOADED, "too many readers wait here"));
+            return;
+        }
+        List<Slot> slots = pin(request.read());
+        cache.whenLoaded(slots, () -> admission.enqueue(turns.join(request, () -> answer(from, slots))));
+    }
+
+    void endTurn(Address from, ToCollection.EndTurn request) {
+        turns.end(request.name());
+        read(from, request.read());
+    }
+
+    void scan(Address from, ToCollection.Scan request) {
+        rounds.hold(() -> replica.answerFromRows(from, rows -> Keys.scan(rows, request)));
+    }
+
+    void changes(Address from, ToCollection.ListChanges request) {
+        rounds.hold(() -> replica.answerFromRows(from, rows -> History.changes(rows, request)));
+    }
+
+    private List<Slot> pin(ToCollection.Read request) {
+        List<Slot> slots = new ArrayList<>(request.keys().size());
+        request.keys().forEach(key -> slots.add(cache.pin(key)));
+        return slots;
+    }
+
+    private void answer(Address to, List<Slot> slots) {
+        List<Cell> cells = new ArrayList<>(slots.size());
+        long bytes = 0;
+        for (Slot slot : slots) {
+            cells.add(slot.cell);
+            bytes += slot.key.array().length
+                    + slot.cell.transaction().array().length
+                    + slot.cell.value().size();
+            cache.unpin(slot);
+        }
+        if (bytes > MAX_ANSWER_BYTES) {
+            String advice = "these keys hold more than " + (MAX_ANSWER_BYTES >> 20) + " MiB; read fewer at a time";
+            rounds.answer(to, new ToGateway.Declined(ToGateway.Declined.Why.INVALID, advice));
+        } else {
+            rounds.answer(to, new ToGateway.Cells(whole.cell.revision(), cells));
+        }
+    }
+}

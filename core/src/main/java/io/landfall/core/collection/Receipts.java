@@ -1,0 +1,66 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.group.Rows;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.Watermark;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/// How each finished part ended, kept until its ledger shard's watermark covers it. A repeated request finds its
+/// receipt or the watermark, and so is never carried out twice.
+///
+/// Only a new leader reads them, so they are kept encoded.
+final class Receipts {
+    private static final Bytes ROW = Bytes.of("finished");
+
+    private final Watermarks watermarks = new Watermarks();
+    private Encoder receipts = new Encoder();
+
+    Receipts(Rows.View saved) {
+        byte[] row = saved.get(Rows.Table.STATE, ROW.array());
+        if (row != null) {
+            Decoder in = new Decoder(row);
+            in.list(Watermark::read).forEach(watermarks::raise);
+            receipts.raw(row, in.position(), row.length - in.position());
+        }
+    }
+
+    void add(Ticket ticket, Standing standing) {
+        standing.write(ticket.write(receipts));
+    }
+
+    void forget(Watermark watermark) {
+        watermarks.raise(watermark);
+    }
+
+    Collection<Watermark> watermarks() {
+        return watermarks.all();
+    }
+
+    /// Visits those that are not forgotten.
+    void forEach(BiConsumer<Ticket, Standing> visitor) {
+        for (Decoder in = new Decoder(receipts.buffer(), receipts.size()); in.hasMore(); ) {
+            Ticket ticket = Ticket.read(in);
+            Standing standing = Standing.read(in);
+            if (!watermarks.cover(ticket)) {
+                visitor.accept(ticket, standing);
+            }
+        }
+    }
+
+    Consumer<Rows.Writer> takeUnsaved() {
+        Encoder kept = new Encoder(receipts.size() + 64);
+        forEach((ticket, standing) -> standing.write(ticket.write(kept)));
+        receipts = kept;
+        byte[] row = new Encoder(kept.size() + 256)
+                .list(watermarks.all(), Watermark::write)
+                .raw(kept.buffer(), 0, kept.size())
+                .toArray();
+        return rows -> rows.put(Rows.Table.STATE, ROW.array(), row);
+    }
+}

@@ -1,0 +1,71 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.group.CachedRow;
+import io.landfall.core.model.Cell;
+import io.landfall.core.wire.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/// One key as its collection's leader sees it: its value, who has reserved it, and who is next.
+///
+/// The collection's own revision is a slot too. Every write *adds* to it and a whole-collection check *checks* it,
+/// so the rule for one key also settles conflicts between whole collections and keys.
+final class Slot extends CachedRow {
+    Cell cell = Cell.ABSENT;
+
+    @Nullable
+    Turn turn;
+
+    /// The reservations of staged parts, as a list linked through them. They all have the same mode.
+    private @Nullable Need firstHolder;
+
+    private long claimedInPass = -1;
+    private Mode claimedMode = Mode.CHECK;
+
+    Slot(Bytes key) {
+        super(key);
+    }
+
+    @Override
+    protected void load(byte @Nullable [] row) {
+        cell = Keys.cell(row);
+    }
+
+    @Nullable
+    Need firstHolder() {
+        return firstHolder;
+    }
+
+    boolean isHeldAgainst(Mode mode) {
+        return firstHolder != null && !firstHolder.mode.sharesWith(mode);
+    }
+
+    void reserve(Need need) {
+        need.previous = null;
+        need.next = firstHolder;
+        if (firstHolder != null) {
+            firstHolder.previous = need;
+        }
+        firstHolder = need;
+    }
+
+    void release(Need need) {
+        if (need.previous == null) {
+            firstHolder = need.next;
+        } else {
+            need.previous.next = need.next;
+        }
+        if (need.next != null) {
+            need.next.previous = need.previous;
+        }
+    }
+
+    /// Keeps younger parts from overtaking one that must wait, for the rest of this pass over the queue.
+    void claim(Mode mode, long pass) {
+        claimedMode = claimedInPass == pass ? claimedMode.and(mode) : mode;
+        claimedInPass = pass;
+    }
+
+    boolean isClaimedAgainst(Mode mode, long pass) {
+        return claimedInPass == pass && !claimedMode.sharesWith(mode);
+    }
+}

@@ -1,0 +1,21 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+
+/// A reader's place in line for keys that it is about to write. It lives only in the leader's memory, and gives
+/// fairness, never safety: a loser would otherwise read again and lose again to newcomers.
+final class Turn extends Waiter {
+    /// The slots that it has pinned and may hold, which grow if the transaction reads again.
+    final List<Slot> slots = new ArrayList<>(2);
+    /// The reads that are waiting for it.
+    final List<Runnable> reads = new ArrayList<>(1);
+
+    boolean whole;
+    long expiresNanos;
+
+    Turn(Bytes name, long sinceMicros) {
+        super(name, sinceMicros);
+    }
+}

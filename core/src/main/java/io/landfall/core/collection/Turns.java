@@ -1,0 +1,96 @@
+package io.landfall.core.collection;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Mark;
+import io.landfall.core.group.RowCache;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.wire.Bytes;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/// The turns that readers hold or wait for, one for each transaction name.
+final class Turns {
+    /// After this a read is answered anyway, and takes its chance.
+    private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(2);
+
+    private final Host host;
+    private final RowCache<Slot> cache;
+    private final Slot whole;
+    private final long turnNanos;
+    private final Map<Bytes, Turn> byName = new LinkedHashMap<>();
+
+    Turns(Host host, RowCache<Slot> cache, Slot whole) {
+        this.host = host;
+        this.cache = cache;
+        this.whole = whole;
+        turnNanos = host.settings().turn().toNanos();
+    }
+
+    /// Adds a read, whose slots are loaded, to its transaction's turn.
+    Turn join(ToCollection.TakeTurn request, Runnable read) {
+        Turn turn = byName.computeIfAbsent(request.name(), name -> new Turn(name, request.sinceMicros()));
+        request.read().keys().forEach(key -> turn.slots.add(cache.pin(key)));
+        if (request.whole() && !turn.whole) {
+            turn.whole = true;
+            turn.slots.add(whole);
+        }
+        turn.reads.add(read);
+        return turn;
+    }
+
+    /// An older reader takes the slot from a younger one, so turns in several collections cannot deadlock.
+    boolean take(Turn turn, Slot slot) {
+        if (slot.turn == null || turn.isOlderThan(slot.turn)) {
+            slot.turn = turn;
+        }
+        return turn.equals(slot.turn);
+    }
+
+    boolean hasWaitedEnough(Turn turn) {
+        return host.nanoTime() - turn.waitingSinceNanos >= LONGEST_WAIT_NANOS;
+    }
+
+    /// Answers its reads, and starts its clock.
+    void begin(Turn turn) {
+        turn.waiting = false;
+        turn.expiresNanos = host.nanoTime() + turnNanos;
+        turn.reads.forEach(Runnable::run);
+        turn.reads.clear();
+    }
+
+    void end(Bytes name) {
+        Turn turn = byName.isEmpty() ? null : byName.remove(name);
+        if (turn != null) {
+            release(turn);
+        }
+    }
+
+    /// Ends the turns that have run out, and says whether any remain.
+    boolean expire() {
+        long now = host.nanoTime();
+        for (Iterator<Turn> turns = byName.values().iterator(); turns.hasNext(); ) {
+            Turn turn = turns.next();
+            if (!turn.waiting && now - turn.expiresNanos >= 0) {
+                turns.remove();
+                release(turn);
+                host.mark(Mark.TURN_EXPIRED);
+            }
+        }
+        return !byName.isEmpty();
+    }
+
+    private void release(Turn turn) {
+        begin(turn);
+        for (Slot slot : turn.slots) {
+            if (turn.equals(slot.turn)) {
+                slot.turn = null;
+            }
+            if (!slot.equals(whole)) {
+                cache.unpin(slot);
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.wire.Bytes;
+import java.util.Comparator;
+
+/// Something in a collection's queue. The oldest transaction goes first.
+abstract sealed class Waiter permits LivePart, Turn {
+    /// One order for all collections, so that waiting only for older transactions cannot deadlock.
+    static final Comparator<Waiter> OLDEST_FIRST = (a, b) ->
+            a.sinceMicros != b.sinceMicros ? Long.compare(a.sinceMicros, b.sinceMicros) : a.name.compareTo(b.name);
+
+    final Bytes name;
+    final long sinceMicros;
+    /// Whether it still wants to be admitted. Clearing this takes it out of the queue.
+    boolean waiting;
+    /// Whether the queue's list holds it.
+    boolean listed;
+    boolean blockedOnce;
+    long waitingSinceNanos;
+
+    Waiter(Bytes name, long sinceMicros) {
+        this.name = name;
+        this.sinceMicros = sinceMicros;
+    }
+
+    boolean isOlderThan(Waiter other) {
+        return OLDEST_FIRST.compare(this, other) < 0;
+    }
+}

@@ -1,0 +1,160 @@
+package io.landfall.core.coordinator;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Leader;
+import io.landfall.core.group.Mark;
+import io.landfall.core.group.Rounds;
+import io.landfall.core.ledger.Entry;
+import io.landfall.core.ledger.Ledger;
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// A ledger shard's leader. It gives each ID at most one ticket and one outcome, and runs a [Run] for every open
+/// ticket, its predecessors' too.
+public final class Coordinator implements Leader {
+    private static final int MAX_OPEN = 20_000;
+    private static final long MAX_OPEN_BYTES = 128 << 20;
+
+    private final Host host;
+    private final Ledger ledger;
+    private final Rounds rounds;
+    private final Runs runs;
+
+    public Coordinator(Host host, Ledger ledger) {
+        this.host = host;
+        this.ledger = ledger;
+        rounds = ledger.rounds();
+        runs = new Runs(host, ledger);
+        ledger.applied().forEach(runs::takeOver);
+    }
+
+    @Override
+    public void receive(Address from, Message message) {
+        switch (message) {
+            case ToLedger.Submit submit -> withEntry(submit.header().id(), entry -> submit(from, submit, entry));
+            case ToLedger.Lookup lookup -> withEntry(lookup.id(), entry -> lookUp(from, lookup, entry));
+            case ToLedger.Stands stands -> runs.ifOpen(stands.ticket(), run -> run.hear(stands));
+            case ToLedger.Wound(Ticket ticket) -> runs.ifOpen(ticket, Run::wound);
+            case ToLedger.Overdue overdue -> overdue(overdue);
+            case ToLedger.ListPartials request -> ledger.listPartials(from, request);
+            default -> {}
+        }
+    }
+
+    private void submit(Address from, ToLedger.Submit submit, Entry entry) {
+        Header header = submit.header();
+        Outcome known = entry.outcome();
+        Run open = runs.ofName(header.id().name());
+        if (known != null) {
+            answerResend(from, known, entry.differsFrom(header), entry.term() < rounds.term());
+        } else if (open != null && open.header().id().equals(header.id())) {
+            join(from, submit, open);
+        } else if (open != null || entry.landedAttempt() != 0) {
+            loseToOtherAttempt(
+                    from, submit, entry, open != null ? open.header().id().attempt() : entry.landedAttempt());
+        } else if (runs.size() >= MAX_OPEN || runs.bodyBytes() >= MAX_OPEN_BYTES) {
+            host.mark(Mark.OVERLOADED);
+            host.reply(
+                    from, new ToGateway.Declined(ToGateway.Declined.Why.OVERLOADED, "too many transactions are open"));
+        } else {
+            runs.begin(entry.aged(header), submit).callers().add(from, submit.waitMillis());
+        }
+    }
+
+    private void answerResend(Address from, Outcome outcome, boolean reused, boolean recordedEarlier) {
+        if (reused) {
+            host.mark(Mark.ID_REUSED);
+        } else if (recordedEarlier) {
+            host.mark(Mark.HIDDEN_OUTCOME);
+        }
+        rounds.answer(from, new ToGateway.Verdict(outcome, reused));
+    }
+
+    private void join(Address from, ToLedger.Submit submit, Run run) {
+        if (run.header().fingerprint() != submit.header().fingerprint()) {
+            answerResend(from, run.soFar(), true, false);
+            return;
+        }
+        host.mark(run.isInherited() ? Mark.HIDDEN_BEGIN : Mark.JOINED);
+        run.callers().add(from, submit.waitMillis());
+    }
+
+    /// A name admits an attempt only while no other is open or has landed, so it lands at most once.
+    private void loseToOtherAttempt(Address from, ToLedger.Submit submit, Entry entry, int other) {
+        List<Outcome.Share> parts = submit.collections().stream()
+                .map(collection -> new Outcome.Share(collection, Standing.ABSENT))
+                .toList();
+        Outcome loss = new Outcome(Outcome.Kind.LOST, Reason.OTHER_ATTEMPT, other, parts);
+        host.mark(Mark.OTHER_ATTEMPT);
+        ledger.lose(entry, submit.header(), loss);
+        rounds.answer(from, new ToGateway.Verdict(loss, false));
+    }
+
+    private void lookUp(Address from, ToLedger.Lookup lookup, Entry entry) {
+        Run open = runs.ofId(lookup.id());
+        if (open != null) {
+            open.callers().add(from, lookup.waitMillis());
+            return;
+        }
+        if (entry.outcome() == null && lookup.resolve()) {
+            host.mark(Mark.RESOLVED);
+            ledger.lose(entry, null, Outcome.lost(Reason.RESOLVED, List.of()));
+        }
+        Outcome outcome = entry.outcome();
+        rounds.answer(
+                from,
+                outcome != null
+                        ? new ToGateway.Verdict(outcome, false)
+                        : new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, ""));
+    }
+
+    /// A ticket of this term or an earlier one that is not open is closed, or can never begin. Once the log says so,
+    /// its part may go; and if its ID has no ticket and no outcome, that same entry makes it lost.
+    private void overdue(ToLedger.Overdue overdue) {
+        Ticket ticket = overdue.ticket();
+        if (ticket.shard() != host.group() || ticket.term() > rounds.term() || runs.isOpen(ticket)) {
+            return;
+        }
+        TransactionId id = overdue.header().id();
+        withEntry(id, entry -> {
+            if (entry.outcome() == null && runs.ofId(id) == null) {
+                host.mark(Mark.ORPHAN_LOST);
+                ledger.lose(entry, overdue.header(), Outcome.lost(Reason.INTERRUPTED, List.of()));
+            }
+            host.mark(Mark.OVERDUE_DISCARDED);
+            rounds.hold(
+                    () -> runs.contacts().send(overdue.collection(), new ToCollection.Step(Verb.DISCARD, ticket, 0)));
+        });
+    }
+
+    private void withEntry(TransactionId id, Consumer<Entry> task) {
+        Entry entry = ledger.pin(id);
+        ledger.whenLoaded(entry, () -> {
+            task.accept(entry);
+            ledger.release(entry);
+        });
+    }
+
+    @Override
+    public boolean tick() {
+        boolean hasRuns = runs.tick();
+        return ledger.trim() || hasRuns;
+    }
+
+    @Override
+    public int open() {
+        return runs.size();
+    }
+}

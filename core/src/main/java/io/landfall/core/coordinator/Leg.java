@@ -1,0 +1,126 @@
+package io.landfall.core.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import org.jspecify.annotations.Nullable;
+
+/// A coordinator's conversation with one part: the question that it keeps asking, and the last answer.
+final class Leg {
+    private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(500);
+
+    private final Host host;
+    private final Contacts.Contact contact;
+    private final Ticket ticket;
+    private Standing standing = Standing.ABSENT;
+    /// Null once answered.
+    private @Nullable ToCollection request;
+
+    private int question = ToCollection.Pend.QUESTION;
+    private boolean wantsFinalAnswer;
+    private boolean started;
+    private long askedNanos;
+    private long sentNanos;
+    private int sentRoute;
+
+    Leg(Host host, Contacts.Contact contact, Ticket ticket) {
+        this.host = host;
+        this.contact = contact;
+        this.ticket = ticket;
+    }
+
+    void prepare(ToCollection.Pend pend) {
+        request = pend;
+    }
+
+    /// Sends the prepared PEND, unless that has been done.
+    void start() {
+        if (!started && request != null) {
+            sendFirst(request);
+        }
+    }
+
+    void ask(Verb verb) {
+        if (!standing.isFinal()) {
+            wantsFinalAnswer = verb == Verb.COMMIT || verb == Verb.CANCEL;
+            request = new ToCollection.Step(verb, ticket, ++question);
+            sendFirst(request);
+        }
+    }
+
+    /// A final answer is true for ever. Any other counts only for the question that is open.
+    void hear(ToLedger.Stands stands) {
+        contact.heard();
+        boolean current = request != null && !wantsFinalAnswer && stands.question() == question;
+        if (!standing.isFinal() && (stands.standing().isFinal() || current)) {
+            standing = stands.standing();
+            request = null;
+        }
+    }
+
+    void askAgainIfDue(long nowNanos) {
+        if (request == null || !started) {
+            return;
+        }
+        if (host.route(collection()) != sentRoute) {
+            send(request, nowNanos);
+        } else if (nowNanos - sentNanos >= ASK_AGAIN_NANOS) {
+            contact.unanswered(askedNanos);
+            send(request, nowNanos);
+        }
+    }
+
+    /// Sent once. If it is lost, the part will ask about itself.
+    void discard() {
+        if (started && !standing.isFinal()) {
+            contact.send(new ToCollection.Step(Verb.DISCARD, ticket, 0));
+        }
+    }
+
+    void close() {
+        request = null;
+        contact.touch();
+    }
+
+    int collection() {
+        return contact.collection;
+    }
+
+    Standing standing() {
+        return standing;
+    }
+
+    boolean isUnanswered() {
+        return request != null;
+    }
+
+    boolean isAsking() {
+        return request != null && started;
+    }
+
+    boolean isQuiet() {
+        return contact.isQuiet();
+    }
+
+    /// When the last question was first sent. The hold that its answer speaks of began no earlier.
+    long askedNanos() {
+        return askedNanos;
+    }
+
+    private void sendFirst(ToCollection message) {
+        started = true;
+        askedNanos = host.nanoTime();
+        send(message, askedNanos);
+    }
+
+    private void send(ToCollection message, long nowNanos) {
+        sentNanos = nowNanos;
+        sentRoute = host.route(collection());
+        contact.send(message);
+    }
+}

@@ -1,0 +1,271 @@
+package io.landfall.core.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Mark;
+import io.landfall.core.ledger.Binding;
+import io.landfall.core.ledger.Entry;
+import io.landfall.core.ledger.Ledger;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/// Takes one ticket to its outcome, as its first coordinator or as a successor.
+///
+/// Invariants:
+/// - COMMIT is sent only once BEGIN is durable and every part has been staged.
+/// - A loss is recorded only if no COMMIT can ever have been sent: a part is refused, or the first coordinator gave
+///   up before sending one. Any other outcome waits until every part is final.
+/// - Silence proves nothing. The only response to it is to ask again.
+final class Run {
+    private enum Phase {
+        /// A successor that has yet to ask.
+        INHERITED,
+        /// Waiting for answers to PEND, INQUIRE or RESTAGE.
+        STAGING,
+        /// Waiting for every part to be final, after COMMIT or CANCEL.
+        SETTLING,
+        CLOSED
+    }
+
+    /// A shorter hold may not outlast a round trip, so it is renewed once at most.
+    private static final long ALWAYS_RENEWED_HOLD_NANOS = SECONDS.toNanos(1);
+
+    private final Host host;
+    private final Ledger ledger;
+    private final Runs runs;
+    private final Ticket ticket;
+    private final Header header;
+    private final Entry entry;
+    private final List<Leg> legs;
+    private final Callers callers;
+    private Phase phase = Phase.INHERITED;
+    private boolean durablyBegun;
+    private boolean renewed;
+    private long deadlineNanos;
+    private int bodyBytes;
+
+    Run(Host host, Ledger ledger, Runs runs, Ticket ticket, Binding binding) {
+        this.host = host;
+        this.ledger = ledger;
+        this.runs = runs;
+        this.ticket = ticket;
+        header = binding.header();
+        entry = ledger.pin(header.id());
+        legs = new ArrayList<>(binding.collections().size());
+        binding.collections()
+                .forEach(collection -> legs.add(new Leg(host, runs.contacts().of(collection), ticket)));
+        callers = new Callers(host, ledger.rounds(), this::soFar);
+    }
+
+    /// Starts as the first coordinator. If a collection has gone quiet, the others are asked only once it answers, so
+    /// that a transaction which cannot finish does not hold their keys.
+    void pend(ToLedger.Submit submit) {
+        phase = Phase.STAGING;
+        bodyBytes = submit.bodyBytes();
+        deadlineNanos = host.nanoTime() + MILLISECONDS.toNanos(submit.timeoutMillis());
+        boolean anyQuiet = any(Leg::isQuiet);
+        for (int i = 0; i < legs.size(); i++) {
+            Leg leg = legs.get(i);
+            leg.prepare(new ToCollection.Pend(ticket, header, submit.bodies().get(i), submit.timeoutMillis()));
+            if (!anyQuiet || leg.isQuiet()) {
+                leg.start();
+            }
+        }
+        ledger.rounds().hold(() -> {
+            durablyBegun = true;
+            advance();
+        });
+    }
+
+    /// Starts as a successor.
+    void inquire() {
+        phase = Phase.STAGING;
+        durablyBegun = true;
+        askAll(Verb.INQUIRE);
+        advance();
+    }
+
+    void hear(ToLedger.Stands stands) {
+        for (Leg leg : legs) {
+            if (leg.collection() == stands.collection()) {
+                leg.hear(stands);
+            }
+        }
+        advance();
+    }
+
+    /// Gives way to an older rival, unless it is waiting for no collection and so cannot be part of a deadlock.
+    void wound() {
+        if (mayGiveUp() && any(Leg::isUnanswered)) {
+            host.mark(Mark.WOUNDED);
+            giveUp(Reason.BUSY);
+        }
+    }
+
+    void tick(long nowNanos) {
+        if (mayGiveUp() && nowNanos - deadlineNanos >= 0) {
+            host.mark(Mark.GAVE_UP);
+            giveUp(Reason.TIMED_OUT);
+            return;
+        }
+        for (Leg leg : legs) {
+            leg.askAgainIfDue(nowNanos);
+        }
+        callers.answerImpatient(nowNanos);
+    }
+
+    private void advance() {
+        if (phase == Phase.STAGING) {
+            advanceStaging();
+        }
+        if (phase == Phase.SETTLING && !any(leg -> !leg.standing().isFinal())) {
+            close(Outcome.of(shares()));
+        }
+    }
+
+    private void advanceStaging() {
+        if (anyIs(Standing.Refused.class)) {
+            loseToRefusal();
+        } else if (anyIs(Standing.Committed.class)) {
+            settle(Verb.COMMIT);
+        } else if (any(Leg::isUnanswered)) {
+            if (!any(Leg::isAsking)) {
+                legs.forEach(Leg::start);
+            }
+        } else if (anyIs(Standing.Dropped.class)) {
+            abandon();
+        } else if (anyIs(Standing.Revoked.class)) {
+            legs.stream()
+                    .filter(leg -> leg.standing() instanceof Standing.Revoked)
+                    .forEach(leg -> leg.ask(Verb.RESTAGE));
+        } else if (durablyBegun) {
+            renewOrCommit();
+        }
+    }
+
+    private void renewOrCommit() {
+        long hold = header.holdNanos();
+        long now = host.nanoTime();
+        boolean renewable = hold >= ALWAYS_RENEWED_HOLD_NANOS || (hold > 0 && !renewed);
+        if (renewable && any(leg -> now - leg.askedNanos() > hold / 2)) {
+            renewed = true;
+            host.mark(Mark.RENEWED);
+            askAll(Verb.RESTAGE);
+        } else {
+            settle(Verb.COMMIT);
+        }
+    }
+
+    /// A part can never commit, and none was committed when it answered. A successor cannot know that no COMMIT is on
+    /// its way, so it cancels and reports whatever then proves to have landed.
+    private void abandon() {
+        if (mayGiveUp()) {
+            giveUp(Outcome.cause(shares()));
+        } else {
+            host.mark(Mark.CANCELLED_BY_SUCCESSOR);
+            settle(Verb.CANCEL);
+        }
+    }
+
+    private void settle(Verb verb) {
+        phase = Phase.SETTLING;
+        askAll(verb);
+    }
+
+    /// The refusal itself rules out any COMMIT, so the other parts can go at once. If BEGIN is not durable they wait,
+    /// since after a crash they are all that could give the ID an outcome.
+    private void loseToRefusal() {
+        close(Outcome.lost(Outcome.cause(shares()), shares()));
+        if (durablyBegun) {
+            discard();
+        } else {
+            ledger.rounds().hold(this::discard);
+        }
+    }
+
+    /// Until the loss is durable a successor may still commit, so the parts stay until then.
+    private void giveUp(Reason reason) {
+        close(Outcome.lost(reason, shares()));
+        ledger.rounds().hold(this::discard);
+    }
+
+    private boolean mayGiveUp() {
+        return phase == Phase.STAGING && !isInherited();
+    }
+
+    private void discard() {
+        legs.forEach(Leg::discard);
+    }
+
+    private void close(Outcome outcome) {
+        phase = Phase.CLOSED;
+        ledger.close(ticket, entry, header, outcome);
+        legs.forEach(Leg::close);
+        runs.remove(this);
+        callers.answerAll(outcome);
+    }
+
+    private void askAll(Verb verb) {
+        for (Leg leg : legs) {
+            leg.ask(verb);
+        }
+    }
+
+    private boolean anyIs(Class<? extends Standing> standing) {
+        return any(leg -> standing.isInstance(leg.standing()));
+    }
+
+    private boolean any(Predicate<Leg> test) {
+        for (Leg leg : legs) {
+            if (test.test(leg)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private List<Outcome.Share> shares() {
+        List<Outcome.Share> shares = new ArrayList<>(legs.size());
+        legs.forEach(leg -> shares.add(new Outcome.Share(leg.collection(), leg.standing())));
+        return shares;
+    }
+
+    Outcome soFar() {
+        return Outcome.pending(shares());
+    }
+
+    boolean isInherited() {
+        return ticket.term() != ledger.rounds().term();
+    }
+
+    Ticket ticket() {
+        return ticket;
+    }
+
+    Header header() {
+        return header;
+    }
+
+    Entry entry() {
+        return entry;
+    }
+
+    Callers callers() {
+        return callers;
+    }
+
+    int bodyBytes() {
+        return bodyBytes;
+    }
+}

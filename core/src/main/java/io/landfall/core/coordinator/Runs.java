@@ -1,0 +1,104 @@
+package io.landfall.core.coordinator;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Mark;
+import io.landfall.core.ledger.Binding;
+import io.landfall.core.ledger.Ledger;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.wire.Bytes;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// A coordinator's open tickets, at most one for each name.
+final class Runs {
+    private final Host host;
+    private final Ledger ledger;
+    private final Contacts contacts;
+    private final Map<Ticket, Run> byTicket = new LinkedHashMap<>();
+    private final Map<Bytes, Run> byName = new HashMap<>();
+    private long bodyBytes;
+
+    Runs(Host host, Ledger ledger) {
+        this.host = host;
+        this.ledger = ledger;
+        contacts = new Contacts(host, ledger);
+    }
+
+    /// BEGIN and the PENDs go out together.
+    Run begin(Header header, ToLedger.Submit submit) {
+        Binding binding = new Binding(header, submit.collections());
+        Run run = add(ledger.begin(binding), binding);
+        run.pend(submit);
+        bodyBytes += run.bodyBytes();
+        return run;
+    }
+
+    void takeOver(Ticket ticket, Binding binding) {
+        Run run = add(ticket, binding);
+        host.mark(Mark.TAKEN_OVER);
+        ledger.whenLoaded(run.entry(), run::inquire);
+    }
+
+    void remove(Run run) {
+        byTicket.remove(run.ticket());
+        byName.remove(run.header().id().name());
+        bodyBytes -= run.bodyBytes();
+        ledger.release(run.entry());
+    }
+
+    @Nullable
+    Run ofName(Bytes name) {
+        return byName.get(name);
+    }
+
+    @Nullable
+    Run ofId(TransactionId id) {
+        Run run = byName.get(id.name());
+        return run != null && run.header().id().equals(id) ? run : null;
+    }
+
+    boolean isOpen(Ticket ticket) {
+        return byTicket.containsKey(ticket);
+    }
+
+    void ifOpen(Ticket ticket, Consumer<Run> task) {
+        Run run = byTicket.get(ticket);
+        if (run != null) {
+            task.accept(run);
+        }
+    }
+
+    int size() {
+        return byTicket.size();
+    }
+
+    long bodyBytes() {
+        return bodyBytes;
+    }
+
+    Contacts contacts() {
+        return contacts;
+    }
+
+    /// Says whether anything is left to do.
+    boolean tick() {
+        long now = host.nanoTime();
+        for (Run run : byTicket.values().toArray(Run[]::new)) {
+            run.tick(now);
+        }
+        return contacts.sendWatermarks() || !byTicket.isEmpty();
+    }
+
+    private Run add(Ticket ticket, Binding binding) {
+        Run run = new Run(host, ledger, this, ticket, binding);
+        byTicket.put(ticket, run);
+        byName.put(binding.header().id().name(), run);
+        return run;
+    }
+}

@@ -1,0 +1,148 @@
+package io.landfall.core.directory;
+
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// The cluster's nodes and groups at one version. It is the sum of the directory's events, which every node caches.
+///
+/// Group 0 is the directory, the ledger's shards come next, and the rest are collections.
+public final class Catalog {
+    public static final int DIRECTORY = 0;
+
+    /// Says what a node or a group is from now on.
+    public sealed interface Event {
+        default void write(Encoder out) {
+            switch (this) {
+                case Node node ->
+                    out.flag(true)
+                            .number(node.id)
+                            .number(node.seat)
+                            .text(node.api)
+                            .text(node.peer)
+                            .text(node.zone)
+                            .flag(node.retired);
+                case Group group ->
+                    out.flag(false)
+                            .number(group.id)
+                            .text(group.name)
+                            .integers(group.founders)
+                            .integers(group.members)
+                            .number(group.home);
+            }
+        }
+
+        static Event read(Decoder in) {
+            return in.flag()
+                    ? new Node(in.integer(), in.integer(), in.text(), in.text(), in.text(), in.flag())
+                    : new Group(in.integer(), in.text(), in.integers(), in.integers(), in.integer());
+        }
+    }
+
+    /// @param seat its place in the order that five-node sets are cut from; a replacement inherits it
+    public record Node(int id, int seat, String api, String peer, String zone, boolean retired) implements Event {}
+
+    /// @param founders the members that it started with
+    /// @param home the member that should lead
+    public record Group(int id, String name, List<Integer> founders, List<Integer> members, int home)
+            implements Event {}
+
+    private final int ledgerShards;
+    private final int version;
+    private final List<Node> nodes;
+    private final List<Group> groups;
+    private final Map<String, Group> collections;
+
+    private Catalog(
+            int ledgerShards, int version, List<Node> nodes, List<Group> groups, Map<String, Group> collections) {
+        this.ledgerShards = ledgerShards;
+        this.version = version;
+        this.nodes = nodes;
+        this.groups = groups;
+        this.collections = collections;
+    }
+
+    /// Version 0, which every node works out for itself from how the cluster was formed.
+    public static Catalog founded(List<Node> founders, int ledgerShards) {
+        Catalog empty = new Catalog(ledgerShards, 0, List.of(), List.of(), Map.of());
+        Catalog catalog = empty.with(Placer.found(founders, ledgerShards));
+        return new Catalog(ledgerShards, 0, catalog.nodes, catalog.groups, catalog.collections);
+    }
+
+    public Catalog with(List<? extends Event> events) {
+        Catalog next = new Catalog(
+                ledgerShards,
+                version + events.size(),
+                new ArrayList<>(nodes),
+                new ArrayList<>(groups),
+                new HashMap<>(collections));
+        for (Event event : events) {
+            switch (event) {
+                case Node node -> set(next.nodes, node.id, node);
+                case Group group -> {
+                    set(next.groups, group.id, group);
+                    if (isCollection(group.id)) {
+                        next.collections.put(group.name, group);
+                    }
+                }
+            }
+        }
+        return next;
+    }
+
+    /// The number of events since the cluster was formed.
+    public int version() {
+        return version;
+    }
+
+    public int ledgerShards() {
+        return ledgerShards;
+    }
+
+    /// The group that coordinates a name. This must never change, or old IDs would look new.
+    public int shardOf(Bytes name) {
+        long hash = 0xCBF29CE484222325L; // FNV-1a, then folded
+        for (byte next : name.array()) {
+            hash = (hash ^ (next & 0xFF)) * 0x100000001B3L;
+        }
+        return 1 + Math.floorMod(hash ^ (hash >>> 32), ledgerShards);
+    }
+
+    public boolean isCollection(int group) {
+        return group > ledgerShards;
+    }
+
+    public List<Node> nodes() {
+        return Collections.unmodifiableList(nodes);
+    }
+
+    public List<Group> groups() {
+        return Collections.unmodifiableList(groups);
+    }
+
+    public List<Group> collections() {
+        return groups().subList(1 + ledgerShards, groups.size());
+    }
+
+    public @Nullable Group group(int id) {
+        return id >= 0 && id < groups.size() ? groups.get(id) : null;
+    }
+
+    public @Nullable Group collection(String name) {
+        return collections.get(name);
+    }
+
+    private static <T> void set(List<T> items, int index, T item) {
+        if (index == items.size()) {
+            items.add(item);
+        } else {
+            items.set(index, item);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.landfall.core.group;
+
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+
+/// All that a group's member has of the outside world. Everything, callbacks too, runs on the group's one thread.
+public interface Host {
+    int group();
+
+    Settings settings();
+
+    Rows rows();
+
+    /// A monotonic clock. It decides when to act, never what is true.
+    long nanoTime();
+
+    void schedule(long delayNanos, Runnable task);
+
+    /// Runs the task once the messages that have already arrived are handled.
+    void soon(Runnable task);
+
+    /// Sends to the node that is thought to lead the group.
+    void send(int group, Message message);
+
+    void reply(Address to, Message message);
+
+    /// Changes whenever the group's leader may have, so that what was sent to it should be sent again.
+    int route(int group);
+
+    /// Says that the group has not answered for a while, so its leader may be elsewhere.
+    void doubt(int group);
+
+    void mark(Mark mark);
+}

@@ -1,0 +1,24 @@
+package io.landfall.core.group;
+
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+
+/// A member while it leads one term.
+///
+/// A leader decides on state of its own, which runs ahead of the log, and logs what it decided. It says nothing that
+/// depends on a decision until [Rounds] has committed it. The end of the term discards that state, so nothing is
+/// ever undone.
+public interface Leader {
+    void receive(Address from, Message message);
+
+    /// Called about every [Term#TICK_NANOS] after a message, for as long as it returns true.
+    boolean tick();
+
+    /// The last chance to add decisions to the round that is about to start.
+    default void beforeRound() {}
+
+    /// Transactions or parts that have yet to finish.
+    default int open() {
+        return 0;
+    }
+}

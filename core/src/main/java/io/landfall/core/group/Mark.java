@@ -1,0 +1,36 @@
+package io.landfall.core.group;
+
+/// Notable events, counted for operators, and so that tests can prove that they reached a rare path.
+public enum Mark {
+    COMMITTED,
+    LOST,
+    PARTIAL,
+    ROUND,
+    /// A request found its effect already stored by an earlier leader, which never answered it.
+    HIDDEN_PEND,
+    HIDDEN_COMMIT,
+    HIDDEN_BEGIN,
+    HIDDEN_OUTCOME,
+    /// A resend joined the ticket that its ID was bound to.
+    JOINED,
+    ID_REUSED,
+    OTHER_ATTEMPT,
+    RESOLVED,
+    OVERLOADED,
+    GAVE_UP,
+    WOUNDED,
+    RENEWED,
+    TAKEN_OVER,
+    CANCELLED_BY_SUCCESSOR,
+    ORPHAN_LOST,
+    OVERDUE_DISCARDED,
+    WAITED_FOR_RIVAL,
+    WAITED_FOR_TURN,
+    TURN_EXPIRED,
+    REVOKED,
+    RESTAGED,
+    COMMITTED_AFTER_REVOCATION,
+    DROPPED_AFTER_REVOCATION,
+    PEND_SHUT_OUT,
+    IGNORED_BELOW_WATERMARK
+}

@@ -1,0 +1,131 @@
+package io.landfall.core.group;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// One member's applied state. It changes only by applying committed entries, and is saved behind the log, each
+/// time together with its index.
+public abstract class Replica {
+    /// The row of [Rows.Table#STATE] that holds the applied index.
+    public static final Bytes APPLIED_ROW = Bytes.of("applied");
+
+    private static final long SAVE_AFTER_NANOS = MILLISECONDS.toNanos(250);
+    private static final int SAVE_AFTER_BYTES = 1 << 20;
+
+    protected final Host host;
+    private final Deque<List<Runnable>> savesInFlight = new ArrayDeque<>();
+    private long appliedIndex;
+    private long savingIndex;
+    private long appliedEntries;
+    private long savedEntries;
+    private long unsavedBytes;
+    private boolean saveScheduled;
+    private boolean closed;
+
+    protected Replica(Host host, Rows.View saved) {
+        this.host = host;
+        appliedIndex = appliedIndex(saved.get(Rows.Table.STATE, APPLIED_ROW.array()));
+        savingIndex = appliedIndex;
+    }
+
+    public static long appliedIndex(byte @Nullable [] appliedRow) {
+        return appliedRow == null ? 0 : new Decoder(appliedRow).number();
+    }
+
+    public final long appliedIndex() {
+        return appliedIndex;
+    }
+
+    /// Carries out the next decision in an entry.
+    protected abstract void applyDecision(Decoder entry);
+
+    /// What has changed since the last call, as writes that share nothing mutable with this object.
+    protected abstract Consumer<Rows.Writer> takeUnsaved();
+
+    /// Called with everything applied also saved.
+    protected abstract Leader lead(Rounds rounds);
+
+    /// Answers a message that needs no leader, and says whether it did.
+    public boolean answerLocally(Address from, Message message) {
+        return false;
+    }
+
+    public final void apply(long index, byte[] entry) {
+        for (Decoder decisions = new Decoder(entry); decisions.hasMore(); ) {
+            applyDecision(decisions);
+        }
+        appliedIndex = index;
+        appliedEntries += entry.length > 0 ? 1 : 0;
+        unsavedBytes += entry.length;
+        if (unsavedBytes > SAVE_AFTER_BYTES) {
+            save(() -> {});
+        } else if (!saveScheduled) {
+            saveScheduled = true;
+            host.schedule(SAVE_AFTER_NANOS, () -> {
+                saveScheduled = false;
+                save(() -> {});
+            });
+        }
+    }
+
+    /// Calls back once the rows hold all that has been applied so far.
+    public final void save(Runnable saved) {
+        if (appliedIndex > savingIndex && !closed) {
+            startSave();
+        }
+        afterSaves(saved);
+    }
+
+    /// Reads rows that hold all that has been applied so far, and sends the result.
+    public final void answerFromRows(Address to, Function<Rows.View, Message> reader) {
+        save(() -> host.rows().read(reader, answer -> host.reply(to, answer)));
+    }
+
+    public final void close(Runnable done) {
+        closed = true;
+        afterSaves(done);
+    }
+
+    /// Entries with decisions that this object has applied.
+    final long appliedEntries() {
+        return appliedEntries;
+    }
+
+    /// How many of those the rows hold.
+    final long savedEntries() {
+        return savedEntries;
+    }
+
+    private void startSave() {
+        Consumer<Rows.Writer> changes = takeUnsaved();
+        byte[] index = new Encoder().number(appliedIndex).toArray();
+        long entries = appliedEntries;
+        savingIndex = appliedIndex;
+        unsavedBytes = 0;
+        savesInFlight.add(new ArrayList<>());
+        host.rows().write(changes.andThen(rows -> rows.put(Rows.Table.STATE, APPLIED_ROW.array(), index)), () -> {
+            savedEntries = Math.max(savedEntries, entries);
+            savesInFlight.remove().forEach(Runnable::run);
+        });
+    }
+
+    private void afterSaves(Runnable task) {
+        if (savesInFlight.isEmpty()) {
+            host.soon(task);
+        } else {
+            savesInFlight.getLast().add(task);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package io.landfall.core.group;
+
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/// Packs a leader's decisions into log entries, one in flight at a time, and holds its answers until they are true.
+///
+/// Invariant: a held task runs only after every decision made before it has committed, and after a majority has
+/// confirmed the leadership at some later moment than it was held. So an answer rests on the committed log alone,
+/// and a read is up to date.
+public final class Rounds {
+    private static final int FULL_ENTRY_BYTES = 1 << 20;
+    private static final int KEPT_BUFFER_BYTES = 64 << 10;
+
+    private record Round(byte[] entry, List<Runnable> held) {}
+
+    private final Host host;
+    private final Replica replica;
+    private final Log log;
+    private final long paceNanos;
+    private final Queue<Round> sealed = new ArrayDeque<>();
+    private Encoder decisions = new Encoder();
+    private List<Runnable> held = new ArrayList<>();
+    private Runnable beforeEach = () -> {};
+    private long sealedEntries;
+    private long lastStartNanos;
+    /// Requests for a round since the last one started.
+    private int demand;
+    private boolean inFlight;
+    private boolean startRequested;
+    private boolean timerSet;
+    private boolean ended;
+
+    Rounds(Host host, Replica replica, Log log) {
+        this.host = host;
+        this.replica = replica;
+        this.log = log;
+        paceNanos = host.settings().pace().toNanos();
+        sealedEntries = replica.appliedEntries();
+        lastStartNanos = host.nanoTime() - paceNanos;
+    }
+
+    public int term() {
+        return log.term();
+    }
+
+    /// Where to write a decision. All that is written before the next call commits together or not at all.
+    public Encoder decide() {
+        if (decisions.size() >= FULL_ENTRY_BYTES) {
+            seal();
+        }
+        if (demand == 0) {
+            request();
+        }
+        return decisions;
+    }
+
+    public void hold(Runnable task) {
+        held.add(task);
+        request();
+    }
+
+    public void answer(Address to, Message message) {
+        hold(() -> host.reply(to, message));
+    }
+
+    /// Asks for [Leader#beforeRound] to be called.
+    public void request() {
+        demand++;
+        if (!inFlight
+                && !startRequested
+                && (!timerSet || demand >= host.settings().fullRound())) {
+            startSoon();
+        }
+    }
+
+    /// Whether more has been decided than the next round can carry, so that new work should wait.
+    public boolean isFull() {
+        return !sealed.isEmpty();
+    }
+
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    /// The number of the entry that the latest decision went into, for [#isSaved].
+    long openEntry() {
+        return sealedEntries + 1;
+    }
+
+    boolean isSaved(long entry) {
+        return replica.savedEntries() >= entry;
+    }
+
+    boolean isIdle() {
+        return !inFlight && demand == 0;
+    }
+
+    void beforeEach(Runnable task) {
+        beforeEach = task;
+    }
+
+    void end() {
+        ended = true;
+    }
+
+    private void startSoon() {
+        startRequested = true;
+        host.soon(() -> {
+            startRequested = false;
+            startIfDue();
+        });
+    }
+
+    /// A round costs the same whatever it carries, so one that is far from full waits for the pace.
+    private void startIfDue() {
+        if (ended || inFlight || (demand == 0 && sealed.isEmpty())) {
+            return;
+        }
+        long early = lastStartNanos + paceNanos - host.nanoTime();
+        if (early <= 0 || demand >= host.settings().fullRound() || isFull()) {
+            start();
+        } else if (!timerSet) {
+            timerSet = true;
+            host.schedule(early, () -> {
+                timerSet = false;
+                startSoon();
+            });
+        }
+    }
+
+    private void start() {
+        inFlight = true;
+        if (sealed.isEmpty()) {
+            beforeEach.run();
+            seal();
+            demand = sealed.size() > 1 ? 1 : 0;
+        }
+        Round round = sealed.remove();
+        if (round.entry.length == 0 && round.held.isEmpty()) {
+            inFlight = false;
+            return;
+        }
+        host.mark(Mark.ROUND);
+        lastStartNanos = host.nanoTime();
+        if (round.entry.length > 0) {
+            log.append(round.entry, () -> finish(round));
+        } else {
+            log.confirm(() -> finish(round));
+        }
+    }
+
+    private void seal() {
+        sealed.add(new Round(decisions.toArray(), held));
+        sealedEntries += decisions.size() > 0 ? 1 : 0;
+        decisions = decisions.buffer().length > KEPT_BUFFER_BYTES ? new Encoder() : decisions.clear();
+        held = new ArrayList<>();
+    }
+
+    private void finish(Round round) {
+        round.held.forEach(Runnable::run);
+        inFlight = false;
+        if (!startRequested && (demand > 0 || isFull())) {
+            startSoon();
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.landfall.core.group;
+
+import io.landfall.core.wire.Bytes;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// One group's stored rows. Slow work happens elsewhere, and callbacks come on the group's thread.
+public interface Rows {
+    enum Table {
+        /// A few small rows, all loaded when the member starts.
+        STATE,
+        KEYS,
+        HISTORY
+    }
+
+    interface Writer {
+        void put(Table table, byte[] key, byte[] value);
+
+        void delete(Table table, byte[] key);
+    }
+
+    /// The rows at one moment.
+    interface View {
+        byte @Nullable [] get(Table table, byte[] key);
+
+        /// Visits rows in key order from `start`, until the visitor returns false.
+        void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor);
+    }
+
+    /// Atomic, and in order. `writes` runs on another thread, so it must use only what nothing else will change.
+    void write(Consumer<Writer> writes, Runnable written);
+
+    /// Finds a row of [Table#KEYS], or null.
+    void lookUp(Bytes key, Consumer<byte @Nullable []> found);
+
+    /// `reader` runs on another thread.
+    <T> void read(Function<View, T> reader, Consumer<T> result);
+}

@@ -1,0 +1,46 @@
+package io.landfall.core.ledger;
+
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.model.TransactionId;
+import org.jspecify.annotations.Nullable;
+
+/// One ID's place in the ledger, as the leader has decided it so far. Its rows stay pinned until it is released.
+public final class Entry {
+    final TransactionId id;
+    /// The row of the ID, and that of its name. For a first attempt they are the same.
+    final IdRow own;
+
+    final IdRow name;
+
+    Entry(TransactionId id, IdRow own, IdRow name) {
+        this.id = id;
+        this.own = own;
+        this.name = name;
+    }
+
+    public @Nullable Outcome outcome() {
+        return own.outcome;
+    }
+
+    /// The term in which the outcome was recorded.
+    public int term() {
+        return own.term;
+    }
+
+    /// Whether the outcome is that of a transaction with other content.
+    public boolean differsFrom(Header header) {
+        return own.fingerprint != IdRow.ANY_CONTENT && own.fingerprint != header.fingerprint();
+    }
+
+    /// The attempt of this name that is committed or partial, or 0.
+    public int landedAttempt() {
+        return name.outcome != null && name.outcome.landed() ? 1 : name.landedAttempt;
+    }
+
+    /// A retry is as old as the first attempt.
+    public Header aged(Header header) {
+        boolean inherits = name.sinceMicros != 0 && name.sinceMicros < header.sinceMicros();
+        return inherits ? new Header(id, header.fingerprint(), name.sinceMicros, header.holdMillis()) : header;
+    }
+}

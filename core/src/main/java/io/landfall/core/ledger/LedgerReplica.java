@@ -1,0 +1,89 @@
+package io.landfall.core.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Leader;
+import io.landfall.core.group.Replica;
+import io.landfall.core.group.Rounds;
+import io.landfall.core.group.Rows;
+import io.landfall.core.group.SavedSet;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// A ledger shard as its log leaves it: the open tickets, and a row for every ID that has an outcome.
+public final class LedgerReplica extends Replica {
+    /// What a shard's log entries are made of.
+    enum Decision {
+        BEGIN,
+        CLOSE,
+        PUT;
+
+        private static final List<Decision> ALL = List.of(values());
+    }
+
+    /// Starts a leader, which this package does not know.
+    public interface Coordinators {
+        Leader lead(Host host, Ledger ledger);
+    }
+
+    private final Coordinators coordinators;
+    private final SavedSet<Binding> open;
+    private Encoder unsavedRows = new Encoder();
+    private @Nullable Ticket lastBegun;
+
+    public LedgerReplica(Host host, Rows.View saved, Coordinators coordinators) {
+        super(host, saved);
+        this.coordinators = coordinators;
+        open = new SavedSet<>('o', saved, Binding::read, Binding::write);
+    }
+
+    @Override
+    protected void applyDecision(Decoder entry) {
+        switch (entry.choice(Decision.ALL)) {
+            case BEGIN -> begin(Ticket.read(entry), Binding.read(entry));
+            case CLOSE -> requireNonNull(open.items().remove(Ticket.read(entry)));
+            case PUT -> unsavedRows.array(entry.array()).array(entry.array());
+        }
+    }
+
+    /// Tickets begin in order, which is what lets a watermark speak for all those below it.
+    private void begin(Ticket ticket, Binding binding) {
+        if (lastBegun != null && !lastBegun.isBefore(ticket)) {
+            throw new IllegalStateException(ticket + " cannot begin after " + lastBegun);
+        }
+        lastBegun = ticket;
+        open.items().put(ticket, binding);
+    }
+
+    @Override
+    protected Consumer<Rows.Writer> takeUnsaved() {
+        Encoder taken = unsavedRows;
+        unsavedRows = new Encoder(Math.min(taken.size(), 64 << 10));
+        return open.takeUnsaved().andThen(rows -> {
+            for (Decoder in = new Decoder(taken.buffer(), taken.size()); in.hasMore(); ) {
+                rows.put(Rows.Table.KEYS, in.array(), in.array());
+            }
+        });
+    }
+
+    @Override
+    protected Leader lead(Rounds rounds) {
+        return coordinators.lead(host, new Ledger(host, rounds, this));
+    }
+
+    Map<Ticket, Binding> open() {
+        return open.items();
+    }
+
+    /// No ticket below this can begin any more, given that this member leads the term.
+    Ticket floor(int term) {
+        long sequence = lastBegun != null && lastBegun.term() == term ? lastBegun.sequence() + 1 : 0;
+        return new Ticket(host.group(), term, sequence);
+    }
+}

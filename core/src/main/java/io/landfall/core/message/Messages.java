@@ -1,0 +1,61 @@
+package io.landfall.core.message;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/// Tags each kind of [Message] on the wire.
+public final class Messages {
+    private record Kind(Class<? extends Message> type, Function<Decoder, Message> reader) {}
+
+    /// A kind's position is its tag, so new ones go at the end.
+    private static final List<Kind> KINDS = List.of(
+            new Kind(ToCollection.Pend.class, ToCollection.Pend::read),
+            new Kind(ToCollection.Step.class, ToCollection.Step::read),
+            new Kind(ToLedger.Stands.class, ToLedger.Stands::read),
+            new Kind(ToLedger.Submit.class, ToLedger.Submit::read),
+            new Kind(ToGateway.Verdict.class, ToGateway.Verdict::read),
+            new Kind(ToCollection.Read.class, ToCollection.Read::read),
+            new Kind(ToCollection.TakeTurn.class, in -> ToCollection.TakeTurn.read(in)),
+            new Kind(ToCollection.EndTurn.class, in -> ToCollection.EndTurn.read(in)),
+            new Kind(ToGateway.Cells.class, ToGateway.Cells::read),
+            new Kind(ToCollection.Forget.class, ToCollection.Forget::read),
+            new Kind(ToCollection.Scan.class, ToCollection.Scan::read),
+            new Kind(ToGateway.Page.class, ToGateway.Page::read),
+            new Kind(ToCollection.ListChanges.class, ToCollection.ListChanges::read),
+            new Kind(ToGateway.Changes.class, ToGateway.Changes::read),
+            new Kind(ToLedger.Lookup.class, ToLedger.Lookup::read),
+            new Kind(ToLedger.ListPartials.class, ToLedger.ListPartials::read),
+            new Kind(ToGateway.Partials.class, ToGateway.Partials::read),
+            new Kind(ToLedger.Overdue.class, ToLedger.Overdue::read),
+            new Kind(ToLedger.Wound.class, ToLedger.Wound::read),
+            new Kind(ToDirectory.Fetch.class, ToDirectory.Fetch::read),
+            new Kind(ToGateway.Events.class, ToGateway.Events::read),
+            new Kind(ToDirectory.Create.class, ToDirectory.Create::read),
+            new Kind(ToDirectory.Replace.class, ToDirectory.Replace::read),
+            new Kind(ToGateway.Declined.class, ToGateway.Declined::read),
+            new Kind(ToGateway.Done.class, _ -> new ToGateway.Done()),
+            new Kind(ToGateway.CatalogChanged.class, _ -> new ToGateway.CatalogChanged()),
+            new Kind(ToGateway.NotLeader.class, ToGateway.NotLeader::read));
+
+    private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
+
+    static {
+        KINDS.forEach(kind -> TAGS.put(kind.type, TAGS.size()));
+    }
+
+    private Messages() {}
+
+    public static void write(Message message, Encoder out) {
+        message.write(out.number(requireNonNull(TAGS.get(message.getClass()))));
+    }
+
+    public static Message read(Decoder in) {
+        return in.choice(KINDS).reader.apply(in);
+    }
+}

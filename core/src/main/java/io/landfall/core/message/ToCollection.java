@@ -1,0 +1,128 @@
+package io.landfall.core.message;
+
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.Watermark;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+
+/// What a collection's leader is asked.
+public sealed interface ToCollection extends Message {
+    /// Asks for the part to be staged.
+    ///
+    /// @param timeoutMillis how long it may wait for rivals
+    record Pend(Ticket ticket, Header header, byte[] body, int timeoutMillis) implements ToCollection {
+        /// The question that the answer to a PEND repeats.
+        public static final int QUESTION = 1;
+
+        @Override
+        public void write(Encoder out) {
+            header.write(ticket.write(out)).array(body).number(timeoutMillis);
+        }
+
+        static Pend read(Decoder in) {
+            return new Pend(Ticket.read(in), Header.read(in), in.array(), in.integer());
+        }
+    }
+
+    /// Everything else that a coordinator asks about a part.
+    ///
+    /// @param question repeated in the answer, so that an old "staged" is not taken for a renewed hold
+    record Step(Verb verb, Ticket ticket, int question) implements ToCollection {
+        public enum Verb {
+            /// Asks where the part stands, and shuts out a PEND that has yet to arrive.
+            INQUIRE,
+            /// Renews a staged part's hold, or admits a revoked one again.
+            RESTAGE,
+            COMMIT,
+            CANCEL,
+            /// A CANCEL for a transaction that is known to be lost. It gets no answer.
+            DISCARD
+        }
+
+        private static final List<Verb> VERBS = List.of(Verb.values());
+
+        @Override
+        public void write(Encoder out) {
+            ticket.write(out.choice(verb)).number(question);
+        }
+
+        static Step read(Decoder in) {
+            return new Step(in.choice(VERBS), Ticket.read(in), in.integer());
+        }
+    }
+
+    record Forget(Watermark watermark) implements ToCollection {
+        @Override
+        public void write(Encoder out) {
+            watermark.write(out);
+        }
+
+        static Forget read(Decoder in) {
+            return new Forget(Watermark.read(in));
+        }
+    }
+
+    record Read(List<Bytes> keys) implements ToCollection {
+        @Override
+        public void write(Encoder out) {
+            out.list(keys, (key, o) -> o.bytes(key));
+        }
+
+        static Read read(Decoder in) {
+            return new Read(in.list(Decoder::bytes));
+        }
+    }
+
+    /// A read by a transaction that is about to write these keys, or to check the whole collection.
+    record TakeTurn(Read read, Bytes name, long sinceMicros, boolean whole) implements ToCollection {
+        @Override
+        public void write(Encoder out) {
+            read.write(out);
+            out.bytes(name).number(sinceMicros).flag(whole);
+        }
+
+        static TakeTurn read(Decoder in) {
+            return new TakeTurn(Read.read(in), in.bytes(), in.number(), in.flag());
+        }
+    }
+
+    /// A plain read that also ends the named transaction's turn.
+    record EndTurn(Read read, Bytes name) implements ToCollection {
+        @Override
+        public void write(Encoder out) {
+            read.write(out);
+            out.bytes(name);
+        }
+
+        static EndTurn read(Decoder in) {
+            return new EndTurn(Read.read(in), in.bytes());
+        }
+    }
+
+    /// @param end exclusive, or empty for none
+    record Scan(Bytes prefix, Bytes start, Bytes end, int limit) implements ToCollection {
+        @Override
+        public void write(Encoder out) {
+            out.bytes(prefix).bytes(start).bytes(end).number(limit);
+        }
+
+        static Scan read(Decoder in) {
+            return new Scan(in.bytes(), in.bytes(), in.bytes(), in.integer());
+        }
+    }
+
+    /// @param local answered by whichever member gets it, from its own copy
+    record ListChanges(long after, int limit, boolean local) implements ToCollection {
+        @Override
+        public void write(Encoder out) {
+            out.number(after).number(limit).flag(local);
+        }
+
+        static ListChanges read(Decoder in) {
+            return new ListChanges(in.number(), in.integer(), in.flag());
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package io.landfall.core.message;
+
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.model.Cell;
+import io.landfall.core.model.Change;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+
+/// What the node that took a client's call is told.
+public sealed interface ToGateway extends Message {
+    record Cells(long revision, List<Cell> cells) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            out.number(revision).list(cells, Cell::write);
+        }
+
+        static Cells read(Decoder in) {
+            return new Cells(in.number(), in.list(Cell::read));
+        }
+    }
+
+    /// @param next the key that the next page starts at, or empty
+    record Page(List<Bytes> keys, Cells cells, Bytes next) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            cells.write(out.list(keys, (key, o) -> o.bytes(key)));
+            out.bytes(next);
+        }
+
+        static Page read(Decoder in) {
+            return new Page(in.list(Decoder::bytes), Cells.read(in), in.bytes());
+        }
+    }
+
+    record Changes(long revision, List<Change> changes) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            out.number(revision).list(changes, Change::write);
+        }
+
+        static Changes read(Decoder in) {
+            return new Changes(in.number(), in.list(Change::read));
+        }
+    }
+
+    /// @param reused whether the ID belongs to a transaction with other content, whose outcome this is
+    record Verdict(Outcome outcome, boolean reused) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            outcome.write(out.flag(reused));
+        }
+
+        static Verdict read(Decoder in) {
+            boolean reused = in.flag();
+            return new Verdict(Outcome.read(in), reused);
+        }
+    }
+
+    /// @param more whether the shard has others after these
+    record Partials(List<Bytes> ids, List<Outcome> outcomes, boolean more) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            out.list(ids, (id, o) -> o.bytes(id)).list(outcomes, Outcome::write).flag(more);
+        }
+
+        static Partials read(Decoder in) {
+            return new Partials(in.list(Decoder::bytes), in.list(Outcome::read), in.flag());
+        }
+    }
+
+    /// The directory's events after the first `version`.
+    record Events(int version, List<Catalog.Event> events) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            out.number(version).list(events, Catalog.Event::write);
+        }
+
+        static Events read(Decoder in) {
+            return new Events(in.integer(), in.list(Catalog.Event::read));
+        }
+    }
+
+    /// The request had no effect.
+    record Declined(Why why, String message) implements ToGateway {
+        public enum Why {
+            UNKNOWN_ID,
+            OVERLOADED,
+            INVALID
+        }
+
+        private static final List<Why> WHYS = List.of(Why.values());
+
+        @Override
+        public void write(Encoder out) {
+            out.choice(why).text(message);
+        }
+
+        static Declined read(Decoder in) {
+            return new Declined(in.choice(WHYS), in.text());
+        }
+    }
+
+    record Done() implements ToGateway {
+        @Override
+        public void write(Encoder out) {}
+    }
+
+    /// Unasked, from the directory's leader: this node may be missing events.
+    record CatalogChanged() implements ToGateway {
+        @Override
+        public void write(Encoder out) {}
+    }
+
+    /// From a member that does not lead its group. It says nothing about what was stored.
+    ///
+    /// @param leader a node, or -1
+    record NotLeader(int group, int leader) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            out.number(group).number(leader + 1L);
+        }
+
+        static NotLeader read(Decoder in) {
+            return new NotLeader(in.integer(), in.integer() - 1);
+        }
+    }
+}

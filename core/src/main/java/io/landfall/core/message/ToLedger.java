@@ -1,0 +1,101 @@
+package io.landfall.core.message;
+
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+
+/// What a ledger shard's leader, the coordinator, is told.
+public sealed interface ToLedger extends Message {
+    /// @param bodies the encoded part for each collection
+    /// @param waitMillis when to answer "pending"
+    record Submit(Header header, List<Integer> collections, List<byte[]> bodies, int timeoutMillis, int waitMillis)
+            implements ToLedger {
+        public int bodyBytes() {
+            int bytes = 0;
+            for (byte[] body : bodies) {
+                bytes += body.length;
+            }
+            return bytes;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            header.write(out).integers(collections).list(bodies, (body, o) -> o.array(body));
+            out.number(timeoutMillis).number(waitMillis);
+        }
+
+        static Submit read(Decoder in) {
+            Submit submit =
+                    new Submit(Header.read(in), in.integers(), in.list(Decoder::array), in.integer(), in.integer());
+            if (submit.collections.isEmpty() || submit.collections.size() != submit.bodies.size()) {
+                throw new Decoder.Malformed("a transaction needs one body for each collection");
+            }
+            return submit;
+        }
+    }
+
+    /// @param resolve whether an unknown ID becomes lost
+    record Lookup(TransactionId id, boolean resolve, int waitMillis) implements ToLedger {
+        @Override
+        public void write(Encoder out) {
+            id.write(out).flag(resolve).number(waitMillis);
+        }
+
+        static Lookup read(Decoder in) {
+            return new Lookup(TransactionId.read(in), in.flag(), in.integer());
+        }
+    }
+
+    /// @param after an ID, or empty for the first page
+    record ListPartials(Bytes after, int limit) implements ToLedger {
+        @Override
+        public void write(Encoder out) {
+            out.bytes(after).number(limit);
+        }
+
+        static ListPartials read(Decoder in) {
+            return new ListPartials(in.bytes(), in.integer());
+        }
+    }
+
+    /// A collection's answer. It is sent only once the collection's committed log says so.
+    record Stands(Ticket ticket, int collection, int question, Standing standing) implements ToLedger {
+        @Override
+        public void write(Encoder out) {
+            standing.write(ticket.write(out).number(collection).number(question));
+        }
+
+        static Stands read(Decoder in) {
+            return new Stands(Ticket.read(in), in.integer(), in.integer(), Standing.read(in));
+        }
+    }
+
+    /// A part that has been open for a while asks what became of its transaction.
+    record Overdue(Ticket ticket, int collection, Header header) implements ToLedger {
+        @Override
+        public void write(Encoder out) {
+            header.write(ticket.write(out).number(collection));
+        }
+
+        static Overdue read(Decoder in) {
+            return new Overdue(Ticket.read(in), in.integer(), Header.read(in));
+        }
+    }
+
+    /// An older rival waits for one of this ticket's parts. Its coordinator gives up if it still may.
+    record Wound(Ticket ticket) implements ToLedger {
+        @Override
+        public void write(Encoder out) {
+            ticket.write(out);
+        }
+
+        static Wound read(Decoder in) {
+            return new Wound(Ticket.read(in));
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.landfall.core.model;
+
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+
+/// A key's value, and the commit that last wrote it.
+public record Cell(long revision, Bytes transaction, Value value) {
+    public static final Cell ABSENT = new Cell(0, Bytes.EMPTY, Value.ABSENT);
+
+    public void write(Encoder out) {
+        value.write(out.number(revision).bytes(transaction));
+    }
+
+    public static Cell read(Decoder in) {
+        return new Cell(in.number(), in.bytes(), Value.read(in));
+    }
+}

@@ -1,0 +1,93 @@
+package io.landfall.core.model;
+
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/// What became of a transaction.
+///
+/// @param reason why it was lost
+/// @param otherAttempt for [Reason#OTHER_ATTEMPT], the attempt that was open or had landed; else 0
+public record Outcome(Kind kind, Reason reason, int otherAttempt, List<Share> parts) {
+    public enum Kind {
+        COMMITTED,
+        LOST,
+        PARTIAL,
+        PENDING
+    }
+
+    /// One part, as last heard.
+    public record Share(int collection, Standing standing) {}
+
+    private static final List<Kind> KINDS = List.of(Kind.values());
+
+    public static Outcome pending(List<Share> parts) {
+        return new Outcome(Kind.PENDING, Reason.NONE, 0, parts);
+    }
+
+    /// Only for a transaction of which no COMMIT can ever be sent, or none has had any effect.
+    public static Outcome lost(Reason reason, List<Share> parts) {
+        List<Share> causes = new ArrayList<>(parts.size());
+        for (Share part : parts) {
+            Standing cause = switch (part.standing) {
+                case Standing.Refused refused -> refused;
+                case Standing.Dropped dropped -> new Standing.Dropped(dropped.reason(), dropped.key(), new byte[0]);
+                default -> Standing.ABSENT;
+            };
+            causes.add(new Share(part.collection, cause));
+        }
+        return new Outcome(Kind.LOST, reason, 0, causes);
+    }
+
+    /// The outcome once every part is final. Parts without actions leave no effects, so they cannot make a partial.
+    public static Outcome of(List<Share> parts) {
+        boolean allCommitted = true;
+        boolean anyEffects = false;
+        for (Share part : parts) {
+            if (part.standing instanceof Standing.Committed(long revision)) {
+                anyEffects |= revision > 0;
+            } else {
+                allCommitted = false;
+            }
+        }
+        if (allCommitted || anyEffects) {
+            return new Outcome(allCommitted ? Kind.COMMITTED : Kind.PARTIAL, Reason.NONE, 0, parts);
+        }
+        return lost(cause(parts), parts);
+    }
+
+    /// The first reason that a collection gave.
+    public static Reason cause(List<Share> parts) {
+        for (Share part : parts) {
+            Reason reason = switch (part.standing) {
+                case Standing.Refused refused -> refused.reason();
+                case Standing.Dropped dropped -> dropped.reason();
+                default -> Reason.NONE;
+            };
+            if (reason != Reason.NONE) {
+                return reason;
+            }
+        }
+        return Reason.INTERRUPTED;
+    }
+
+    public boolean landed() {
+        return kind == Kind.COMMITTED || kind == Kind.PARTIAL;
+    }
+
+    public void write(Encoder out) {
+        out.choice(kind);
+        if (kind == Kind.LOST) {
+            out.choice(reason).number(otherAttempt);
+        }
+        out.list(parts, (part, o) -> part.standing.write(o.number(part.collection)));
+    }
+
+    public static Outcome read(Decoder in) {
+        Kind kind = in.choice(KINDS);
+        Reason reason = kind == Kind.LOST ? in.choice(Reason.ALL) : Reason.NONE;
+        int otherAttempt = kind == Kind.LOST ? in.integer() : 0;
+        return new Outcome(kind, reason, otherAttempt, in.list(i -> new Share(i.integer(), Standing.read(i))));
+    }
+}

@@ -1,0 +1,46 @@
+package io.landfall.core.model;
+
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+
+/// A transaction's share of one collection. It travels and is stored encoded, as its *body*.
+///
+/// @param revision the revision that the whole collection must be at, or [#UNCHECKED]
+/// @param touches each key once
+public record Part(long revision, List<Touch> touches) {
+    public static final long UNCHECKED = -1;
+
+    /// @param revision the revision that the key must be at, or [#UNCHECKED]
+    public record Touch(Bytes key, long revision, Action action) {
+        public boolean checks() {
+            return revision != UNCHECKED;
+        }
+
+        public boolean writes() {
+            return !(action instanceof Action.None);
+        }
+    }
+
+    public boolean writes() {
+        for (Touch touch : touches) {
+            if (touch.writes()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public void write(Encoder out) {
+        out.signed(revision)
+                .list(
+                        touches,
+                        (touch, o) -> touch.action.write(o.bytes(touch.key).signed(touch.revision)));
+    }
+
+    public static Part decode(byte[] body) {
+        Decoder in = new Decoder(body);
+        return new Part(in.signed(), in.list(i -> new Touch(i.bytes(), i.signed(), Action.read(i))));
+    }
+}

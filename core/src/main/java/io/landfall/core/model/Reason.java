@@ -1,0 +1,21 @@
+package io.landfall.core.model;
+
+import java.util.List;
+
+/// Why something did not land. The API's enum of the same name explains each.
+public enum Reason {
+    NONE,
+    STALE,
+    EXISTS,
+    OUT_OF_BOUNDS,
+    NOT_AN_INTEGER,
+    OVERFLOW,
+    BUSY,
+    TIMED_OUT,
+    INTERRUPTED,
+    RESOLVED,
+    OTHER_ATTEMPT,
+    NO_ACTIONS;
+
+    static final List<Reason> ALL = List.of(values());
+}

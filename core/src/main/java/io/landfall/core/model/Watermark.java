@@ -1,0 +1,32 @@
+package io.landfall.core.model;
+
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/// What one ledger shard's applied state says about its tickets: those below the floor are closed for good, except
+/// the ones listed. The list is for one collection, and leaves out tickets that have no part there.
+public record Watermark(Ticket floor, Set<Ticket> open) {
+    public boolean covers(Ticket ticket) {
+        return ticket.isBefore(floor) && !open.contains(ticket);
+    }
+
+    /// Covers all that either covers, so watermarks may arrive in any order.
+    public Watermark and(Watermark other) {
+        if (floor.isBefore(other.floor)) {
+            return other.and(this);
+        }
+        Set<Ticket> stillOpen = new LinkedHashSet<>(open);
+        stillOpen.removeIf(other::covers);
+        return new Watermark(floor, stillOpen);
+    }
+
+    public void write(Encoder out) {
+        floor.write(out).list(open, Ticket::write);
+    }
+
+    public static Watermark read(Decoder in) {
+        return new Watermark(Ticket.read(in), new LinkedHashSet<>(in.list(Ticket::read)));
+    }
+}

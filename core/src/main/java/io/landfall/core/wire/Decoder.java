@@ -1,0 +1,122 @@
+package io.landfall.core.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/// Reads what an [Encoder] wrote. Anything else is [Malformed], and never allocates more than its own size allows.
+public final class Decoder {
+    public static final class Malformed extends RuntimeException {
+        public Malformed(String message) {
+            super(message);
+        }
+    }
+
+    private final byte[] buffer;
+    private final int end;
+    private int position;
+
+    public Decoder(byte[] buffer) {
+        this(buffer, buffer.length);
+    }
+
+    public Decoder(byte[] buffer, int end) {
+        this.buffer = buffer;
+        this.end = end;
+    }
+
+    public boolean hasMore() {
+        return position < end;
+    }
+
+    public int position() {
+        return position;
+    }
+
+    public long number() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = buffer[take(1)];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw new Malformed("a number is too long");
+    }
+
+    /// A [#number] that fits an int and is not negative.
+    public int integer() {
+        long value = number();
+        if (value < 0 || value > Integer.MAX_VALUE) {
+            throw new Malformed("an integer is out of range");
+        }
+        return (int) value;
+    }
+
+    public long signed() {
+        long value = number();
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    public long fixed() {
+        long value = 0;
+        for (int i = take(Long.BYTES); i < position; i++) {
+            value = value << 8 | (buffer[i] & 0xFF);
+        }
+        return value;
+    }
+
+    public boolean flag() {
+        return number() != 0;
+    }
+
+    public <E> E choice(List<E> values) {
+        int ordinal = integer();
+        if (ordinal >= values.size()) {
+            throw new Malformed("unknown choice " + ordinal);
+        }
+        return values.get(ordinal);
+    }
+
+    public byte[] array() {
+        int start = take(integer());
+        return Arrays.copyOfRange(buffer, start, position);
+    }
+
+    public void skipArray() {
+        take(integer());
+    }
+
+    public Bytes bytes() {
+        return new Bytes(array());
+    }
+
+    public String text() {
+        return new String(array(), UTF_8);
+    }
+
+    public <T> List<T> list(Function<Decoder, T> reader) {
+        int size = integer();
+        List<T> items = new ArrayList<>(Math.min(size, end - position));
+        for (int i = 0; i < size; i++) {
+            items.add(reader.apply(this));
+        }
+        return items;
+    }
+
+    public List<Integer> integers() {
+        return list(Decoder::integer);
+    }
+
+    private int take(int length) {
+        if (length > end - position) {
+            throw new Malformed("the data ends too soon");
+        }
+        position += length;
+        return position - length;
+    }
+}

@@ -1,0 +1,115 @@
+package io.landfall.core.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/// Writes the one binary form that messages, log entries and rows share. [Decoder] reads it.
+public final class Encoder {
+    private static final int MAX_NUMBER_BYTES = 10;
+
+    private byte[] buffer;
+    private int size;
+
+    public Encoder() {
+        this(64);
+    }
+
+    public Encoder(int capacity) {
+        buffer = new byte[capacity];
+    }
+
+    /// Short when small and not negative.
+    public Encoder number(long value) {
+        reserve(MAX_NUMBER_BYTES);
+        long rest = value;
+        while ((rest & ~0x7FL) != 0) {
+            buffer[size++] = (byte) (rest | 0x80);
+            rest >>>= 7;
+        }
+        buffer[size++] = (byte) rest;
+        return this;
+    }
+
+    /// Short when near zero.
+    public Encoder signed(long value) {
+        return number((value << 1) ^ (value >> 63));
+    }
+
+    /// Eight bytes, which sort as the numbers do.
+    public Encoder fixed(long value) {
+        reserve(Long.BYTES);
+        for (int shift = 56; shift >= 0; shift -= 8) {
+            buffer[size++] = (byte) (value >>> shift);
+        }
+        return this;
+    }
+
+    public Encoder flag(boolean value) {
+        return number(value ? 1 : 0);
+    }
+
+    /// By position, so an enum that is stored may grow only at its end.
+    public Encoder choice(Enum<?> value) {
+        return number(value.ordinal());
+    }
+
+    public Encoder array(byte[] value) {
+        return number(value.length).raw(value, 0, value.length);
+    }
+
+    public Encoder bytes(Bytes value) {
+        return array(value.array());
+    }
+
+    public Encoder text(String value) {
+        return array(value.getBytes(UTF_8));
+    }
+
+    public <T> Encoder list(Collection<T> items, BiConsumer<? super T, Encoder> writer) {
+        number(items.size());
+        for (T item : items) {
+            writer.accept(item, this);
+        }
+        return this;
+    }
+
+    public Encoder integers(Collection<Integer> values) {
+        return list(values, (value, out) -> out.number(value));
+    }
+
+    /// Without a length.
+    public Encoder raw(byte[] source, int offset, int length) {
+        reserve(length);
+        System.arraycopy(source, offset, buffer, size, length);
+        size += length;
+        return this;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /// The first [#size] bytes are the content, until the next write.
+    public byte[] buffer() {
+        return buffer;
+    }
+
+    public byte[] toArray() {
+        return Arrays.copyOf(buffer, size);
+    }
+
+    /// Empties it for reuse.
+    public Encoder clear() {
+        size = 0;
+        return this;
+    }
+
+    private void reserve(int more) {
+        if (buffer.length - size < more) {
+            buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + more));
+        }
+    }
+}
