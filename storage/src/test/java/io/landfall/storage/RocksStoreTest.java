@@ -221,8 +221,11 @@ class RocksStoreTest {
 
     private static int pour(Store.Export export, Store.Import copy) {
         int pages = 0;
-        for (byte[] page; (page = export.nextPage().join()).length > 0; pages++) {
+        for (byte[] page = export.nextPage().join();
+                page.length > 0;
+                page = export.nextPage().join()) {
             copy.add(page).join();
+            pages++;
         }
         return pages;
     }

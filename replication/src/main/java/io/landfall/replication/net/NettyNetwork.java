@@ -55,24 +55,31 @@ public final class NettyNetwork implements Network, AutoCloseable {
     ///
     /// @throws IOException if the address is taken or is not this machine's
     public static NettyNetwork bind(NettyLoops loops, String address, Invitations invitations) throws IOException {
+        return bind(loops, address, address, invitations);
+    }
+
+    /// Listens at `listenAt`, and tells peers the host of `address`.
+    public static NettyNetwork bind(NettyLoops loops, String address, String listenAt, Invitations invitations)
+            throws IOException {
         try {
-            return new NettyNetwork(loops, address, invitations);
+            return new NettyNetwork(loops, address, listenAt, invitations);
         } catch (IOException | RuntimeException e) {
             throw new IOException(
-                    "Cannot listen for peers at " + address + " (" + e.getMessage()
+                    "Cannot listen for peers at " + listenAt + " (" + e.getMessage()
                             + "). Stop what is using it, or choose another --peer address.",
                     e);
         }
     }
 
-    private NettyNetwork(NettyLoops loops, String address, Invitations invitations) throws IOException {
+    private NettyNetwork(NettyLoops loops, String address, String listenAt, Invitations invitations)
+            throws IOException {
         this.loops = loops;
         this.invitations = invitations;
         this.dispatcher = new Dispatcher(loops.loops());
         for (int i = 0; i < loops.count(); i++) {
             outboxes.add(new IntObjectHashMap<>());
         }
-        this.listening = listen(loops, Addresses.resolveNow(address), new Doorway(), dispatcher);
+        this.listening = listen(loops, Addresses.resolveNow(listenAt), new Doorway(), dispatcher);
         int port = ((InetSocketAddress) listening.channel().localAddress()).getPort();
         this.address = Addresses.host(address) + ":" + port;
     }

@@ -1,0 +1,79 @@
+package io.landfall.server.api;
+
+import com.google.common.base.Throwables;
+import com.linecorp.armeria.common.util.EventLoopGroups;
+import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerBuilder;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.protobuf.services.HealthStatusManager;
+import io.landfall.api.LandfallGrpc;
+import io.landfall.api.NodeStatus;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/// gRPC, HTTP/JSON and the monitoring pages, all on one port.
+public final class ApiServer implements AutoCloseable {
+    static final int MOST_REQUEST_BYTES = 4 << 20;
+    static final int MOST_SESSION_MESSAGE_BYTES = 16 << 20;
+
+    private final Server server;
+    private final EventLoopGroup workers;
+
+    private ApiServer(Server server, EventLoopGroup workers) {
+        this.workers = workers;
+        this.server = server;
+    }
+
+    /// @throws IOException if the address cannot be bound
+    public static ApiServer start(InetSocketAddress address, int threads, Host host) throws IOException {
+        EventLoopGroup workers = EventLoopGroups.newEventLoopGroup(threads, "api", true);
+        ServerBuilder builder = Server.builder()
+                .http(address)
+                .workerGroup(workers, false)
+                .meterRegistry(new CompositeMeterRegistry())
+                .disableServerHeader()
+                // Reading past the limit lets the error reach a client that is still sending.
+                .maxRequestLength(MOST_SESSION_MESSAGE_BYTES + MOST_REQUEST_BYTES)
+                .requestTimeout(Duration.ofMinutes(1))
+                .idleTimeout(Duration.ofMinutes(5))
+                .pingInterval(Duration.ofSeconds(30))
+                .http2InitialConnectionWindowSize(MOST_REQUEST_BYTES)
+                .http2InitialStreamWindowSize(MOST_REQUEST_BYTES);
+        Methods methods = new Methods(host);
+        HealthStatusManager health = new HealthStatusManager();
+        setHealth(health, false);
+        new GrpcApi(host, methods).addTo(builder, health.getHealthService());
+        new HttpApi(methods).addTo(builder);
+        new Monitoring(host).addTo(builder);
+        Server server = builder.build();
+        try {
+            server.start().join();
+        } catch (CompletionException e) {
+            throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+        }
+        var _ = workers.scheduleWithFixedDelay(() -> refreshHealth(health, host), 0, 1, TimeUnit.SECONDS);
+        return new ApiServer(server, workers);
+    }
+
+    private static void refreshHealth(HealthStatusManager health, Host host) {
+        var _ = host.status(false)
+                .thenAccept(status -> setHealth(health, status.getState() == NodeStatus.State.SERVING));
+    }
+
+    private static void setHealth(HealthStatusManager health, boolean serving) {
+        ServingStatus status = serving ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+        health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
+        health.setStatus(LandfallGrpc.SERVICE_NAME, status);
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        var _ = workers.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+}

@@ -1,0 +1,178 @@
+package io.landfall.server.api;
+
+import com.google.api.AnnotationsProto;
+import com.google.api.HttpRule;
+import com.google.protobuf.Message;
+import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.ContentTooLargeException;
+import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpMethod;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServerErrorHandler;
+import com.linecorp.armeria.server.ServiceConfig;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServiceDescriptor;
+import io.grpc.Status;
+import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
+import io.landfall.api.AdminGrpc;
+import io.landfall.api.Failure;
+import io.landfall.api.LandfallGrpc;
+import io.landfall.server.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/// The two services as HTTP/JSON, at the routes that the `.proto` files give. An error's body is its [Failure].
+final class HttpApi implements ServerErrorHandler {
+    record Route(String method, HttpMethod verb, String path, Message prototype) {
+        /// Fields come from the body, the path and the query. One that is given twice must agree.
+        Message parse(byte[] body, Iterable<Map.Entry<String, String>> parameters) {
+            if (body.length > ApiServer.MOST_REQUEST_BYTES) {
+                throw Failures.tooLarge();
+            }
+            Message.Builder request = prototype.newBuilderForType();
+            Message.Builder fromUrl = prototype.newBuilderForType();
+            Json.merge(body, request);
+            Json.merge(parameters, fromUrl);
+            fromUrl.getAllFields().forEach((field, value) -> {
+                if (request.hasField(field) && !request.getField(field).equals(value)) {
+                    throw Refusal.invalid("the URL and the body disagree about \"%s\": leave it out of the body"
+                            .formatted(field.getJsonName()));
+                }
+                request.setField(field, value);
+            });
+            return request.build();
+        }
+    }
+
+    static final List<Route> ROUTES = routesOf(LandfallGrpc.getServiceDescriptor(), AdminGrpc.getServiceDescriptor());
+
+    private final Methods methods;
+
+    HttpApi(Methods methods) {
+        this.methods = methods;
+    }
+
+    void addTo(ServerBuilder server) {
+        server.errorHandler(this);
+        for (Route route : ROUTES) {
+            server.route()
+                    .methods(route.verb())
+                    .path(route.path())
+                    .build((context, request) -> HttpResponse.of(
+                            request.aggregate().thenApply(whole -> serve(route, context, whole.content()))));
+        }
+    }
+
+    private HttpResponse serve(Route route, ServiceRequestContext context, HttpData body) {
+        // That timeout was for reading the body. The call has its own deadline.
+        context.clearRequestTimeout();
+        if (context.rawPath().contains(";")) {
+            // Armeria would drop it and all after it, which leaves another transaction's ID.
+            throw Refusal.invalid("write ';' as %3B in a URL");
+        }
+        List<Map.Entry<String, String>> parameters =
+                new ArrayList<>(context.pathParams().entrySet());
+        context.queryParams().forEach((name, value) -> parameters.add(Map.entry(name, value)));
+        Message request = route.parse(body.array(), parameters);
+        return HttpResponse.of(
+                methods.invoke(route.method(), request, context.request().headers())
+                        .thenApplyAsync(response -> respond(response).toHttpResponse(), context.eventLoop()));
+    }
+
+    @Override
+    public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable thrown) {
+        return switch (thrown) {
+            case Refusal refusal -> respond(refusal.toFailure()).toHttpResponse();
+            case ContentTooLargeException _ ->
+                respond(Failures.tooLarge().toFailure()).toHttpResponse();
+            default -> null;
+        };
+    }
+
+    /// Armeria's own errors, such as an unknown path, get the same form as ours.
+    @Override
+    public AggregatedHttpResponse renderStatus(
+            @Nullable ServiceRequestContext context,
+            ServiceConfig config,
+            @Nullable RequestHeaders headers,
+            HttpStatus status,
+            @Nullable String description,
+            @Nullable Throwable cause) {
+        if (status.equals(HttpStatus.REQUEST_ENTITY_TOO_LARGE)) {
+            return respond(Failures.tooLarge().toFailure());
+        }
+        String detail = Objects.requireNonNullElse(description, status.reasonPhrase());
+        Refusal refusal;
+        if (status.equals(HttpStatus.NOT_FOUND) || status.equals(HttpStatus.METHOD_NOT_ALLOWED)) {
+            refusal = new Refusal(Status.Code.UNIMPLEMENTED, "no such route: the page at / lists them");
+        } else if (status.isClientError()) {
+            refusal = Refusal.invalid("the HTTP request is malformed (" + detail + "): percent-encode IDs in paths");
+        } else {
+            refusal = new Refusal(Status.Code.UNAVAILABLE, detail + ": send the same request again");
+        }
+        return json(ResponseHeaders.builder(status), refusal.toFailure());
+    }
+
+    private static AggregatedHttpResponse respond(Message response) {
+        if (!(response instanceof Failure failure)) {
+            return json(ResponseHeaders.builder(HttpStatus.OK), response);
+        }
+        HttpStatus status = httpStatus(failure);
+        ResponseHeadersBuilder headers = ResponseHeaders.builder(status);
+        if (status.equals(HttpStatus.TOO_MANY_REQUESTS)) {
+            headers.addInt(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(failure.getRetryAfterMillis(), 1000)));
+        }
+        return json(headers, failure);
+    }
+
+    private static HttpStatus httpStatus(Failure failure) {
+        return switch (Status.fromCodeValue(failure.getCode()).getCode()) {
+            case INVALID_ARGUMENT, FAILED_PRECONDITION, OUT_OF_RANGE -> HttpStatus.BAD_REQUEST;
+            case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED;
+            case PERMISSION_DENIED -> HttpStatus.FORBIDDEN;
+            case NOT_FOUND -> HttpStatus.NOT_FOUND;
+            case ALREADY_EXISTS, ABORTED -> HttpStatus.CONFLICT;
+            case RESOURCE_EXHAUSTED -> HttpStatus.TOO_MANY_REQUESTS;
+            case UNIMPLEMENTED -> HttpStatus.NOT_IMPLEMENTED;
+            case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE;
+            case DEADLINE_EXCEEDED -> HttpStatus.GATEWAY_TIMEOUT;
+            default -> HttpStatus.INTERNAL_SERVER_ERROR;
+        };
+    }
+
+    private static AggregatedHttpResponse json(ResponseHeadersBuilder headers, Message body) {
+        return AggregatedHttpResponse.of(headers.contentType(MediaType.JSON).build(), HttpData.wrap(Json.print(body)));
+    }
+
+    private static List<Route> routesOf(ServiceDescriptor... services) {
+        List<Route> routes = new ArrayList<>();
+        for (ServiceDescriptor service : services) {
+            for (MethodDescriptor<?, ?> method : service.getMethods()) {
+                if (method.getSchemaDescriptor() instanceof ProtoMethodDescriptorSupplier schema
+                        && method.getRequestMarshaller() instanceof MethodDescriptor.PrototypeMarshaller<?> marshaller
+                        && marshaller.getMessagePrototype() instanceof Message prototype) {
+                    String name = schema.getMethodDescriptor().getName();
+                    HttpRule rule = schema.getMethodDescriptor().getOptions().getExtension(AnnotationsProto.http);
+                    switch (rule.getPatternCase()) {
+                        case GET -> routes.add(new Route(name, HttpMethod.GET, rule.getGet(), prototype));
+                        case PUT -> routes.add(new Route(name, HttpMethod.PUT, rule.getPut(), prototype));
+                        case POST -> routes.add(new Route(name, HttpMethod.POST, rule.getPost(), prototype));
+                        default -> {}
+                    }
+                }
+            }
+        }
+        return List.copyOf(routes);
+    }
+}

@@ -1,0 +1,110 @@
+package io.landfall.server.api;
+
+import com.google.protobuf.Message;
+import com.linecorp.armeria.common.RequestHeaders;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.ChangesRequest;
+import io.landfall.api.CreateCollectionRequest;
+import io.landfall.api.Faults;
+import io.landfall.api.FormRequest;
+import io.landfall.api.ListCollectionsRequest;
+import io.landfall.api.OutcomeRequest;
+import io.landfall.api.PartialsRequest;
+import io.landfall.api.ProceedWithoutRequest;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.ReplaceRequest;
+import io.landfall.api.ScanRequest;
+import io.landfall.api.StatusRequest;
+import io.landfall.api.Transaction;
+import io.landfall.server.Refusal;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// What each unary method of the two services does, whether it came by gRPC or as JSON.
+final class Methods {
+    private static final int DEFAULT_DEADLINE_MILLIS = 15_000;
+    private static final int MOST_MARGIN_MILLIS = 250;
+    private static final Pattern TIMEOUT = Pattern.compile("([0-9]{1,8})([numSMH])");
+
+    private final Host host;
+
+    Methods(Host host) {
+        this.host = host;
+    }
+
+    /// Gives the method's response or a [Failure], and never fails.
+    CompletableFuture<Message> invoke(String method, Message request, RequestHeaders headers) {
+        try {
+            return dispatch(method, request, headers)
+                    .handle((done, thrown) -> thrown == null ? done : Failures.of(thrown));
+        } catch (RuntimeException e) {
+            return CompletableFuture.completedFuture(Failures.of(e));
+        }
+    }
+
+    private CompletableFuture<? extends Message> dispatch(String method, Message request, RequestHeaders headers) {
+        return switch (request) {
+            case StatusRequest status -> host.status(status.getGroups());
+            case FormRequest form -> host.form(form).thenCompose(_ -> host.status(false));
+            case ReplaceRequest replace -> host.front().replace(replace).thenCompose(_ -> host.status(false));
+            case ProceedWithoutRequest proceed -> {
+                host.front().proceedWithout(Set.copyOf(proceed.getNodesList()));
+                yield host.status(false);
+            }
+            case Faults faults -> {
+                host.setFaults(faults);
+                yield host.status(false);
+            }
+            default -> call(toCall(method, request).setDeadlineMillis(deadlineMillis(headers)));
+        };
+    }
+
+    private static Call.Builder toCall(String method, Message request) {
+        Call.Builder call = Call.newBuilder();
+        return switch (request) {
+            case CreateCollectionRequest create -> call.setCreateCollection(create);
+            case ListCollectionsRequest list -> call.setListCollections(list);
+            case ReadRequest read -> call.setRead(read);
+            case ScanRequest scan -> call.setScan(scan);
+            case ChangesRequest changes -> call.setChanges(changes);
+            case Transaction transaction -> call.setSubmit(transaction);
+            case OutcomeRequest id -> method.equals("Resolve") ? call.setResolve(id) : call.setLookup(id);
+            case PartialsRequest partials -> call.setPartials(partials);
+            default -> throw new IllegalStateException("no call for " + method);
+        };
+    }
+
+    private CompletableFuture<Message> call(Call.Builder call) {
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        host.front().call(List.of(call.build()), answer::complete);
+        return answer.thenApply(done -> (Message) done.getField(
+                Answer.getDescriptor().findFieldByNumber(done.getResponseCase().getNumber())));
+    }
+
+    /// A little less than the caller will wait, so that PENDING reaches it in time.
+    static int deadlineMillis(RequestHeaders headers) {
+        String header = headers.get("grpc-timeout");
+        if (header == null) {
+            return DEFAULT_DEADLINE_MILLIS;
+        }
+        Matcher timeout = TIMEOUT.matcher(header);
+        if (!timeout.matches()) {
+            throw Refusal.invalid("write the Grpc-Timeout header like 2S for seconds, or 500m for milliseconds");
+        }
+        TimeUnit unit = switch (timeout.group(2)) {
+            case "n" -> TimeUnit.NANOSECONDS;
+            case "u" -> TimeUnit.MICROSECONDS;
+            case "m" -> TimeUnit.MILLISECONDS;
+            case "S" -> TimeUnit.SECONDS;
+            case "M" -> TimeUnit.MINUTES;
+            default -> TimeUnit.HOURS;
+        };
+        long millis = unit.toMillis(Long.parseLong(timeout.group(1)));
+        return Math.clamp(millis - Math.min(millis / 5, MOST_MARGIN_MILLIS), 1, Integer.MAX_VALUE);
+    }
+}

@@ -1,0 +1,107 @@
+package io.landfall.server.process;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.landfall.api.FormRequest;
+import io.landfall.api.NodeInfo;
+import io.landfall.server.Identity;
+import io.landfall.server.Refusal;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/// The part of an [Identity] that all nodes of a cluster share. Peers hand it to an empty node.
+record Charter(String cluster, List<NodeInfo> founders, int ledgerShards) {
+    private static final int FEWEST_FOUNDERS = 5;
+    private static final int MOST_FOUNDERS = 1000;
+    private static final int MOST_SHARDS = 256;
+    private static final int MOST_ADDRESS_CHARS = 260;
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+
+    /// Checks the request, and fills in what it leaves to us.
+    static Charter of(FormRequest request) {
+        int count = request.getNodesCount();
+        int shards = request.getLedgerShards();
+        require(isName(request.getCluster()), "name the cluster with 1 to 64 letters, digits, '.', '_' or '-'");
+        require(
+                count >= FEWEST_FOUNDERS && count <= MOST_FOUNDERS,
+                "a cluster needs %d to %d founders, not %d".formatted(FEWEST_FOUNDERS, MOST_FOUNDERS, count));
+        require(shards >= 0 && shards <= MOST_SHARDS, "ask for at most " + MOST_SHARDS + " ledger shards");
+        boolean numbered = request.getNodesList().stream().anyMatch(node -> node.getId() != 0);
+        List<NodeInfo> founders = new ArrayList<>();
+        Set<String> addresses = new HashSet<>();
+        for (NodeInfo node : request.getNodesList()) {
+            require(!numbered || node.getId() == founders.size(), "number the founders from 0, in order");
+            require(!node.getRetired(), "a founder cannot be retired");
+            require(isZone(node.getZone()), "name a zone with at most 64 letters, digits, '.', '_' or '-'");
+            for (String address : List.of(node.getApi(), node.getPeer())) {
+                require(isAddress(address), "give each founder's api and peer as HOST:PORT");
+                require(addresses.add(address), address + " is named twice: give each founder its own addresses");
+            }
+            founders.add(node.toBuilder().setId(founders.size()).build());
+        }
+        return new Charter(
+                request.getCluster(),
+                List.copyOf(founders),
+                shards == 0 ? Math.clamp(3L * count, 15, MOST_SHARDS) : shards);
+    }
+
+    static Charter of(Identity identity) {
+        return new Charter(identity.cluster(), identity.founders(), identity.ledgerShards());
+    }
+
+    static Charter decode(byte[] bytes) {
+        try {
+            return of(FormRequest.parseFrom(bytes));
+        } catch (InvalidProtocolBufferException e) {
+            throw Refusal.invalid("the cluster's description is malformed");
+        }
+    }
+
+    byte[] encode() {
+        return FormRequest.newBuilder()
+                .setCluster(cluster)
+                .addAllNodes(founders)
+                .setLedgerShards(ledgerShards)
+                .build()
+                .toByteArray();
+    }
+
+    Identity forNode(int node) {
+        return new Identity(cluster, node, founders, ledgerShards);
+    }
+
+    Optional<NodeInfo> founderAt(String peerAddress) {
+        return founders.stream()
+                .filter(node -> node.getPeer().equals(peerAddress))
+                .findFirst();
+    }
+
+    static boolean isZone(String zone) {
+        return zone.isEmpty() || isName(zone);
+    }
+
+    static boolean isAddress(String address) {
+        try {
+            HostAndPort parsed = HostAndPort.fromString(address);
+            return address.length() <= MOST_ADDRESS_CHARS
+                    && !parsed.getHost().isEmpty()
+                    && parsed.getPortOrDefault(0) > 0;
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
+
+    private static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    private static void require(boolean met, String advice) {
+        if (!met) {
+            throw Refusal.invalid(advice);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.landfall.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.linecorp.armeria.client.grpc.GrpcClients;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.StatusRuntimeException;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.protobuf.StatusProto;
+import io.grpc.reflection.v1.ServerReflectionGrpc;
+import io.grpc.reflection.v1.ServerReflectionRequest;
+import io.grpc.stub.BlockingClientCall;
+import io.landfall.api.Answer;
+import io.landfall.api.Answers;
+import io.landfall.api.Call;
+import io.landfall.api.Calls;
+import io.landfall.api.Failure;
+import io.landfall.api.LandfallGrpc;
+import io.landfall.api.LandfallGrpc.LandfallBlockingStub;
+import io.landfall.api.Outcome;
+import io.landfall.api.PartOutcome;
+import io.landfall.api.Transaction;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class GrpcApiTest {
+    @AutoClose
+    private final ScriptedNode node = new ScriptedNode();
+
+    GrpcApiTest() throws IOException {}
+
+    @Test
+    void aCallEndsALittleBeforeItsCallersDeadline() {
+        Outcome outcome = stub(LandfallBlockingStub.class)
+                .withDeadlineAfter(100, TimeUnit.SECONDS)
+                .submit(Transaction.getDefaultInstance());
+        assertThat(outcome.getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+        assertThat(node.calls.remove().getDeadlineMillis()).isBetween(50_000, 99_750);
+    }
+
+    @Test
+    void aReusedIdCarriesTheFirstOutcomeHoweverLarge() throws IOException {
+        Outcome first = Outcome.newBuilder()
+                .setOutcome(Outcome.Kind.PARTIAL)
+                .addParts(PartOutcome.newBuilder().setKey("k".repeat(100_000)))
+                .build();
+        node.answer = Answer.newBuilder()
+                .setFailure(Failure.newBuilder().setCode(6).setMessage("reused").setFirst(first))
+                .build();
+        var thrown = assertThrows(
+                StatusRuntimeException.class,
+                () -> stub(LandfallBlockingStub.class).submit(Transaction.getDefaultInstance()));
+        assertThat(thrown).hasMessage("ALREADY_EXISTS: reused");
+        Failure detail = StatusProto.fromThrowable(thrown).getDetails(0).unpack(Failure.class);
+        assertThat(detail.getFirst().getOutcome()).isEqualTo(Outcome.Kind.PARTIAL);
+    }
+
+    @Test
+    void anOversizedRequestIsBadInputAndNotOverload() throws Exception {
+        var unary = assertThrows(
+                StatusRuntimeException.class,
+                () -> stub(LandfallBlockingStub.class).submit(ofBytes(ApiServer.MOST_REQUEST_BYTES)));
+        assertThat(unary).hasMessageStartingWith("INVALID_ARGUMENT: the request is too large");
+        var session = session();
+        session.write(Calls.newBuilder()
+                .addCalls(Call.newBuilder().setSubmit(ofBytes(ApiServer.MOST_SESSION_MESSAGE_BYTES)))
+                .build());
+        assertThat(assertThrows(StatusException.class, session::read)
+                        .getStatus()
+                        .getCode())
+                .isEqualTo(Status.Code.INVALID_ARGUMENT);
+    }
+
+    @Test
+    void aSessionAnswersEveryCallOnceHoweverMuchItCarries() throws Exception {
+        var session = session();
+        List<Long> tags = new ArrayList<>();
+        for (int message = 0; message < 40; message++) {
+            Calls.Builder calls = Calls.newBuilder();
+            for (int i = 0; i < 1000; i++) {
+                calls.addCallsBuilder().setTag(message * 1000L + i).setSubmit(ofBytes(1000));
+            }
+            session.write(calls.build());
+        }
+        session.halfClose();
+        for (Answers answers = session.read(); answers != null; answers = session.read()) {
+            answers.getAnswersList().forEach(answer -> tags.add(answer.getTag()));
+        }
+        assertThat(tags.stream().sorted().toList())
+                .isEqualTo(LongStream.range(0, 40_000).boxed().toList());
+    }
+
+    @Test
+    void standardToolsFindHealthAndTheServices() throws Exception {
+        var health = stub(HealthGrpc.HealthBlockingStub.class).watch(HealthCheckRequest.getDefaultInstance());
+        while (health.next().getStatus() != ServingStatus.SERVING) {
+            assertThat(health.hasNext()).isTrue();
+        }
+        var reflection =
+                stub(ServerReflectionGrpc.ServerReflectionBlockingV2Stub.class).serverReflectionInfo();
+        reflection.write(
+                ServerReflectionRequest.newBuilder().setListServices("").build());
+        assertThat(reflection.read().toString()).contains("landfall.v1.Landfall", "landfall.v1.Admin");
+    }
+
+    private BlockingClientCall<Calls, Answers> session() {
+        return stub(LandfallGrpc.LandfallBlockingV2Stub.class).session();
+    }
+
+    private static Transaction ofBytes(int bytes) {
+        return Transaction.newBuilder().setId("x".repeat(bytes)).build();
+    }
+
+    private <T> T stub(Class<T> type) {
+        return GrpcClients.builder(node.url()).responseTimeoutMillis(0).build(type);
+    }
+}

@@ -1,0 +1,105 @@
+package io.landfall.server.api;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Faults;
+import io.landfall.api.FormRequest;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.Outcome;
+import io.landfall.api.ReplaceRequest;
+import io.landfall.server.Front;
+import io.landfall.server.Refusal;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/// The real API in front of a node that records its calls and answers as a test tells it to.
+final class ScriptedNode implements Host, Front, AutoCloseable {
+    final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+    volatile Answer answer = Answer.newBuilder()
+            .setOutcome(Outcome.newBuilder().setOutcome(Outcome.Kind.COMMITTED))
+            .build();
+    volatile NodeStatus status = NodeStatus.newBuilder()
+            .setState(NodeStatus.State.SERVING)
+            .setGroupsLed(7)
+            .putCounters("parts revoked", 3)
+            .build();
+    private final ApiServer server;
+    private int port;
+
+    ScriptedNode() throws IOException {
+        server = listenOnAFreePort();
+    }
+
+    private ApiServer listenOnAFreePort() throws IOException {
+        for (int attempt = 0; ; attempt++) {
+            port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+            try {
+                return ApiServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 1, this);
+            } catch (IOException e) {
+                if (attempt == 20) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    String url() {
+        return "http://127.0.0.1:" + port;
+    }
+
+    @Override
+    public void call(List<Call> batch, Consumer<Answer> answers) {
+        calls.addAll(batch);
+        Answer scripted = answer;
+        Thread.startVirtualThread(() -> batch.forEach(call ->
+                answers.accept(scripted.toBuilder().setTag(call.getTag()).build())));
+    }
+
+    @Override
+    public Front front() {
+        return this;
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> status(boolean withGroups) {
+        return CompletableFuture.completedFuture(status);
+    }
+
+    @Override
+    public CompletableFuture<Void> replace(ReplaceRequest request) {
+        return CompletableFuture.failedFuture(Refusal.invalid("node " + request.getDead() + " is alive"));
+    }
+
+    @Override
+    public CompletableFuture<Void> form(FormRequest request) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void proceedWithout(Set<Integer> nodes) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void setFaults(Faults faults) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> stepDown() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+}

@@ -1,0 +1,141 @@
+package io.landfall.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.landfall.api.FormRequest;
+import io.landfall.api.NodeInfo;
+import io.landfall.server.Identity;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// How a process comes to be one node of one cluster, and stays so.
+class IdentityTest {
+    private static final Charter CHARTER = Charter.of(form("tide", 5).build());
+    private static final Identity NODE_2 = CHARTER.forNode(2);
+
+    @TempDir
+    Path root;
+
+    @AutoClose
+    private DataFolder folder;
+
+    @BeforeEach
+    void lock() throws IOException {
+        folder = DataFolder.lock(root);
+    }
+
+    @Test
+    void formingIsHarmlessToRepeatButCannotBeChanged() {
+        Membership membership = new Membership(node(2), null);
+        membership.form(form("tide", 5).build());
+        membership.form(form("tide", 5).setLedgerShards(15).build());
+        assertThatThrownBy(() -> membership.form(form("other", 5).build())).hasMessageContaining("cluster tide");
+        assertThatThrownBy(() -> membership.form(form("tide", 6).build())).hasMessageContaining("other founders");
+        assertThat(membership.identity()).isCompletedWithValue(NODE_2);
+    }
+
+    @Test
+    void aBadFormLeavesTheNodeEmpty() {
+        Membership membership = new Membership(node(5), null);
+        assertThatThrownBy(() -> membership.form(form("tide", 4).build())).hasMessageContaining("needs 5");
+        assertThatThrownBy(() -> membership.form(form("tide", 5).build())).hasMessageContaining("host5:7500");
+        assertThatThrownBy(() -> membership.form(form("a/b", 6).build())).hasMessageContaining("name the cluster");
+        assertThatThrownBy(
+                        () -> membership.form(form("tide", 6).addNodes(node(1)).build()))
+                .hasMessageContaining("named twice");
+        assertThat(membership.identity()).isNotDone();
+    }
+
+    @Test
+    void anEmptyNodeBelievesTheFirstPeerOfTheExpectedCluster() {
+        Membership membership = new Membership(node(2), "tide");
+        byte[] stranger = Charter.of(form("other", 5).build()).encode();
+        assertThatThrownBy(() -> membership.invited("other", 1, stranger)).hasMessageContaining("--cluster-id");
+        membership.invited("tide", 2, CHARTER.encode());
+        membership.invited("tide", 3, CHARTER.encode());
+        membership.form(form("tide", 5).build());
+        assertThat(membership.identity()).isCompletedWithValue(NODE_2);
+    }
+
+    @Test
+    void aFolderFromAnotherClusterOrNodeIsRefused() {
+        assertThatThrownBy(() -> new Membership(node(2), "other").resume(NODE_2, folder))
+                .hasMessageContaining("is from cluster tide");
+        assertThatThrownBy(() -> new Membership(node(1), null).resume(NODE_2, folder))
+                .hasMessageContaining("is node 2's");
+    }
+
+    @Test
+    void aFolderInUseIsRefused() {
+        assertThatThrownBy(() -> DataFolder.lock(root)).hasMessageContaining("is in use");
+    }
+
+    @Test
+    void noFlippedBitYieldsAnotherIdentity() throws IOException {
+        folder.writeIdentity(NODE_2);
+        assertThat(folder.readIdentity()).hasValue(NODE_2);
+        byte[] intact = Files.readAllBytes(root.resolve("identity"));
+        for (int i = 0; i < intact.length; i += 7) {
+            byte[] flipped = intact.clone();
+            flipped[i] ^= 1;
+            Files.write(root.resolve("identity"), flipped);
+            assertThat(folder.readIdentity()).isEmpty();
+        }
+    }
+
+    @Test
+    void anUnknownFormatIsRefused() throws IOException {
+        ByteBuffer future =
+                ByteBuffer.allocate(12).putInt(DataFolder.FORMAT + 1).putInt(0);
+        Files.write(
+                root.resolve("identity"),
+                future.putInt(DataFolder.checksum(future.array(), 8)).array());
+        assertThatThrownBy(folder::readIdentity).hasMessageContaining("run the version that wrote it");
+    }
+
+    @Test
+    void damageSetsTheLogAsideWithTheStateAndKeepsOneCopy() throws IOException {
+        folder.writeIdentity(NODE_2);
+        for (String life : new String[] {"first", "second"}) {
+            folder.makeParts();
+            Files.createFile(folder.log().resolve(life));
+            folder.setAsideIfDamaged();
+            assertThat(folder.log().resolve(life)).exists();
+            folder.markDamaged();
+            folder.setAsideIfDamaged();
+            assertThat(folder.log()).doesNotExist();
+            assertThat(folder.state()).doesNotExist();
+        }
+        assertThat(root.resolve("set-aside/log").toFile().list()).containsExactly("second");
+        assertThat(folder.readIdentity()).hasValue(NODE_2);
+    }
+
+    @Test
+    void aNewIdentityNeverInheritsData() throws IOException {
+        folder.makeParts();
+        folder.writeIdentity(NODE_2);
+        assertThat(folder.state()).doesNotExist();
+    }
+
+    private static FormRequest.Builder form(String cluster, int founders) {
+        FormRequest.Builder form = FormRequest.newBuilder().setCluster(cluster);
+        for (int i = 0; i < founders; i++) {
+            form.addNodes(node(i));
+        }
+        return form;
+    }
+
+    private static NodeInfo node(int host) {
+        return NodeInfo.newBuilder()
+                .setApi("host" + host + ":7400")
+                .setPeer("host" + host + ":7500")
+                .build();
+    }
+}
