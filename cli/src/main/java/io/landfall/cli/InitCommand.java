@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -23,6 +24,9 @@ final class InitCommand implements Callable<Integer> {
 
     @Option(names = "--cluster", split = ",", paramLabel = "HOST:PORT", description = "The same, as an option.")
     List<String> named = new ArrayList<>();
+
+    @Option(names = "--cluster-id", paramLabel = "ID", description = "If the nodes were given one (default: random).")
+    String clusterId = UUID.randomUUID().toString();
 
     @Option(names = "--ledger-shards", paramLabel = "N", description = "Fixed for the life of the cluster.")
     int ledgerShards;
@@ -52,7 +56,7 @@ final class InitCommand implements Callable<Integer> {
             if (statuses.values().stream().map(NodeStatus::getSelf).distinct().count() < founders.size()) {
                 throw new ClusterException("one node is named twice; name each once");
             }
-            boolean formed = Formation.formIfEmpty(admins, statuses, ledgerShards);
+            boolean formed = Formation.formIfEmpty(admins, statuses, clusterId, ledgerShards);
             System.err.println(formed ? "Formed a new cluster." : "The cluster was formed already.");
             boolean serving = Poll.until(limit, () -> founders.stream().allMatch(founder -> serves(admins, founder)));
             new StatusReport(Health.ask(admins, founders)).print(json);

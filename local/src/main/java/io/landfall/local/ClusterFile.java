@@ -17,8 +17,8 @@ import java.util.function.UnaryOperator;
 
 /// `cluster.json`. Several commands may use one cluster at once, so it is read afresh and changed under a lock.
 final class ClusterFile {
-    /// @param cluster its name; empty until it has been formed
-    record Content(List<LocalNode> nodes, String cluster, Settings settings) {
+    /// @param cluster its name, which every node is told so that it refuses another cluster's data folder
+    record Content(List<LocalNode> nodes, String cluster, boolean formed, Settings settings) {
         /// Replaces the node with that index, or adds the next one.
         Content with(LocalNode node) {
             List<LocalNode> changed = new ArrayList<>(nodes);
@@ -27,7 +27,15 @@ final class ClusterFile {
             } else {
                 changed.add(node);
             }
-            return new Content(changed, cluster, settings);
+            return new Content(changed, cluster, formed, settings);
+        }
+
+        Content with(Settings newSettings) {
+            return new Content(nodes, cluster, formed, newSettings);
+        }
+
+        Content asFormed() {
+            return new Content(nodes, cluster, true, settings);
         }
 
         LocalNode node(int index) {

@@ -4,7 +4,6 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.NodeStatus;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /// Forms a cluster from running, empty nodes.
@@ -15,8 +14,9 @@ public final class Formation {
     /// disk, and must not be told that it is new: its peers tell it who it is, and it catches up first.
     ///
     /// @param founders each one's status by its API address, in the order of their future IDs
+    /// @param name for the new cluster; no other may have it
     /// @return whether a cluster was formed
-    public static boolean formIfEmpty(Admins admins, Map<String, NodeStatus> founders, int ledgerShards) {
+    public static boolean formIfEmpty(Admins admins, Map<String, NodeStatus> founders, String name, int ledgerShards) {
         List<String> clusters = founders.values().stream()
                 .filter(status -> status.getState() != NodeStatus.State.EMPTY)
                 .map(NodeStatus::getCluster)
@@ -28,9 +28,7 @@ public final class Formation {
         if (!clusters.isEmpty()) {
             return false;
         }
-        FormRequest.Builder form = FormRequest.newBuilder()
-                .setCluster(UUID.randomUUID().toString())
-                .setLedgerShards(ledgerShards);
+        FormRequest.Builder form = FormRequest.newBuilder().setCluster(name).setLedgerShards(ledgerShards);
         for (NodeStatus founder : founders.values()) {
             form.addNodes(founder.getSelf().toBuilder().setId(form.getNodesCount()));
         }

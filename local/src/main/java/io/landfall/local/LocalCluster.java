@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -97,10 +98,7 @@ public final class LocalCluster implements AutoCloseable {
         try {
             started.forEach(this::launch);
             members().forEach(this::awaitAnswer);
-            Map<String, NodeStatus> statuses = admins.statuses(addresses(), false);
-            if (statuses.size() == members().size()) {
-                Formation.formIfEmpty(admins, statuses, settings().ledgerShards());
-            }
+            formOnce();
             noteRetired();
         } catch (RuntimeException e) {
             started.forEach(this::kill);
@@ -116,7 +114,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /// Starts the node unless it is running, and does not wait.
-    public void launch(int index) {
+    public synchronized void launch(int index) {
         file.update(content -> {
             LocalNode old = content.node(index);
             if (processes.find(old).isPresent()) {
@@ -124,7 +122,7 @@ public final class LocalCluster implements AutoCloseable {
             }
             LocalNode node = describe(index, content.settings()).withId(old.id());
             FreePorts.require(node);
-            node = node.withPid(processes.launch(node, content.settings()));
+            node = node.withPid(processes.launch(node, content.cluster(), content.settings()));
             return content.with(old.retired() ? node.asRetired() : node);
         });
     }
@@ -189,8 +187,8 @@ public final class LocalCluster implements AutoCloseable {
         stopAll(running(List.of(node(index))));
     }
 
-    /// Kills every node and deletes the folder.
-    public void destroy() {
+    /// Kills every node and deletes the folder. A [#launch] on another thread comes before that, or fails.
+    public synchronized void destroy() {
         if (file.exists()) {
             killAll();
             nodes().forEach(node -> forgetPosition(node.index()));
@@ -270,7 +268,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /// Changes how nodes are run from their next start.
     public void setSettings(Settings settings) {
-        file.update(content -> new ClusterFile.Content(content.nodes(), content.cluster(), settings));
+        file.update(content -> content.with(settings));
     }
 
     public List<LocalNode> nodes() {
@@ -362,12 +360,26 @@ public final class LocalCluster implements AutoCloseable {
                 + (status.getWaitingForCount() > 0 ? ", waiting for " + status.getWaitingForList() : "");
     }
 
+    private void formOnce() {
+        ClusterFile.Content content = file.read();
+        Map<String, NodeStatus> statuses = admins.statuses(addresses(), false);
+        if (statuses.size() < members().size()
+                || statuses.values().stream().anyMatch(status -> status.getState() != NodeStatus.State.EMPTY)) {
+            return;
+        }
+        if (content.formed()) {
+            throw new ClusterException(
+                    "every data folder in " + dir + " is empty; restore them, or delete that folder to start anew");
+        }
+        Formation.formIfEmpty(
+                admins, statuses, content.cluster(), content.settings().ledgerShards());
+    }
+
     private void noteIdentity(int index, NodeStatus status) {
         int id = status.getSelf().getId();
         if (status.getState() != NodeStatus.State.EMPTY
-                && (node(index).id() != id || file.read().cluster().isEmpty())) {
-            file.update(content -> new ClusterFile.Content(content.nodes(), status.getCluster(), content.settings())
-                    .with(content.node(index).withId(id)));
+                && (node(index).id() != id || !file.read().formed())) {
+            file.update(content -> content.asFormed().with(content.node(index).withId(id)));
         }
     }
 
@@ -390,7 +402,7 @@ public final class LocalCluster implements AutoCloseable {
         List<LocalNode> nodes = IntStream.range(0, settings.nodes())
                 .mapToObj(index -> describe(index, settings))
                 .toList();
-        file.write(new ClusterFile.Content(nodes, "", settings));
+        file.write(new ClusterFile.Content(nodes, UUID.randomUUID().toString(), false, settings));
     }
 
     private LocalNode describe(int index, Settings settings) {

@@ -34,7 +34,7 @@ final class NodeProcesses {
         this.dir = dir;
     }
 
-    long launch(LocalNode node, Settings settings) {
+    long launch(LocalNode node, String cluster, Settings settings) {
         NodeJvm jvm = NodeJvm.onThisMachine(Math.max(settings.jvms(), settings.nodes()));
         List<String> command = new ArrayList<>();
         // In a session of its own, a node outlives the terminal and its Ctrl-C.
@@ -47,7 +47,7 @@ final class NodeProcesses {
         command.addAll(jvm.flags());
         command.addAll(settings.jvmOptions());
         command.addAll(List.of("io.landfall.cli.Main", "node", "--data", node.data()));
-        command.addAll(List.of("--api", node.api(), "--peer", node.peer()));
+        command.addAll(List.of("--api", node.api(), "--peer", node.peer(), "--cluster-id", cluster));
         if (!settings.nodeOptions().contains("--loops")) {
             command.addAll(List.of("--loops", Integer.toString(jvm.loops())));
         }

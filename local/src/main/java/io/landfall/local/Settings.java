@@ -19,8 +19,8 @@ public record Settings(
     static final int PEER_OFFSET = 100;
 
     public Settings {
-        if (nodes < 1 || nodes > PEER_OFFSET) {
-            throw new ClusterException("a local cluster has 1 to 100 nodes, not " + nodes);
+        if (nodes < 5 || nodes > PEER_OFFSET) {
+            throw new ClusterException("a local cluster has 5 to 100 nodes, not " + nodes);
         }
         if (basePort < 1 || basePort + PEER_OFFSET + nodes > 65536) {
             throw new ClusterException("base port " + basePort + " leaves no room for the nodes; try 7400");

@@ -1,0 +1,55 @@
+package io.landfall.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.api.NodeStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HealthTest {
+    private final Map<String, NodeStatus> answers = new HashMap<>();
+
+    @Test
+    void aMemberThatIsCatchingUpCountsAsAFailure() {
+        List.of(0, 1, 2, 3).forEach(node -> answer(node, false, 0));
+        answer(4, true, 0);
+
+        assertThat(new Health(answers).failuresTolerated()).isEqualTo(1);
+    }
+
+    @Test
+    void aLeaderWithoutAMajorityIsNotServing() {
+        List.of(0, 1).forEach(node -> answer(node, false, 0));
+
+        assertThat(new Health(answers).isServing()).isFalse();
+    }
+
+    @Test
+    void followersThatStillNameADeadLeaderAreNotServing() {
+        List.of(1, 2, 3, 4).forEach(node -> answer(node, false, 0));
+
+        assertThat(new Health(answers).isServing()).isFalse();
+    }
+
+    @Test
+    void aGroupWhoseMembersAreAllSilentIsMissed() {
+        List.of(0, 1, 2, 3, 4).forEach(node -> answer(node, false, 1));
+
+        assertThat(new Health(answers).groupsUnheardOf()).isEqualTo(1);
+        assertThat(new Health(answers).isServing()).isFalse();
+    }
+
+    /// The node holds only the directory, which node 0 leads.
+    private void answer(int node, boolean catchingUp, int collectionsElsewhere) {
+        NodeStatus.Builder status = NodeStatus.newBuilder().setCollections(collectionsElsewhere);
+        status.getSelfBuilder().setId(node);
+        status.addGroupsBuilder()
+                .setName("directory/0")
+                .setLeader(0)
+                .addAllVoters(List.of(0, 1, 2, 3, 4))
+                .setCatchingUp(catchingUp);
+        answers.put("node-" + node, status.build());
+    }
+}

@@ -1,0 +1,176 @@
+package io.landfall.system;
+
+import static io.landfall.system.Command.landfall;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.landfall.client.Landfall;
+import io.landfall.client.Outcome;
+import io.landfall.local.FreePorts;
+import io.landfall.local.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// `./landfall` as an operator types it.
+class CommandsTest {
+    private final int port = FreePorts.base();
+    private final String first = "127.0.0.1:" + port;
+    private final List<Command> running = new ArrayList<>();
+    private final Path temp;
+    private final Path dir;
+
+    CommandsTest(@TempDir Path temp) {
+        this.temp = temp;
+        this.dir = temp.resolve("my cluster");
+    }
+
+    @AfterEach
+    void stopEverything() {
+        running.forEach(Command::close);
+        if (LocalCluster.exists(dir)) {
+            LocalCluster.open(dir).destroy();
+        }
+    }
+
+    @Test
+    void aLocalClusterOutlivesItsCommandAndKeepsItsFileAndItsData() throws IOException {
+        landfall("cluster", "up", "--dir", dir, "--base-port", port).succeeded();
+        JsonNode nodes = nodesInFile();
+        assertThat(nodes).hasSize(5);
+        assertThat(nodes.at("/2/index").asInt()).isEqualTo(2);
+        assertThat(nodes.at("/2/api").asText()).isEqualTo("127.0.0.1:" + (port + 2));
+        assertThat(Path.of(nodes.at("/2/data").asText()))
+                .isEqualTo(dir.toRealPath().resolve("node-2"))
+                .isNotEmptyDirectory();
+        assertThat(landfall("status", "--cluster", first).succeeded().out()).contains("can take 2 more failures");
+        book();
+
+        ProcessHandle.of(nodes.at("/2/pid").asLong()).orElseThrow().destroyForcibly();
+        Await.until("status shows the failure", () -> {
+            JsonNode status = landfall("status", "--cluster", first, "--json").json();
+            return status.path("failures_tolerated").asInt() == 1
+                    && status.at("/nodes/2/state").asText().equals("UNREACHABLE");
+        });
+        landfall("cluster", "start", 2, "--dir", dir).succeeded();
+        assertThat(nodesInFile().at("/2/pid")).isNotEqualTo(nodes.at("/2/pid"));
+
+        JsonNode before = nodesInFile();
+        landfall("cluster", "up", "--dir", dir).succeeded();
+        assertThat(nodesInFile()).as("up leaves running nodes alone").isEqualTo(before);
+        assertThat(landfall("node", "--data", dir.resolve("node-1"), "--api", "127.0.0.1:" + (port + 9))
+                        .error())
+                .contains("in use");
+        assertThat(new Http(first).post("/v1/admin/faults", "{}").refused(403)).contains("--test-faults");
+
+        landfall("cluster", "down", "--dir", dir).succeeded();
+        assertThat(landfall("status", "--dir", dir).error()).contains("no node answers");
+        landfall("cluster", "up", "--dir", dir).succeeded();
+        assertThat(new Http(first).read("orders", "n").path("int").asInt()).isEqualTo(1);
+
+        JsonNode bench = landfall("bench", "--cluster", first, "--rate", 100, "--seconds", 3, "--json")
+                .succeeded()
+                .json();
+        assertThat(bench.path("committed").asInt()).isPositive();
+        assertThat(bench.path("wrong").asInt(-1)).isZero();
+    }
+
+    @Test
+    void nodesRunInTheForegroundAndWaitForInit() throws IOException {
+        List<String> addresses =
+                IntStream.range(0, 5).mapToObj(i -> "127.0.0.1:" + (port + i)).toList();
+        for (int i = 0; i < 5; i++) {
+            running.add(Command.start("node", "--data", temp.resolve("node-" + i), "--api", addresses.get(i)));
+        }
+        Await.until(
+                "an empty node answers",
+                () -> landfall("status", "--cluster", first).out().contains("landfall init"));
+
+        String all = String.join(",", addresses);
+        JsonNode formed = landfall("init", all, "--json").succeeded().json();
+        book();
+        JsonNode again = landfall("init", all, "--json").succeeded().json();
+
+        assertThat(again.path("cluster")).isEqualTo(formed.path("cluster"));
+        assertThat(new Http(addresses.getLast()).read("orders", "n").path("int").asInt())
+                .isEqualTo(1);
+
+        // One of these folders in a local cluster, which is another cluster.
+        running.forEach(Command::close);
+        Files.move(temp.resolve("node-3"), Files.createDirectories(dir).resolve("node-3"));
+        assertThat(landfall("cluster", "up", "--dir", dir, "--base-port", port).error())
+                .contains("node 3", "is from cluster " + formed.path("cluster").asText());
+        assertThat(dir.resolve("node-3/identity")).exists();
+        try (LocalCluster local = LocalCluster.open(dir)) {
+            assertThat(local.members()).noneMatch(local::isRunning);
+        }
+        for (int i = 0; i < 5; i++) {
+            Files.deleteIfExists(
+                    Path.of("/dev/shm/landfall-" + formed.path("cluster").asText() + "@" + i));
+        }
+    }
+
+    @Test
+    void aTakenPortIsExplained() throws IOException {
+        try (var _ = new ServerSocket(port + 3, 1, InetAddress.getLoopbackAddress())) {
+            assertThat(landfall("cluster", "up", "--dir", dir, "--base-port", port)
+                            .error())
+                    .contains("port " + (port + 3) + " is in use", "--base-port");
+            assertThat(landfall("node", "--data", temp.resolve("node"), "--api", "127.0.0.1:" + (port + 3))
+                            .error())
+                    .contains(":" + (port + 3), "--api");
+        }
+    }
+
+    @Test
+    void downSparesAProcessThatOnlyHasANodesOldPid() throws IOException {
+        LocalCluster.create(dir, TestCluster.settings(5)).close();
+        Command bystander = new Command(Map.of(), List.of("sleep", "600"));
+        running.add(bystander);
+        Path file = dir.resolve("cluster.json");
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace(
+                                "\"pid\" : 0",
+                                "\"pid\" : " + bystander.process().pid()));
+        assertThat(nodesInFile().at("/0/pid").asLong())
+                .isEqualTo(bystander.process().pid());
+
+        landfall("cluster", "down", "--dir", dir).succeeded();
+
+        assertThat(bystander.process().isAlive()).isTrue();
+    }
+
+    @Test
+    void aMistakeGetsOneLineThatSaysWhatToDo() {
+        assertThat(landfall("stauts").error()).contains("--help");
+        assertThat(landfall("cluster", "up").error()).contains("--dir");
+        assertThat(landfall("cluster", "down", "--dir", dir).error()).contains("cluster up");
+        assertThat(landfall("cluster", "up", "--dir", dir, "--nodes", 2).error())
+                .contains("5 to 100");
+        assertThat(landfall("status", "--cluster", "no port").error()).contains("HOST:PORT");
+        assertThat(landfall("init", first, "--wait", 0).error()).contains("no node answers at " + first);
+    }
+
+    private JsonNode nodesInFile() throws IOException {
+        return Http.json(Files.readString(dir.resolve("cluster.json"))).path("nodes");
+    }
+
+    private void book() {
+        try (Landfall landfall = Landfall.connect(first).withDeadline(Await.LIMIT)) {
+            landfall.createCollection("orders");
+            assertThat(landfall.transact("booking", tx -> tx.add("orders", "n", 1)))
+                    .isInstanceOf(Outcome.Committed.class);
+        }
+    }
+}
