@@ -1,0 +1,59 @@
+package io.landfall.server;
+
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.wire.Decoder;
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Network;
+import io.landfall.server.gateway.CatalogCache;
+import io.landfall.server.gateway.Gateway;
+import io.landfall.server.member.Members;
+import io.landfall.server.post.Post;
+import io.landfall.server.post.Routes;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Hands each message from the network to the member or gateway that it is for.
+final class Inbox implements Network.Receiver {
+    private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
+
+    private final Members members;
+    private final List<Gateway> gateways;
+    private final Routes routes;
+    private final CatalogCache catalog;
+
+    Inbox(Members members, List<Gateway> gateways, Routes routes, CatalogCache catalog) {
+        this.members = members;
+        this.gateways = gateways;
+        this.routes = routes;
+        this.catalog = catalog;
+    }
+
+    @Override
+    public void receive(Loop loop, int fromNode, int inbox, ByteBuf bytes) {
+        Gateway gateway = gateways.get(loop.index());
+        Post.Letter letter;
+        try {
+            letter = gateway.post().open(bytes);
+        } catch (Decoder.Malformed malformed) {
+            LOG.warn("Ignored a malformed message from node {}: {}", fromNode, malformed.getMessage());
+            return;
+        }
+        switch (letter.message()) {
+            case ToGateway.NotLeader(int group, int leader) -> routes.toldBy(fromNode, group, leader);
+            case ToGateway.CatalogChanged _ -> {
+                routes.toldBy(fromNode, Catalog.DIRECTORY, fromNode);
+                catalog.refreshSoon();
+            }
+            case ToGateway answer -> gateway.answered(letter.from().call(), answer);
+            default -> members.receive(gateway.post(), inbox, letter);
+        }
+    }
+
+    @Override
+    public void disconnected(int node) {
+        routes.disconnected(node);
+    }
+}

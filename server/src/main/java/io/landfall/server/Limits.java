@@ -1,0 +1,30 @@
+package io.landfall.server;
+
+import java.time.Duration;
+
+/// The sizes that a request may have. `docs/limits.md` explains them to users.
+public final class Limits {
+    public static final int COLLECTION_NAME_CHARS = 128;
+    public static final int ID_BYTES = 256;
+    public static final int KEY_BYTES = 1024;
+    public static final int PARTS = 64;
+    /// Checks and actions in one transaction, or keys in one read.
+    public static final int KEYS = 10_000;
+    /// All the keys and values of one transaction, or the keys of one read.
+    public static final int TRANSACTION_BYTES = 1 << 20;
+
+    public static final int DEFAULT_PAGE = 1_000;
+    public static final int PAGE = 10_000;
+    public static final int DEFAULT_PARTIALS_PAGE = 100;
+    public static final int PARTIALS_PAGE = 1_000;
+
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+    public static final Duration DEFAULT_HOLD = Duration.ofSeconds(10);
+    public static final Duration DEFAULT_DEADLINE = Duration.ofSeconds(15);
+    public static final Duration DEADLINE = Duration.ofMinutes(5);
+
+    /// Calls that one of a node's loops may have unanswered.
+    public static final int CALLS_IN_FLIGHT = 50_000;
+
+    private Limits() {}
+}

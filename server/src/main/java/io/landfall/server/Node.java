@@ -1,0 +1,95 @@
+package io.landfall.server;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Faults;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.ReplaceRequest;
+import io.landfall.replication.Groups;
+import io.landfall.replication.RaftGroups;
+import io.landfall.replication.net.Network;
+import io.landfall.server.gateway.Calls;
+import io.landfall.server.gateway.CatalogCache;
+import io.landfall.server.gateway.Gateway;
+import io.landfall.server.gateway.Requests;
+import io.landfall.server.member.Members;
+import io.landfall.server.post.Post;
+import io.landfall.server.post.Routes;
+import io.landfall.server.post.Stalls;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/// One node of a cluster: members of many groups, and gateways for clients' calls. This class only joins them up.
+public final class Node implements Front {
+    private final Groups groups;
+    private final Stalls stalls;
+    private final Calls calls;
+    private final StatusReport report;
+
+    private Node(Identity identity, Platform platform, NodeSettings settings) {
+        CatalogCache catalog = new CatalogCache(identity, platform);
+        Routes routes = new Routes(catalog::get);
+        stalls = new Stalls(catalog::get);
+        List<Post> posts = platform.loops().stream()
+                .map(loop -> new Post(identity.node(), loop, platform.network(), routes, stalls))
+                .toList();
+        Members members = new Members(posts, platform.store(), settings.protocol(), catalog.founded());
+        List<Gateway> gateways = posts.stream()
+                .map(post -> new Gateway(post, posts.size(), platform.random().nextLong(Long.MAX_VALUE / 2)))
+                .toList();
+        groups = RaftGroups.start(
+                identity.node(),
+                platform.loops(),
+                platform.network(),
+                platform.log(),
+                new StoredState(platform.store()),
+                members,
+                settings.raft(),
+                platform.random());
+        platform.network().listen(Network.Channel.APPLICATION, new Inbox(members, gateways, routes, catalog));
+        catalog.start(groups, gateways.getFirst());
+        routes.whenGroupIsUnknown(catalog::refreshSoon);
+        calls = new Calls(gateways, catalog, new Requests(settings, platform.wallMicros()));
+        report = new StatusReport(identity, catalog::get, groups, members);
+    }
+
+    /// Replays the log and starts every member that it holds. Waits for no loop.
+    public static Node start(Identity identity, Platform platform, NodeSettings settings) {
+        return new Node(identity, platform, settings);
+    }
+
+    @Override
+    public void call(List<Call> batch, Consumer<Answer> answers) {
+        calls.run(batch, answers);
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> status(boolean withGroups) {
+        return report.gather(withGroups);
+    }
+
+    @Override
+    public CompletableFuture<Void> replace(ReplaceRequest request) {
+        return calls.replace(request);
+    }
+
+    @Override
+    public void proceedWithout(Set<Integer> nodes) {
+        groups.proceedWithout(nodes);
+    }
+
+    @Override
+    public void setFaults(Faults faults) {
+        stalls.set(faults.getStallsList());
+        if (faults.getStepDown()) {
+            var _ = groups.stepDown();
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> stepDown() {
+        return groups.stepDown();
+    }
+}

@@ -1,0 +1,15 @@
+package io.landfall.server;
+
+import io.landfall.core.group.Settings;
+import io.landfall.replication.RaftSettings;
+import java.time.Duration;
+
+/// What an operator may set.
+///
+/// @param maxTimeout the longest `timeout` that a transaction may ask for
+/// @param maxHold the longest `hold` that a transaction may ask for
+public record NodeSettings(Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold) {
+    public static NodeSettings defaults() {
+        return new NodeSettings(Settings.defaults(), RaftSettings.defaults(), Duration.ofMinutes(1), Duration.ofMinutes(1));
+    }
+}

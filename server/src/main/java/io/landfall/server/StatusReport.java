@@ -1,0 +1,103 @@
+package io.landfall.server;
+
+import io.landfall.api.GroupStatus;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.NodeStatus;
+import io.landfall.core.directory.Catalog;
+import io.landfall.replication.Groups;
+import io.landfall.server.member.Members;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/// Gathers a node's view of itself and of the cluster.
+final class StatusReport {
+    private final Identity identity;
+    private final Supplier<Catalog> catalog;
+    private final Groups groups;
+    private final Members members;
+
+    StatusReport(Identity identity, Supplier<Catalog> catalog, Groups groups, Members members) {
+        this.identity = identity;
+        this.catalog = catalog;
+        this.groups = groups;
+        this.members = members;
+    }
+
+    CompletableFuture<NodeStatus> gather(boolean withGroups) {
+        return groups.status().thenCombine(members.open(), (held, open) -> {
+            Catalog known = catalog.get();
+            NodeStatus.Builder status = describeCluster(known)
+                    .setOpenTransactions(open.transactions())
+                    .setOpenParts(open.parts())
+                    .putAllCounters(groups.counters())
+                    .putAllCounters(members.counters());
+            describeGroups(status, known, held);
+            if (withGroups) {
+                held.forEach(group -> status.addGroups(describe(group, known)));
+            }
+            return status.build();
+        });
+    }
+
+    private NodeStatus.Builder describeCluster(Catalog known) {
+        NodeStatus.Builder status = NodeStatus.newBuilder()
+                .setCluster(identity.cluster())
+                .setSelf(NodeInfo.newBuilder().setId(identity.node()))
+                .setLedgerShards(known.ledgerShards())
+                .setCollections(known.collections().size());
+        for (Catalog.Node node : known.nodes()) {
+            NodeInfo info = NodeInfo.newBuilder()
+                    .setId(node.id())
+                    .setApi(node.api())
+                    .setPeer(node.peer())
+                    .setZone(node.zone())
+                    .setRetired(node.retired())
+                    .build();
+            status.addNodes(info);
+            if (node.id() == identity.node()) {
+                status.setSelf(info);
+            }
+        }
+        return status;
+    }
+
+    private void describeGroups(NodeStatus.Builder status, Catalog known, List<Groups.Status> held) {
+        long wanted = known.groups().stream().filter(group -> group.members().contains(identity.node())).count();
+        int missing = (int) Math.max(0, wanted - held.size());
+        status.setGroupsHeld(held.size())
+                .setGroupsLed(count(held, group -> group.leader() == identity.node()))
+                .setGroupsWithoutLeader(count(held, group -> group.leader() < 0) + missing)
+                .setGroupsCatchingUp(count(held, Groups.Status::catchingUp))
+                .setGroupsMoving(count(held, group -> isMoving(group, known)))
+                .addAllWaitingFor(held.stream().flatMap(group -> group.waitingFor().stream()).distinct().sorted().toList());
+        if (status.getGroupsCatchingUp() > 0 || !groups.isVouchedFor()) {
+            status.setState(NodeStatus.State.UNCONFIRMED);
+        } else {
+            status.setState(status.getGroupsWithoutLeader() > 0 ? NodeStatus.State.WAITING : NodeStatus.State.SERVING);
+        }
+    }
+
+    private static boolean isMoving(Groups.Status group, Catalog known) {
+        Catalog.Group placed = known.group(group.group());
+        return placed != null && !Set.copyOf(placed.members()).equals(Set.copyOf(group.voters()));
+    }
+
+    private static int count(List<Groups.Status> held, Predicate<Groups.Status> test) {
+        return (int) held.stream().filter(test).count();
+    }
+
+    private static GroupStatus describe(Groups.Status group, Catalog known) {
+        Catalog.Group placed = known.group(group.group());
+        GroupStatus.Builder status = GroupStatus.newBuilder()
+                .setName(placed != null ? placed.name() : "group/" + group.group())
+                .setTerm(group.term())
+                .addAllVoters(group.voters())
+                .setAppliedIndex(group.appliedIndex())
+                .setCatchingUp(group.catchingUp())
+                .addAllWaitingFor(group.waitingFor());
+        return (group.leader() < 0 ? status : status.setLeader(group.leader())).build();
+    }
+}

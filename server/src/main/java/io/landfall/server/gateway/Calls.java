@@ -1,0 +1,171 @@
+package io.landfall.server.gateway;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.ListCollectionsResponse;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.ReplaceRequest;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.message.ToGateway;
+import io.landfall.server.Limits;
+import io.landfall.server.Refusal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import static java.util.Objects.requireNonNull;
+
+/// Runs clients' calls. Each is checked on the caller's thread, and then goes to the gateway on the same loop as its
+/// group, since that loop's connections lead straight to the group's loop on every node.
+public final class Calls {
+    /// A call that has passed its checks.
+    record Plan(int group, Consumer<Exchange> steps) {}
+
+    private record Job(Call call, Plan plan) {}
+
+    private final List<Gateway> gateways;
+    private final CatalogCache catalog;
+    private final Requests requests;
+    private final LedgerCalls ledger;
+
+    public Calls(List<Gateway> gateways, CatalogCache catalog, Requests requests) {
+        this.gateways = gateways;
+        this.catalog = catalog;
+        this.requests = requests;
+        ledger = new LedgerCalls(catalog);
+    }
+
+    public void run(List<Call> calls, Consumer<Answer> answers) {
+        List<List<Job>> byLoop = new ArrayList<>();
+        gateways.forEach(_ -> byLoop.add(new ArrayList<>()));
+        for (Call call : calls) {
+            Plan plan = plan(call, catalog.get(), false);
+            byLoop.get(plan.group % gateways.size()).add(new Job(call, plan));
+        }
+        for (Gateway gateway : gateways) {
+            List<Job> jobs = byLoop.get(gateway.loop().index());
+            if (!jobs.isEmpty()) {
+                gateway.loop().execute(() -> jobs.forEach(job -> start(job, new Exchange(job.call, answers, gateway))));
+            }
+        }
+    }
+
+    public CompletableFuture<Void> replace(ReplaceRequest request) {
+        NodeInfo node = request.getReplacement();
+        if (request.getDead() < 0 || node.getApi().isEmpty() || node.getPeer().isEmpty()) {
+            return CompletableFuture.failedFuture(Refusal.invalid("name the dead node, and both addresses of an empty one"));
+        }
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        Consumer<Answer> finish = answer -> {
+            if (answer.hasFailure()) {
+                Status.Code code = Status.fromCodeValue(answer.getFailure().getCode()).getCode();
+                done.completeExceptionally(new Refusal(code, answer.getFailure().getMessage()));
+            } else {
+                done.complete(null);
+            }
+        };
+        Gateway gateway = gateways.getFirst();
+        ToDirectory.Replace replace = new ToDirectory.Replace(request.getDead(), node.getApi(), node.getPeer(), node.getZone());
+        gateway.loop().execute(() -> {
+            Exchange exchange = new Exchange(Call.getDefaultInstance(), finish, gateway);
+            changeDirectory(exchange, replace, _ -> exchange.answer(Answer.newBuilder()));
+        });
+        return done;
+    }
+
+    private static void start(Job job, Exchange exchange) {
+        if (exchange.gateway.inFlight() >= Limits.CALLS_IN_FLIGHT) {
+            exchange.overloaded("this node has too many calls in flight");
+        } else {
+            job.plan.steps.accept(exchange);
+        }
+    }
+
+    /// @param fresh whether the catalog was fetched for this call, so that what it lacks does not exist
+    private Plan plan(Call call, Catalog known, boolean fresh) {
+        try {
+            return planChecked(call, known);
+        } catch (Refusal refusal) {
+            return new Plan(0, exchange -> exchange.fail(refusal.toFailure()));
+        } catch (Names.UnknownCollection unknown) {
+            return fresh
+                    ? new Plan(0, exchange -> exchange.fail(Status.Code.NOT_FOUND, String.valueOf(unknown.getMessage())))
+                    : new Plan(0, exchange -> withFreshCatalog(exchange, newer -> plan(call, newer, true).steps.accept(exchange)));
+        }
+    }
+
+    private Plan planChecked(Call call, Catalog known) {
+        return switch (call.getRequestCase()) {
+            case SUBMIT -> ledger.submit(requests.submit(call.getSubmit(), known));
+            case LOOKUP -> ledger.lookUp(call.getLookup(), false);
+            case RESOLVE -> ledger.lookUp(call.getResolve(), true);
+            case PARTIALS -> ledger.partials(call.getPartials());
+            case READ -> {
+                List<ByteString> keys = call.getRead().getKeysList().asByteStringList();
+                yield ask(
+                        requests.read(call.getRead()),
+                        Names.collection(call.getRead().getCollection(), known),
+                        ToGateway.Cells.class,
+                        cells -> Answer.newBuilder().setRead(Responses.read(keys, cells)));
+            }
+            case SCAN ->
+                ask(
+                        Requests.scan(call.getScan()),
+                        Names.collection(call.getScan().getCollection(), known),
+                        ToGateway.Page.class,
+                        page -> Answer.newBuilder().setScan(Responses.scan(page)));
+            case CHANGES ->
+                ask(
+                        Requests.changes(call.getChanges()),
+                        Names.collection(call.getChanges().getCollection(), known),
+                        ToGateway.Changes.class,
+                        changes -> Answer.newBuilder().setChanges(Responses.changes(changes)));
+            case CREATE_COLLECTION -> create(Names.collectionName(call.getCreateCollection().getName()));
+            case LIST_COLLECTIONS -> new Plan(0, exchange -> withFreshCatalog(exchange, fresh -> list(exchange, fresh)));
+            case REQUEST_NOT_SET -> throw Refusal.invalid("the call is empty, or of a kind that this node does not know");
+        };
+    }
+
+    private static <T extends ToGateway> Plan ask(Message request, int group, Class<T> expected, Function<T, Answer.Builder> respond) {
+        return new Plan(group, exchange -> exchange.ask(group, request, expected, answer -> exchange.answer(respond.apply(answer))));
+    }
+
+    /// A collection serves once it answers a read. One that this node knows of needs no directory.
+    private Plan create(String name) {
+        return new Plan(0, exchange -> {
+            Consumer<Catalog> awaitService = known -> {
+                Catalog.Group group = requireNonNull(known.collection(name));
+                Answer.Builder created = Answer.newBuilder().setCollection(Responses.collection(group));
+                exchange.ask(group.id(), new ToCollection.Read(List.of()), ToGateway.Cells.class, _ -> exchange.answer(created));
+            };
+            if (catalog.get().collection(name) != null) {
+                awaitService.accept(catalog.get());
+            } else {
+                changeDirectory(exchange, new ToDirectory.Create(name), awaitService);
+            }
+        });
+    }
+
+    private static void list(Exchange exchange, Catalog known) {
+        ListCollectionsResponse.Builder response = ListCollectionsResponse.newBuilder();
+        known.collections().stream()
+                .sorted(Comparator.comparing(Catalog.Group::name))
+                .forEach(group -> response.addCollections(Responses.collection(group)));
+        exchange.answer(Answer.newBuilder().setCollections(response));
+    }
+
+    private void changeDirectory(Exchange exchange, ToDirectory request, Consumer<Catalog> next) {
+        exchange.ask(Catalog.DIRECTORY, request, ToGateway.Done.class, _ -> withFreshCatalog(exchange, next));
+    }
+
+    private void withFreshCatalog(Exchange exchange, Consumer<Catalog> next) {
+        catalog.refresh(exchange.gateway, exchange.deadlineNanos, next, exchange::timedOut);
+    }
+}

@@ -1,0 +1,145 @@
+package io.landfall.server.gateway;
+
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.EventRows;
+import io.landfall.core.group.Rows;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.message.ToGateway;
+import io.landfall.replication.Groups;
+import io.landfall.replication.loop.Loop;
+import io.landfall.server.Identity;
+import io.landfall.server.Platform;
+import io.landfall.server.member.StoredRows;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/// This node's copy of the catalog. Bookings use it as it is, so they go on while the directory has no majority.
+/// Each change is passed on to the network and to the groups, and saved for the next start.
+public final class CatalogCache {
+    /// The rows are kept as if they were this group's.
+    private static final int ROWS = Integer.MAX_VALUE;
+
+    private static final long POLL_NANOS = SECONDS.toNanos(5);
+    private static final long FETCH_NANOS = SECONDS.toNanos(2);
+
+    private final int self;
+    private final Platform platform;
+    private final Catalog founded;
+    private volatile Catalog catalog;
+    private volatile @Nullable Gateway gateway;
+    private @Nullable Groups groups;
+    private boolean unflushed;
+    /// These two belong to the gateway's loop.
+    private boolean fetching;
+
+    private boolean fetchAgain;
+
+    public CatalogCache(Identity identity, Platform platform) {
+        this.self = identity.node();
+        this.platform = platform;
+        List<Catalog.Node> founders = identity.founders().stream()
+                .map(node -> new Catalog.Node(node.getId(), 0, node.getApi(), node.getPeer(), node.getZone(), false))
+                .toList();
+        founded = Catalog.founded(founders, identity.ledgerShards());
+        catalog = founded.with(platform.store().readNow(ROWS, rows -> EventRows.load(StoredRows.view(rows))));
+        catalog.nodes().forEach(node -> platform.network().locate(node.id(), node.peer()));
+    }
+
+    public Catalog founded() {
+        return founded;
+    }
+
+    public Catalog get() {
+        return catalog;
+    }
+
+    public synchronized void start(Groups started, Gateway own) {
+        groups = started;
+        gateway = own;
+        catalog.groups().forEach(group -> place(group, null));
+        own.loop().execute(() -> poll(own));
+    }
+
+    /// Calls back on the gateway's loop, with a catalog that is at least as new as the directory's is now.
+    public void refresh(Gateway via, long deadlineNanos, Consumer<Catalog> refreshed, Runnable timedOut) {
+        via.ask(
+                Catalog.DIRECTORY,
+                new ToDirectory.Fetch(catalog.version()),
+                deadlineNanos,
+                answer -> {
+                    if (answer instanceof ToGateway.Events events) {
+                        refreshed.accept(takeIn(events));
+                    } else {
+                        timedOut.run();
+                    }
+                },
+                timedOut);
+    }
+
+    public void refreshSoon() {
+        Gateway own = gateway;
+        if (own != null) {
+            own.loop().execute(() -> fetch(own));
+        }
+    }
+
+    private void poll(Gateway own) {
+        fetch(own);
+        flushIfChanged(own.loop());
+        own.loop().schedule(POLL_NANOS, () -> poll(own));
+    }
+
+    private void fetch(Gateway own) {
+        fetchAgain = fetching;
+        if (!fetching) {
+            fetching = true;
+            refresh(own, own.loop().nanoTime() + FETCH_NANOS, _ -> fetched(own, fetchAgain), () -> fetched(own, true));
+        }
+    }
+
+    private void fetched(Gateway own, boolean again) {
+        fetching = false;
+        if (again) {
+            fetch(own);
+        }
+    }
+
+    private synchronized Catalog takeIn(ToGateway.Events answer) {
+        Catalog before = catalog;
+        int known = before.version() - answer.version();
+        if (known < answer.events().size()) {
+            List<Catalog.Event> news = answer.events().subList(known, answer.events().size());
+            catalog = before.with(news);
+            for (Catalog.Event event : news) {
+                switch (event) {
+                    case Catalog.Node node -> platform.network().locate(node.id(), node.peer());
+                    case Catalog.Group group -> place(group, before.group(group.id()));
+                }
+            }
+            Consumer<Rows.Writer> writes = EventRows.save(before.version(), news);
+            var _ = platform.store().write(ROWS, rows -> writes.accept(StoredRows.writer(rows)));
+            unflushed = true;
+        }
+        // The directory answered after this node started, so it named every group that an earlier life took part in.
+        if (!requireNonNull(groups).isVouchedFor()) {
+            groups.vouch();
+        }
+        return catalog;
+    }
+
+    private void place(Catalog.Group group, Catalog.@Nullable Group before) {
+        if (group.members().contains(self) || (before != null && before.members().contains(self))) {
+            requireNonNull(groups).place(group.id(), new Groups.Placement(group.founders(), group.members(), group.home()));
+        }
+    }
+
+    private synchronized void flushIfChanged(Loop loop) {
+        if (unflushed) {
+            unflushed = false;
+            StoredRows.then(platform.store().write(ROWS, _ -> {}).thenCompose(_ -> platform.store().flush()), loop, _ -> {});
+        }
+    }
+}

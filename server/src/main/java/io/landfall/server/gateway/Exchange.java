@@ -1,0 +1,77 @@
+package io.landfall.server.gateway;
+
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Failure;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToGateway;
+import io.landfall.server.Limits;
+import io.landfall.server.Refusal;
+import java.util.function.Consumer;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/// One client's call while it is under way on a gateway's loop: its deadline, and the ways to answer it.
+final class Exchange {
+    private static final int RETRY_AFTER_MILLIS = 50;
+
+    final Call call;
+    final Gateway gateway;
+    final long deadlineNanos;
+    private final Consumer<Answer> answers;
+
+    Exchange(Call call, Consumer<Answer> answers, Gateway gateway) {
+        this.call = call;
+        this.answers = answers;
+        this.gateway = gateway;
+        long millis = call.getDeadlineMillis() == 0
+                ? Limits.DEFAULT_DEADLINE.toMillis()
+                : Math.min(Integer.toUnsignedLong(call.getDeadlineMillis()), Limits.DEADLINE.toMillis());
+        deadlineNanos = gateway.loop().nanoTime() + MILLISECONDS.toNanos(millis);
+    }
+
+    /// Asks a group's leader. Anything but an answer of the expected type fails the call.
+    <T extends ToGateway> void ask(int group, Message request, Class<T> expected, Consumer<T> next) {
+        gateway.ask(group, request, deadlineNanos, answer -> expect(answer, expected, next), this::timedOut);
+    }
+
+    <T extends ToGateway> void expect(ToGateway answer, Class<T> expected, Consumer<T> next) {
+        if (expected.isInstance(answer)) {
+            next.accept(expected.cast(answer));
+        } else if (answer instanceof ToGateway.Declined declined) {
+            decline(declined);
+        } else {
+            timedOut();
+        }
+    }
+
+    void answer(Answer.Builder answer) {
+        answers.accept(answer.setTag(call.getTag()).build());
+    }
+
+    void fail(Failure failure) {
+        answer(Answer.newBuilder().setFailure(failure));
+    }
+
+    void fail(Status.Code code, String message) {
+        fail(new Refusal(code, message).toFailure());
+    }
+
+    void timedOut() {
+        fail(Status.Code.UNAVAILABLE, "no majority answered in time; send the same request again, and check `landfall status`");
+    }
+
+    void overloaded(String why) {
+        Failure failure = new Refusal(Status.Code.RESOURCE_EXHAUSTED, why + "; send the same request again shortly").toFailure();
+        fail(failure.toBuilder().setRetryAfterMillis(RETRY_AFTER_MILLIS).build());
+    }
+
+    private void decline(ToGateway.Declined declined) {
+        switch (declined.why()) {
+            case INVALID -> fail(Status.Code.INVALID_ARGUMENT, declined.message());
+            case OVERLOADED -> overloaded(declined.message());
+            case UNKNOWN_ID ->
+                fail(Status.Code.NOT_FOUND, "the ledger has not seen this ID, but it may still arrive; send it again, or resolve it");
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package io.landfall.server.gateway;
+
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
+import io.landfall.replication.loop.Loop;
+import io.landfall.server.post.Post;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+/// Asks groups' leaders on behalf of clients, from one loop. Every request is safe to repeat, so it is sent again
+/// whenever the leader changes or stays silent, until it is answered or its deadline passes.
+public final class Gateway {
+    /// One request, and what to do with its result.
+    public interface Errand {
+        int group();
+
+        /// @param waitMillis how long the leader may keep it before answering with what it has
+        Message request(int waitMillis);
+
+        void answered(ToGateway answer);
+
+        void timedOut();
+
+        /// Whether it is for this node's own member, leader or not.
+        default boolean isLocal() {
+            return false;
+        }
+    }
+
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+    private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(700);
+    /// Left for a leader's last word to arrive.
+    private static final long RETURN_TRIP_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final class Pending {
+        final Errand errand;
+        final Address address;
+        final long deadlineNanos;
+        long sentNanos;
+        int sentRoute;
+
+        Pending(Errand errand, Address address, long deadlineNanos) {
+            this.errand = errand;
+            this.address = address;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private final Post post;
+    private final int inbox;
+    private final Map<Long, Pending> pending = new LinkedHashMap<>();
+    private long nextCall;
+    private boolean ticking;
+
+    /// @param firstCall random, so that a late answer to this node's earlier life matches no call of this one
+    public Gateway(Post post, int loops, long firstCall) {
+        this.post = post;
+        inbox = post.loop().index() - loops;
+        nextCall = firstCall;
+    }
+
+    public Post post() {
+        return post;
+    }
+
+    public Loop loop() {
+        return post.loop();
+    }
+
+    public int inFlight() {
+        return pending.size();
+    }
+
+    public void ask(Errand errand, long deadlineNanos) {
+        Pending call = new Pending(errand, new Address(post.self(), inbox, nextCall++), deadlineNanos);
+        pending.put(call.address.call(), call);
+        send(call, loop().nanoTime());
+        keepTicking();
+    }
+
+    public void ask(int group, Message request, long deadlineNanos, Consumer<ToGateway> answered, Runnable timedOut) {
+        ask(new SimpleErrand(group, request, answered, timedOut), deadlineNanos);
+    }
+
+    public void answered(long call, ToGateway answer) {
+        Pending waiting = pending.remove(call);
+        if (waiting != null) {
+            waiting.errand.answered(answer);
+        }
+    }
+
+    private void send(Pending call, long nowNanos) {
+        Errand errand = call.errand;
+        call.sentNanos = nowNanos;
+        call.sentRoute = post.routes().version(errand.group());
+        long left = call.deadlineNanos - nowNanos;
+        Message request = errand.request((int) NANOSECONDS.toMillis(Math.max(0, left - Math.min(RETURN_TRIP_NANOS, left / 2))));
+        if (errand.isLocal()) {
+            post.sendTo(post.self(), errand.group(), call.address, request);
+        } else {
+            post.send(errand.group(), call.address, request);
+        }
+    }
+
+    private void keepTicking() {
+        if (!ticking && !pending.isEmpty()) {
+            ticking = true;
+            loop().schedule(TICK_NANOS, this::tick);
+        }
+    }
+
+    private void tick() {
+        long now = loop().nanoTime();
+        List<Pending> expired = new ArrayList<>();
+        for (Pending call : pending.values()) {
+            if (now - call.deadlineNanos >= 0) {
+                expired.add(call);
+            } else if (post.routes().version(call.errand.group()) != call.sentRoute) {
+                send(call, now);
+            } else if (now - call.sentNanos >= ASK_AGAIN_NANOS) {
+                post.routes().doubt(call.errand.group(), now);
+                send(call, now);
+            }
+        }
+        for (Pending call : expired) {
+            pending.remove(call.address.call());
+            call.errand.timedOut();
+        }
+        ticking = false;
+        keepTicking();
+    }
+
+    private record SimpleErrand(int group, Message message, Consumer<ToGateway> onAnswer, Runnable onTimeout)
+            implements Errand {
+        @Override
+        public Message request(int waitMillis) {
+            return message;
+        }
+
+        @Override
+        public void answered(ToGateway answer) {
+            onAnswer.accept(answer);
+        }
+
+        @Override
+        public void timedOut() {
+            onTimeout.run();
+        }
+
+        @Override
+        public boolean isLocal() {
+            return message instanceof ToCollection.ListChanges changes && changes.local();
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.landfall.server.gateway;
+
+import com.google.protobuf.ByteString;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.wire.Bytes;
+import io.landfall.server.Limits;
+import io.landfall.server.Refusal;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/// The rules for collections' names, IDs, keys and page tokens.
+final class Names {
+    /// The catalog that was used has no such collection, but a newer one may.
+    static final class UnknownCollection extends RuntimeException {
+        UnknownCollection(String name) {
+            super("there is no collection '" + name + "'; create it with PUT /v1/collections/" + name, null, false, false);
+        }
+    }
+
+    private static final Pattern COLLECTION =
+            Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0," + (Limits.COLLECTION_NAME_CHARS - 1) + "}");
+    private static final Pattern LATER_ATTEMPT = Pattern.compile("([^~]+)~([2-9]|[1-9][0-9]{1,8})");
+
+    private Names() {}
+
+    static String collectionName(String name) {
+        if (!COLLECTION.matcher(name).matches()) {
+            throw Refusal.invalid("a collection's name must be 1 to " + Limits.COLLECTION_NAME_CHARS
+                    + " letters, digits, '.', '_' or '-', starting with a letter or digit");
+        }
+        return name;
+    }
+
+    /// The collection's group.
+    static int collection(String name, Catalog catalog) {
+        Catalog.Group group = catalog.collection(name);
+        if (group == null) {
+            throw new UnknownCollection(collectionName(name));
+        }
+        return group.id();
+    }
+
+    static TransactionId id(ByteString text) {
+        byte[] id = text.toByteArray();
+        boolean hasAttempt = false;
+        for (byte next : id) {
+            if (next >= 0 && next < ' ') {
+                throw Refusal.invalid("an ID must not contain control characters");
+            }
+            hasAttempt |= next == '~';
+        }
+        TransactionId parsed = hasAttempt ? laterAttempt(text.toStringUtf8()) : new TransactionId(new Bytes(id), 1);
+        if (parsed.name().isEmpty() || parsed.name().array().length > Limits.ID_BYTES) {
+            throw Refusal.invalid("choose an ID of 1 to " + Limits.ID_BYTES + " bytes, such as a UUID");
+        }
+        return parsed;
+    }
+
+    static Bytes key(ByteString key) {
+        if (key.isEmpty()) {
+            throw Refusal.invalid("a key must not be empty");
+        }
+        return bound(key);
+    }
+
+    /// A key, or empty.
+    static Bytes bound(ByteString key) {
+        if (key.size() > Limits.KEY_BYTES) {
+            throw Refusal.invalid("a key may have " + Limits.KEY_BYTES + " bytes at most, not " + key.size() + "; shorten or hash it");
+        }
+        return new Bytes(key.toByteArray());
+    }
+
+    static String toToken(Bytes position) {
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(position.array());
+    }
+
+    static Bytes fromToken(String token) {
+        try {
+            return bound(ByteString.copyFrom(Base64.getUrlDecoder().decode(token)));
+        } catch (IllegalArgumentException _) {
+            throw badToken();
+        }
+    }
+
+    static Refusal badToken() {
+        return Refusal.invalid("the page token is not one that was given out; start again without it");
+    }
+
+    private static TransactionId laterAttempt(String id) {
+        Matcher parts = LATER_ATTEMPT.matcher(id);
+        if (!parts.matches()) {
+            throw Refusal.invalid("'~' in an ID marks a later attempt: use NAME first, then NAME~2, NAME~3 and so on");
+        }
+        return new TransactionId(Bytes.of(parts.group(1)), Integer.parseInt(parts.group(2)));
+    }
+}

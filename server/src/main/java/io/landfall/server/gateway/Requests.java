@@ -1,0 +1,223 @@
+package io.landfall.server.gateway;
+
+import com.google.protobuf.ByteString;
+import io.landfall.api.Add;
+import io.landfall.api.ChangesRequest;
+import io.landfall.api.Check;
+import io.landfall.api.Put;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.ScanRequest;
+import io.landfall.api.Transaction;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Action;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
+import io.landfall.server.Limits;
+import io.landfall.server.NodeSettings;
+import io.landfall.server.Refusal;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// Checks what clients ask, and turns it into the protocol's messages. Bad input is a [Refusal].
+public final class Requests {
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Requests::sha256);
+
+    private final NodeSettings settings;
+    private final LongSupplier wallMicros;
+
+    public Requests(NodeSettings settings, LongSupplier wallMicros) {
+        this.settings = settings;
+        this.wallMicros = wallMicros;
+    }
+
+    ToLedger.Submit submit(Transaction transaction, Catalog catalog) {
+        TransactionId id = Names.id(transaction.getIdBytes());
+        requireWithinLimits(transaction);
+        int timeout = millis("timeout", transaction.hasTimeout() ? transaction.getTimeout() : null, Limits.DEFAULT_TIMEOUT, settings.maxTimeout());
+        int hold = millis("hold", transaction.hasHold() ? transaction.getHold() : null, Limits.DEFAULT_HOLD, settings.maxHold());
+        if (timeout == 0) {
+            throw Refusal.invalid("the timeout must be at least 1 ms; leave it out for the default");
+        }
+        List<byte[]> bodies = new ArrayList<>(transaction.getPartsCount());
+        Encoder buffer = new Encoder(512);
+        for (io.landfall.api.Part part : transaction.getPartsList()) {
+            part(part).write(buffer.clear());
+            bodies.add(buffer.toArray());
+        }
+        List<Integer> collections = new ArrayList<>(bodies.size());
+        for (io.landfall.api.Part part : transaction.getPartsList()) {
+            Integer group = Names.collection(part.getCollection(), catalog);
+            if (collections.contains(group)) {
+                throw Refusal.invalid("collection '" + part.getCollection() + "' is named twice; put its checks and actions in one part");
+            }
+            collections.add(group);
+        }
+        Header header = new Header(id, fingerprint(collections, bodies), since(transaction.getSinceMicros()), hold);
+        return new ToLedger.Submit(header, collections, bodies, timeout, 0);
+    }
+
+    ToCollection read(ReadRequest request) {
+        if (request.getKeysCount() > Limits.KEYS || request.getSerializedSize() > Limits.TRANSACTION_BYTES) {
+            throw Refusal.invalid("a read may name " + Limits.KEYS + " keys and 1 MiB at most; split it");
+        }
+        List<Bytes> keys = new ArrayList<>(request.getKeysCount());
+        request.getKeysList().asByteStringList().forEach(key -> keys.add(Names.key(key)));
+        ToCollection.Read read = new ToCollection.Read(keys);
+        if (!request.hasTurn()) {
+            return read;
+        }
+        io.landfall.api.Turn turn = request.getTurn();
+        Bytes name = Names.id(turn.getNameBytes()).name();
+        return turn.getRelease()
+                ? new ToCollection.EndTurn(read, name)
+                : new ToCollection.TakeTurn(read, name, since(turn.getSinceMicros()), turn.getWhole());
+    }
+
+    static ToCollection.Scan scan(ScanRequest request) {
+        Bytes start = Names.bound(request.getStartBytes());
+        Bytes resume = Names.fromToken(request.getPageToken());
+        return new ToCollection.Scan(
+                Names.bound(request.getPrefixBytes()),
+                resume.compareTo(start) > 0 ? resume : start,
+                Names.bound(request.getEndBytes()),
+                limit(request.getLimit(), Limits.DEFAULT_PAGE, Limits.PAGE));
+    }
+
+    static ToCollection.ListChanges changes(ChangesRequest request) {
+        int limit = limit(request.getLimit(), Limits.DEFAULT_PAGE, Limits.PAGE);
+        return new ToCollection.ListChanges(revision(request.getAfter()), limit, request.getLocal());
+    }
+
+    static int limit(int asked, int usual, int most) {
+        if (asked < 0 || asked > most) {
+            throw Refusal.invalid("the limit may be " + most + " at most; ask for more pages instead");
+        }
+        return asked == 0 ? usual : asked;
+    }
+
+    /// Rounds up, so that a tiny duration does not become none.
+    static int millis(String what, com.google.protobuf.@Nullable Duration asked, Duration usual, Duration most) {
+        if (asked == null) {
+            return (int) Math.min(usual.toMillis(), most.toMillis());
+        }
+        long millis = Math.clamp(asked.getSeconds(), -1, Integer.MAX_VALUE) * 1000L + Math.ceilDiv(asked.getNanos(), 1_000_000);
+        if (asked.getSeconds() < 0 || asked.getNanos() < 0 || millis > most.toMillis()) {
+            throw Refusal.invalid("the " + what + " must be between 0 and " + most.toSeconds() + " s");
+        }
+        return (int) millis;
+    }
+
+    private long since(long givenMicros) {
+        if (givenMicros < 0) {
+            throw Refusal.invalid("since_micros must not be negative; leave it out for the present");
+        }
+        return givenMicros > 0 ? givenMicros : Math.max(1, wallMicros.getAsLong());
+    }
+
+    private static void requireWithinLimits(Transaction transaction) {
+        if (transaction.getPartsCount() == 0 || transaction.getPartsCount() > Limits.PARTS) {
+            throw Refusal.invalid("a transaction needs 1 to " + Limits.PARTS + " parts, not " + transaction.getPartsCount());
+        }
+        int keys = 0;
+        for (io.landfall.api.Part part : transaction.getPartsList()) {
+            keys += part.getChecksCount() + part.getActionsCount();
+        }
+        if (keys > Limits.KEYS || transaction.getSerializedSize() > Limits.TRANSACTION_BYTES) {
+            throw Refusal.invalid("the transaction is too large: it may have " + Limits.KEYS
+                    + " checks and actions, and 1 MiB in all; split it");
+        }
+    }
+
+    private static Part part(io.landfall.api.Part part) {
+        if (part.getChecksCount() + part.getActionsCount() == 0 && !part.hasRevision()) {
+            throw Refusal.invalid("the part for '" + part.getCollection() + "' is empty; give it checks or actions, or leave it out");
+        }
+        Map<Bytes, Part.Touch> touches = new LinkedHashMap<>();
+        for (io.landfall.api.Action action : part.getActionsList()) {
+            Part.Touch touch = touch(action);
+            if (touches.put(touch.key(), touch) != null) {
+                throw Refusal.invalid("key '" + touch.key() + "' has two actions in one part; combine them");
+            }
+        }
+        for (Check check : part.getChecksList()) {
+            Bytes key = Names.key(check.getKeyBytes());
+            Part.Touch known = touches.get(key);
+            if (known != null && known.checks() && known.revision() != check.getRevision()) {
+                throw Refusal.invalid("key '" + key + "' is checked against two revisions; keep one");
+            }
+            touches.put(key, new Part.Touch(key, revision(check.getRevision()), known == null ? Action.NONE : known.action()));
+        }
+        return new Part(part.hasRevision() ? revision(part.getRevision()) : Part.UNCHECKED, List.copyOf(touches.values()));
+    }
+
+    private static Part.Touch touch(io.landfall.api.Action action) {
+        return switch (action.getKindCase()) {
+            case PUT -> touch(action.getPut().getKeyBytes(), new Action.Put(value(action.getPut())));
+            case DELETE -> touch(action.getDelete().getKeyBytes(), new Action.Put(Value.ABSENT));
+            case ADD -> touch(action.getAdd().getKeyBytes(), add(action.getAdd()));
+            case KIND_NOT_SET -> throw Refusal.invalid("an action must be a put, a delete or an add");
+        };
+    }
+
+    private static Part.Touch touch(ByteString key, Action action) {
+        return new Part.Touch(Names.key(key), Part.UNCHECKED, action);
+    }
+
+    private static Value value(Put put) {
+        return switch (put.getValueCase()) {
+            case TEXT -> new Value.Text(new Bytes(put.getTextBytes().toByteArray()));
+            case BYTES -> new Value.Binary(new Bytes(put.getBytes().toByteArray()));
+            case INT -> new Value.Int(put.getInt());
+            case VALUE_NOT_SET -> throw Refusal.invalid("the put of '" + put.getKey() + "' needs a text, bytes or int value");
+        };
+    }
+
+    private static Action.Add add(Add add) {
+        long min = add.hasMin() ? add.getMin() : Long.MIN_VALUE;
+        long max = add.hasMax() ? add.getMax() : Long.MAX_VALUE;
+        if (min > max) {
+            throw Refusal.invalid("the add to '" + add.getKey() + "' has a min above its max; swap or drop one");
+        }
+        return new Action.Add(add.getDelta(), min, max);
+    }
+
+    private static long revision(long given) {
+        if (given < 0 || given == Long.MAX_VALUE) {
+            throw Refusal.invalid("revision " + Long.toUnsignedString(given) + " cannot exist; use one that a read gave");
+        }
+        return given;
+    }
+
+    /// Covers the parts alone, so a resend may change its timeout or hold.
+    private static long fingerprint(List<Integer> collections, List<byte[]> bodies) {
+        MessageDigest digest = SHA_256.get();
+        Encoder outline = new Encoder().integers(collections);
+        bodies.forEach(body -> outline.number(body.length));
+        digest.update(outline.buffer(), 0, outline.size());
+        bodies.forEach(digest::update);
+        long fingerprint = ByteBuffer.wrap(digest.digest()).getLong();
+        return fingerprint == 0 ? 1 : fingerprint;
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

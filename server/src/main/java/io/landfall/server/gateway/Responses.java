@@ -1,0 +1,77 @@
+package io.landfall.server.gateway;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.landfall.api.ChangesResponse;
+import io.landfall.api.Entry;
+import io.landfall.api.ReadResponse;
+import io.landfall.api.ScanResponse;
+import io.landfall.api.Write;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.Cell;
+import io.landfall.core.model.Change;
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
+import java.util.List;
+
+/// Turns what collections answer into the API's form.
+final class Responses {
+    private Responses() {}
+
+    static ReadResponse read(List<ByteString> keys, ToGateway.Cells answer) {
+        ReadResponse.Builder response = ReadResponse.newBuilder().setRevision(answer.revision());
+        for (int i = 0; i < keys.size(); i++) {
+            response.addEntries(entry(keys.get(i), answer.cells().get(i)));
+        }
+        return response.build();
+    }
+
+    static ScanResponse scan(ToGateway.Page page) {
+        ScanResponse.Builder response =
+                ScanResponse.newBuilder().setRevision(page.cells().revision()).setNextPageToken(Names.toToken(page.next()));
+        for (int i = 0; i < page.keys().size(); i++) {
+            response.addEntries(entry(wrap(page.keys().get(i)), page.cells().cells().get(i)));
+        }
+        return response.build();
+    }
+
+    static ChangesResponse changes(ToGateway.Changes answer) {
+        ChangesResponse.Builder response = ChangesResponse.newBuilder().setRevision(answer.revision());
+        for (Change change : answer.changes()) {
+            io.landfall.api.Change.Builder out =
+                    io.landfall.api.Change.newBuilder().setRevision(change.revision()).setTransactionBytes(wrap(change.transaction()));
+            change.writes().forEach(write -> out.addWrites(write(write)));
+            response.addChanges(out);
+        }
+        return response.build();
+    }
+
+    static io.landfall.api.Collection collection(Catalog.Group group) {
+        return io.landfall.api.Collection.newBuilder().setName(group.name()).addAllMembers(group.members()).build();
+    }
+
+    static ByteString wrap(Bytes bytes) {
+        return UnsafeByteOperations.unsafeWrap(bytes.array());
+    }
+
+    private static Entry.Builder entry(ByteString key, Cell cell) {
+        Entry.Builder entry = Entry.newBuilder().setKeyBytes(key).setRevision(cell.revision()).setTransactionBytes(wrap(cell.transaction()));
+        return switch (cell.value()) {
+            case Value.Absent _ -> entry;
+            case Value.Int(long number) -> entry.setInt(number);
+            case Value.Text(Bytes utf8) -> entry.setTextBytes(wrap(utf8));
+            case Value.Binary(Bytes bytes) -> entry.setBytes(wrap(bytes));
+        };
+    }
+
+    private static Write.Builder write(Change.Write write) {
+        Write.Builder out = Write.newBuilder().setKeyBytes(wrap(write.key()));
+        return switch (write.value()) {
+            case Value.Absent _ -> out.setDeleted(true);
+            case Value.Int(long number) -> out.setInt(number);
+            case Value.Text(Bytes utf8) -> out.setTextBytes(wrap(utf8));
+            case Value.Binary(Bytes bytes) -> out.setBytes(wrap(bytes));
+        };
+    }
+}

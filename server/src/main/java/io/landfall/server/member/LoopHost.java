@@ -1,0 +1,83 @@
+package io.landfall.server.member;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Mark;
+import io.landfall.core.group.Rows;
+import io.landfall.core.group.Settings;
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+import io.landfall.server.post.Post;
+
+/// Gives a group the loop, network and store that it shares with others.
+final class LoopHost implements Host {
+    private final int group;
+    private final Post post;
+    private final Rows rows;
+    private final Settings settings;
+    private final Marks marks;
+    private final Address address;
+
+    LoopHost(int group, Post post, Rows rows, Settings settings, Marks marks) {
+        this.group = group;
+        this.post = post;
+        this.rows = rows;
+        this.settings = settings;
+        this.marks = marks;
+        address = new Address(post.self(), group, 0);
+    }
+
+    @Override
+    public int group() {
+        return group;
+    }
+
+    @Override
+    public Settings settings() {
+        return settings;
+    }
+
+    @Override
+    public Rows rows() {
+        return rows;
+    }
+
+    @Override
+    public long nanoTime() {
+        return post.loop().nanoTime();
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        post.loop().schedule(delayNanos, task);
+    }
+
+    @Override
+    public void soon(Runnable task) {
+        post.loop().afterTurn(task);
+    }
+
+    @Override
+    public void send(int toGroup, Message message) {
+        post.send(toGroup, address, message);
+    }
+
+    @Override
+    public void reply(Address to, Message message) {
+        post.reply(to, group, message);
+    }
+
+    @Override
+    public int route(int toGroup) {
+        return post.routes().version(toGroup);
+    }
+
+    @Override
+    public void doubt(int toGroup) {
+        post.routes().doubt(toGroup, nanoTime());
+    }
+
+    @Override
+    public void mark(Mark mark) {
+        marks.count(mark);
+    }
+}

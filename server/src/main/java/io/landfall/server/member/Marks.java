@@ -1,0 +1,30 @@
+package io.landfall.server.member;
+
+import io.landfall.core.group.Mark;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+import static java.util.Objects.requireNonNull;
+
+/// How often each [Mark] has been reached on this node.
+final class Marks {
+    private final Map<Mark, LongAdder> counts = new EnumMap<>(Mark.class);
+
+    Marks() {
+        for (Mark mark : Mark.values()) {
+            counts.put(mark, new LongAdder());
+        }
+    }
+
+    void count(Mark mark) {
+        requireNonNull(counts.get(mark)).increment();
+    }
+
+    Map<String, Long> counts() {
+        Map<String, Long> named = new TreeMap<>();
+        counts.forEach((mark, count) -> named.put(mark.name().toLowerCase(Locale.ROOT), count.sum()));
+        return named;
+    }
+}

@@ -1,0 +1,145 @@
+package io.landfall.server.member;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Log;
+import io.landfall.core.group.Replica;
+import io.landfall.core.group.Term;
+import io.landfall.replication.Leadership;
+import io.landfall.replication.StateMachine;
+import io.landfall.server.post.Post;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/// One member of one group: applies its log to a [Replica], and runs a [Term] whenever it leads.
+final class Member implements StateMachine {
+    private static final int MAX_EARLY_LETTERS = 20_000;
+    private static final long STALL_POLL_NANOS = MILLISECONDS.toNanos(10);
+
+    private final int group;
+    private final Post post;
+    private final Host host;
+    private final Replica replica;
+    /// What arrived between winning an election and being ready to lead.
+    private final List<Post.Letter> early = new ArrayList<>();
+
+    private int leader = -1;
+    private @Nullable TermLog log;
+    private @Nullable Term term;
+    private boolean closed;
+
+    Member(int group, Post post, Host host, Replica replica) {
+        this.group = group;
+        this.post = post;
+        this.host = host;
+        this.replica = replica;
+    }
+
+    void receive(Post.Letter letter) {
+        if (!closed && replica.answerLocally(letter.from(), letter.message())) {
+            return;
+        }
+        if (term != null) {
+            term.receive(letter.from(), letter.message());
+        } else if (leader != post.self()) {
+            post.redirect(letter, group, leader);
+        } else if (early.size() < MAX_EARLY_LETTERS) {
+            early.add(letter);
+        }
+    }
+
+    int open() {
+        return term == null ? 0 : term.open();
+    }
+
+    @Override
+    public long appliedIndex() {
+        return replica.appliedIndex();
+    }
+
+    @Override
+    public void apply(long index, byte[] entry) {
+        replica.apply(index, entry);
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+        TermLog started = new TermLog(leadership);
+        log = started;
+        replica.save(() -> {
+            if (started.isCurrent()) {
+                term = new Term(host, replica, started);
+                receiveEarly();
+            }
+        });
+    }
+
+    @Override
+    public void follow() {
+        if (term != null) {
+            term.end();
+        }
+        term = null;
+        log = null;
+    }
+
+    @Override
+    public void leaderChanged(int node) {
+        leader = node;
+        post.routes().seen(group, node);
+        if (node != post.self()) {
+            receiveEarly();
+        }
+    }
+
+    @Override
+    public void save(Runnable saved) {
+        replica.save(saved);
+    }
+
+    @Override
+    public void close(Runnable done) {
+        closed = true;
+        follow();
+        leaderChanged(-1);
+        replica.close(done);
+    }
+
+    private void receiveEarly() {
+        List<Post.Letter> letters = List.copyOf(early);
+        early.clear();
+        letters.forEach(this::receive);
+    }
+
+    private final class TermLog implements Log {
+        private final Leadership leadership;
+
+        TermLog(Leadership leadership) {
+            this.leadership = leadership;
+        }
+
+        boolean isCurrent() {
+            return equals(log);
+        }
+
+        @Override
+        public int term() {
+            return leadership.term();
+        }
+
+        @Override
+        public void append(byte[] entry, Runnable committed) {
+            if (post.stalls().holdsEntriesOf(group)) {
+                host.schedule(STALL_POLL_NANOS, () -> append(entry, committed));
+            } else if (isCurrent()) {
+                leadership.append(entry, committed);
+            }
+        }
+
+        @Override
+        public void confirm(Runnable confirmed) {
+            leadership.confirm(confirmed);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.landfall.server.member;
+
+import io.landfall.core.collection.CollectionReplica;
+import io.landfall.core.coordinator.Coordinator;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.DirectoryReplica;
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Replica;
+import io.landfall.core.group.Rows;
+import io.landfall.core.group.Settings;
+import io.landfall.core.ledger.LedgerReplica;
+import io.landfall.replication.StateMachine;
+import io.landfall.replication.loop.Loop;
+import io.landfall.server.post.Post;
+import io.landfall.storage.Store;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/// This node's members of groups.
+public final class Members implements StateMachine.Factory {
+    /// Work that has yet to finish, in the groups that this node leads.
+    public record Open(long transactions, long parts) {}
+
+    private final List<Post> posts;
+    private final List<Lookups> lookups;
+    private final Store store;
+    private final Settings settings;
+    private final Catalog founded;
+    private final Marks marks = new Marks();
+    private final Map<Integer, Member> byGroup = new ConcurrentHashMap<>();
+
+    /// @param posts one for each loop
+    public Members(List<Post> posts, Store store, Settings settings, Catalog founded) {
+        this.posts = posts;
+        this.lookups = posts.stream().map(post -> new Lookups(post.loop(), store)).toList();
+        this.store = store;
+        this.settings = settings;
+        this.founded = founded;
+    }
+
+    @Override
+    public StateMachine open(int group) {
+        int loop = group % posts.size();
+        Post post = posts.get(loop);
+        StoredRows rows = new StoredRows(group, post.loop(), store, lookups.get(loop));
+        Host host = new LoopHost(group, post, rows, settings, marks);
+        Member member = new Member(group, post, host, store.readNow(group, view -> load(host, StoredRows.view(view))));
+        byGroup.put(group, member);
+        return member;
+    }
+
+    private Replica load(Host host, Rows.View saved) {
+        if (host.group() == Catalog.DIRECTORY) {
+            return new DirectoryReplica(host, saved, founded);
+        }
+        return founded.isCollection(host.group())
+                ? new CollectionReplica(host, saved)
+                : new LedgerReplica(host, saved, Coordinator::new);
+    }
+
+    /// Call on the group's loop.
+    public void receive(Post post, int group, Post.Letter letter) {
+        Member member = byGroup.get(group);
+        if (member != null) {
+            member.receive(letter);
+        } else if (group >= 0) {
+            post.redirect(letter, group, -1);
+        }
+    }
+
+    public Map<String, Long> counters() {
+        return marks.counts();
+    }
+
+    public CompletableFuture<Open> open() {
+        CompletableFuture<Open> total = CompletableFuture.completedFuture(new Open(0, 0));
+        for (Post post : posts) {
+            total = total.thenCombine(
+                    CompletableFuture.supplyAsync(() -> openOn(post.loop()), post.loop()),
+                    (a, b) -> new Open(a.transactions + b.transactions, a.parts + b.parts));
+        }
+        return total;
+    }
+
+    private Open openOn(Loop loop) {
+        long transactions = 0;
+        long parts = 0;
+        for (Map.Entry<Integer, Member> member : byGroup.entrySet()) {
+            if (member.getKey() % posts.size() != loop.index()) {
+                continue;
+            }
+            if (founded.isCollection(member.getKey())) {
+                parts += member.getValue().open();
+            } else {
+                transactions += member.getValue().open();
+            }
+        }
+        return new Open(transactions, parts);
+    }
+}

@@ -1,0 +1,87 @@
+package io.landfall.server.member;
+
+import io.landfall.core.group.Rows;
+import io.landfall.core.wire.Bytes;
+import io.landfall.replication.loop.Loop;
+import io.landfall.storage.Store;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// One group's rows in the node's [Store].
+public final class StoredRows implements Rows {
+    private final int group;
+    private final Loop loop;
+    private final Store store;
+    private final Lookups lookups;
+
+    StoredRows(int group, Loop loop, Store store, Lookups lookups) {
+        this.group = group;
+        this.loop = loop;
+        this.store = store;
+        this.lookups = lookups;
+    }
+
+    @Override
+    public void write(Consumer<Writer> writes, Runnable written) {
+        then(store.write(group, rows -> writes.accept(writer(rows))), loop, _ -> written.run());
+    }
+
+    @Override
+    public void lookUp(Bytes key, Consumer<byte @Nullable []> found) {
+        lookups.add(group, key, found);
+    }
+
+    @Override
+    public <T> void read(Function<View, T> reader, Consumer<T> result) {
+        then(store.read(group, rows -> reader.apply(view(rows))), loop, result);
+    }
+
+    /// Continues on the loop. A failure is thrown there, which stops the node.
+    public static <T> void then(CompletableFuture<T> work, Loop loop, Consumer<T> next) {
+        var _ = work.whenComplete((result, failure) -> loop.execute(() -> {
+            if (failure != null) {
+                throw new IllegalStateException("the store failed", failure);
+            }
+            next.accept(result);
+        }));
+    }
+
+    public static View view(Store.View rows) {
+        return new View() {
+            @Override
+            public byte @Nullable [] get(Table table, byte[] key) {
+                return rows.get(stored(table), key);
+            }
+
+            @Override
+            public void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
+                rows.scan(stored(table), start, visitor);
+            }
+        };
+    }
+
+    public static Writer writer(Store.Writer rows) {
+        return new Writer() {
+            @Override
+            public void put(Table table, byte[] key, byte[] value) {
+                rows.put(stored(table), key, value);
+            }
+
+            @Override
+            public void delete(Table table, byte[] key) {
+                rows.delete(stored(table), key);
+            }
+        };
+    }
+
+    private static Store.Table stored(Table table) {
+        return switch (table) {
+            case STATE -> Store.Table.STATE;
+            case KEYS -> Store.Table.KEYS;
+            case HISTORY -> Store.Table.HISTORY;
+        };
+    }
+}

@@ -1,0 +1,105 @@
+package io.landfall.server.post;
+
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.Messages;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Network;
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+
+/// Sends and opens the protocol's messages on one loop.
+public final class Post {
+    /// @param from where an answer goes
+    /// @param forwarded whether a member that does not lead has passed it on, which is done only once
+    public record Letter(Address from, boolean forwarded, Message message) {}
+
+    private static final int KEPT_BUFFER_BYTES = 64 << 10;
+
+    private final int self;
+    private final Loop loop;
+    private final Network network;
+    private final Routes routes;
+    private final Stalls stalls;
+    private final byte[] incoming = new byte[KEPT_BUFFER_BYTES];
+    private final Consumer<ByteBuf> writer = this::writeOutgoing;
+    private Encoder outgoing = new Encoder();
+
+    public Post(int self, Loop loop, Network network, Routes routes, Stalls stalls) {
+        this.self = self;
+        this.loop = loop;
+        this.network = network;
+        this.routes = routes;
+        this.stalls = stalls;
+    }
+
+    public int self() {
+        return self;
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    public Routes routes() {
+        return routes;
+    }
+
+    public Stalls stalls() {
+        return stalls;
+    }
+
+    /// Sends to the node that is thought to lead the group.
+    public void send(int group, Address from, Message message) {
+        int node = routes.target(group);
+        if (node >= 0 && !stalls.dropsRequest(group, message)) {
+            sendTo(node, group, from, message);
+        }
+    }
+
+    public void sendTo(int node, int inbox, Address from, Message message) {
+        transmit(node, inbox, from, false, message);
+    }
+
+    public void reply(Address to, int fromGroup, Message message) {
+        if (!stalls.dropsReply(fromGroup, message)) {
+            transmit(to.node(), to.inbox(), new Address(self, fromGroup, to.call()), false, message);
+        }
+    }
+
+    /// For a message to a group that this node does not lead: passes it on, and tells the sender where to go.
+    ///
+    /// @param leader a node, or -1
+    public void redirect(Letter letter, int group, int leader) {
+        if (leader >= 0 && !letter.forwarded) {
+            transmit(leader, group, letter.from, true, letter.message);
+        }
+        if (letter.from.node() != self) {
+            reply(letter.from, group, new ToGateway.NotLeader(group, leader));
+        }
+    }
+
+    public Letter open(ByteBuf bytes) {
+        int length = bytes.readableBytes();
+        byte[] buffer = length <= incoming.length ? incoming : new byte[length];
+        bytes.readBytes(buffer, 0, length);
+        Decoder in = new Decoder(buffer, length);
+        return new Letter(new Address(in.integer(), (int) in.signed(), in.number()), in.flag(), Messages.read(in));
+    }
+
+    private void transmit(int node, int inbox, Address from, boolean forwarded, Message message) {
+        outgoing.clear().number(from.node()).signed(from.inbox()).number(from.call()).flag(forwarded);
+        Messages.write(message, outgoing);
+        network.send(loop, node, Network.Channel.APPLICATION, inbox, writer);
+        if (outgoing.size() > KEPT_BUFFER_BYTES) {
+            outgoing = new Encoder();
+        }
+    }
+
+    private void writeOutgoing(ByteBuf frame) {
+        frame.writeBytes(outgoing.buffer(), 0, outgoing.size());
+    }
+}

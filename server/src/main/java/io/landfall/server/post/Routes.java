@@ -1,0 +1,118 @@
+package io.landfall.server.post;
+
+import io.landfall.core.directory.Catalog;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/// This node's best guess at each group's leader. A wrong guess costs time and nothing else. Any thread may call.
+public final class Routes {
+    private static final long GUESS_AGAIN_NANOS = MILLISECONDS.toNanos(300);
+
+    private static final class Route {
+        /// Where to send, or -1 to pick a member.
+        volatile int target = -1;
+        /// Rises when another leader becomes known.
+        volatile int version;
+
+        int lastLeader = -1;
+        /// Whether this node's own member follows the target, which is better evidence than any hint.
+        boolean firstHand;
+
+        int guesses;
+        long guessedNanos;
+    }
+
+    private final Supplier<Catalog> catalog;
+    private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
+    private volatile Runnable groupIsUnknown = () -> {};
+
+    public Routes(Supplier<Catalog> catalog) {
+        this.catalog = catalog;
+    }
+
+    public void whenGroupIsUnknown(Runnable task) {
+        groupIsUnknown = task;
+    }
+
+    /// The node to send to, or -1 if this node has yet to hear of the group.
+    public int target(int group) {
+        Route route = route(group);
+        int target = route.target;
+        if (target >= 0) {
+            return target;
+        }
+        Catalog.Group placed = catalog.get().group(group);
+        if (placed == null) {
+            groupIsUnknown.run();
+            return -1;
+        }
+        synchronized (route) {
+            List<Integer> members = placed.members();
+            return members.get(Math.floorMod(members.indexOf(placed.home()) + route.guesses, members.size()));
+        }
+    }
+
+    public int version(int group) {
+        return route(group).version;
+    }
+
+    /// What this node's own member says. It may be -1.
+    public void seen(int group, int leader) {
+        Route route = route(group);
+        synchronized (route) {
+            route.firstHand = leader >= 0;
+            route.lastLeader = -1;
+            learn(route, leader);
+        }
+    }
+
+    /// What another node says. It may be -1.
+    public void toldBy(int node, int group, int leader) {
+        Route route = route(group);
+        synchronized (route) {
+            if (!route.firstHand && (leader >= 0 || route.target == node)) {
+                learn(route, leader);
+            }
+        }
+    }
+
+    /// Tries another member, unless this node's own member would have noticed.
+    public void doubt(int group, long nowNanos) {
+        Route route = route(group);
+        synchronized (route) {
+            if (!route.firstHand && (route.guesses == 0 || nowNanos - route.guessedNanos >= GUESS_AGAIN_NANOS)) {
+                route.guessedNanos = nowNanos;
+                route.guesses++;
+                route.target = -1;
+            }
+        }
+    }
+
+    public void disconnected(int node) {
+        routes.forEach((_, route) -> {
+            synchronized (route) {
+                if (!route.firstHand && route.target == node) {
+                    route.guesses++;
+                    route.target = -1;
+                }
+            }
+        });
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Callers hold the route's lock.
+    private static void learn(Route route, int leader) {
+        route.target = leader;
+        if (leader >= 0 && leader != route.lastLeader) {
+            route.lastLeader = leader;
+            route.version++;
+        }
+    }
+
+    private Route route(int group) {
+        Route route = routes.get(group);
+        return route != null ? route : routes.computeIfAbsent(group, _ -> new Route());
+    }
+}
