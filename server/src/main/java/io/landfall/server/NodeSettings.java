@@ -10,6 +10,7 @@ import java.time.Duration;
 /// @param maxHold the longest `hold` that a transaction may ask for
 public record NodeSettings(Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold) {
     public static NodeSettings defaults() {
-        return new NodeSettings(Settings.defaults(), RaftSettings.defaults(), Duration.ofMinutes(1), Duration.ofMinutes(1));
+        return new NodeSettings(
+                Settings.defaults(), RaftSettings.defaults(), Duration.ofMinutes(1), Duration.ofMinutes(1));
     }
 }

@@ -65,14 +65,20 @@ final class StatusReport {
     }
 
     private void describeGroups(NodeStatus.Builder status, Catalog known, List<Groups.Status> held) {
-        long wanted = known.groups().stream().filter(group -> group.members().contains(identity.node())).count();
+        long wanted = known.groups().stream()
+                .filter(group -> group.members().contains(identity.node()))
+                .count();
         int missing = (int) Math.max(0, wanted - held.size());
         status.setGroupsHeld(held.size())
                 .setGroupsLed(count(held, group -> group.leader() == identity.node()))
                 .setGroupsWithoutLeader(count(held, group -> group.leader() < 0) + missing)
                 .setGroupsCatchingUp(count(held, Groups.Status::catchingUp))
                 .setGroupsMoving(count(held, group -> isMoving(group, known)))
-                .addAllWaitingFor(held.stream().flatMap(group -> group.waitingFor().stream()).distinct().sorted().toList());
+                .addAllWaitingFor(held.stream()
+                        .flatMap(group -> group.waitingFor().stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
         if (status.getGroupsCatchingUp() > 0 || !groups.isVouchedFor()) {
             status.setState(NodeStatus.State.UNCONFIRMED);
         } else {

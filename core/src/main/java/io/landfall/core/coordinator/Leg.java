@@ -21,14 +21,15 @@ final class Leg {
     /// Null once answered.
     private @Nullable ToCollection request;
 
-    private int question = ToCollection.Pend.QUESTION;
+    private int question;
     private boolean wantsFinalAnswer;
     private boolean started;
     private long askedNanos;
     private long sentNanos;
     private int sentRoute;
 
-    Leg(Host host, Contacts.Contact contact, Ticket ticket) {
+    Leg(Host host, Contacts.Contact contact, Ticket ticket, int question) {
+        this.question = question;
         this.host = host;
         this.contact = contact;
         this.ticket = ticket;

@@ -63,8 +63,10 @@ final class Run {
         header = binding.header();
         entry = ledger.pin(header.id());
         legs = new ArrayList<>(binding.collections().size());
+        // Each successor numbers its questions apart from those of earlier terms.
+        int question = ToCollection.Pend.QUESTION + ((ledger.rounds().term() - ticket.term()) & 0x3FFF) * 0x10000;
         binding.collections()
-                .forEach(collection -> legs.add(new Leg(host, runs.contacts().of(collection), ticket)));
+                .forEach(collection -> legs.add(new Leg(host, runs.contacts().of(collection), ticket, question)));
         callers = new Callers(host, ledger.rounds(), this::soFar);
     }
 

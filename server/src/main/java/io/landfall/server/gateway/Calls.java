@@ -1,5 +1,7 @@
 package io.landfall.server.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.landfall.api.Answer;
@@ -20,7 +22,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import static java.util.Objects.requireNonNull;
 
 /// Runs clients' calls. Each is checked on the caller's thread, and then goes to the gateway on the same loop as its
 /// group, since that loop's connections lead straight to the group's loop on every node.
@@ -60,19 +61,22 @@ public final class Calls {
     public CompletableFuture<Void> replace(ReplaceRequest request) {
         NodeInfo node = request.getReplacement();
         if (request.getDead() < 0 || node.getApi().isEmpty() || node.getPeer().isEmpty()) {
-            return CompletableFuture.failedFuture(Refusal.invalid("name the dead node, and both addresses of an empty one"));
+            return CompletableFuture.failedFuture(
+                    Refusal.invalid("name the dead node, and both addresses of an empty one"));
         }
         CompletableFuture<Void> done = new CompletableFuture<>();
         Consumer<Answer> finish = answer -> {
             if (answer.hasFailure()) {
-                Status.Code code = Status.fromCodeValue(answer.getFailure().getCode()).getCode();
+                Status.Code code =
+                        Status.fromCodeValue(answer.getFailure().getCode()).getCode();
                 done.completeExceptionally(new Refusal(code, answer.getFailure().getMessage()));
             } else {
                 done.complete(null);
             }
         };
         Gateway gateway = gateways.getFirst();
-        ToDirectory.Replace replace = new ToDirectory.Replace(request.getDead(), node.getApi(), node.getPeer(), node.getZone());
+        ToDirectory.Replace replace =
+                new ToDirectory.Replace(request.getDead(), node.getApi(), node.getPeer(), node.getZone());
         gateway.loop().execute(() -> {
             Exchange exchange = new Exchange(Call.getDefaultInstance(), finish, gateway);
             changeDirectory(exchange, replace, _ -> exchange.answer(Answer.newBuilder()));
@@ -96,8 +100,13 @@ public final class Calls {
             return new Plan(0, exchange -> exchange.fail(refusal.toFailure()));
         } catch (Names.UnknownCollection unknown) {
             return fresh
-                    ? new Plan(0, exchange -> exchange.fail(Status.Code.NOT_FOUND, String.valueOf(unknown.getMessage())))
-                    : new Plan(0, exchange -> withFreshCatalog(exchange, newer -> plan(call, newer, true).steps.accept(exchange)));
+                    ? new Plan(
+                            0, exchange -> exchange.fail(Status.Code.NOT_FOUND, String.valueOf(unknown.getMessage())))
+                    : new Plan(
+                            0,
+                            exchange -> withFreshCatalog(
+                                    exchange,
+                                    newer -> plan(call, newer, true).steps.accept(exchange)));
         }
     }
 
@@ -127,14 +136,20 @@ public final class Calls {
                         Names.collection(call.getChanges().getCollection(), known),
                         ToGateway.Changes.class,
                         changes -> Answer.newBuilder().setChanges(Responses.changes(changes)));
-            case CREATE_COLLECTION -> create(Names.collectionName(call.getCreateCollection().getName()));
-            case LIST_COLLECTIONS -> new Plan(0, exchange -> withFreshCatalog(exchange, fresh -> list(exchange, fresh)));
-            case REQUEST_NOT_SET -> throw Refusal.invalid("the call is empty, or of a kind that this node does not know");
+            case CREATE_COLLECTION ->
+                create(Names.collectionName(call.getCreateCollection().getName()));
+            case LIST_COLLECTIONS ->
+                new Plan(0, exchange -> withFreshCatalog(exchange, fresh -> list(exchange, fresh)));
+            case REQUEST_NOT_SET ->
+                throw Refusal.invalid("the call is empty, or of a kind that this node does not know");
         };
     }
 
-    private static <T extends ToGateway> Plan ask(Message request, int group, Class<T> expected, Function<T, Answer.Builder> respond) {
-        return new Plan(group, exchange -> exchange.ask(group, request, expected, answer -> exchange.answer(respond.apply(answer))));
+    private static <T extends ToGateway> Plan ask(
+            Message request, int group, Class<T> expected, Function<T, Answer.Builder> respond) {
+        return new Plan(
+                group,
+                exchange -> exchange.ask(group, request, expected, answer -> exchange.answer(respond.apply(answer))));
     }
 
     /// A collection serves once it answers a read. One that this node knows of needs no directory.
@@ -143,7 +158,11 @@ public final class Calls {
             Consumer<Catalog> awaitService = known -> {
                 Catalog.Group group = requireNonNull(known.collection(name));
                 Answer.Builder created = Answer.newBuilder().setCollection(Responses.collection(group));
-                exchange.ask(group.id(), new ToCollection.Read(List.of()), ToGateway.Cells.class, _ -> exchange.answer(created));
+                exchange.ask(
+                        group.id(),
+                        new ToCollection.Read(List.of()),
+                        ToGateway.Cells.class,
+                        _ -> exchange.answer(created));
             };
             if (catalog.get().collection(name) != null) {
                 awaitService.accept(catalog.get());

@@ -1,5 +1,8 @@
 package io.landfall.server.gateway;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.directory.EventRows;
 import io.landfall.core.group.Rows;
@@ -13,8 +16,6 @@ import io.landfall.server.member.StoredRows;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /// This node's copy of the catalog. Bookings use it as it is, so they go on while the directory has no majority.
 /// Each change is passed on to the network and to the groups, and saved for the next start.
@@ -111,7 +112,8 @@ public final class CatalogCache {
         Catalog before = catalog;
         int known = before.version() - answer.version();
         if (known < answer.events().size()) {
-            List<Catalog.Event> news = answer.events().subList(known, answer.events().size());
+            List<Catalog.Event> news =
+                    answer.events().subList(known, answer.events().size());
             catalog = before.with(news);
             for (Catalog.Event event : news) {
                 switch (event) {
@@ -131,15 +133,22 @@ public final class CatalogCache {
     }
 
     private void place(Catalog.Group group, Catalog.@Nullable Group before) {
-        if (group.members().contains(self) || (before != null && before.members().contains(self))) {
-            requireNonNull(groups).place(group.id(), new Groups.Placement(group.founders(), group.members(), group.home()));
+        if (group.members().contains(self)
+                || (before != null && before.members().contains(self))) {
+            requireNonNull(groups)
+                    .place(group.id(), new Groups.Placement(group.founders(), group.members(), group.home()));
         }
     }
 
     private synchronized void flushIfChanged(Loop loop) {
         if (unflushed) {
             unflushed = false;
-            StoredRows.then(platform.store().write(ROWS, _ -> {}).thenCompose(_ -> platform.store().flush()), loop, _ -> {});
+            StoredRows.then(
+                    platform.store()
+                            .write(ROWS, _ -> {})
+                            .thenCompose(_ -> platform.store().flush()),
+                    loop,
+                    _ -> {});
         }
     }
 }

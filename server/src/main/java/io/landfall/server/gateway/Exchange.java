@@ -1,5 +1,7 @@
 package io.landfall.server.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
@@ -9,7 +11,6 @@ import io.landfall.core.message.ToGateway;
 import io.landfall.server.Limits;
 import io.landfall.server.Refusal;
 import java.util.function.Consumer;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /// One client's call while it is under way on a gateway's loop: its deadline, and the ways to answer it.
 final class Exchange {
@@ -58,11 +59,14 @@ final class Exchange {
     }
 
     void timedOut() {
-        fail(Status.Code.UNAVAILABLE, "no majority answered in time; send the same request again, and check `landfall status`");
+        fail(
+                Status.Code.UNAVAILABLE,
+                "no majority answered in time; send the same request again, and check `landfall status`");
     }
 
     void overloaded(String why) {
-        Failure failure = new Refusal(Status.Code.RESOURCE_EXHAUSTED, why + "; send the same request again shortly").toFailure();
+        Failure failure =
+                new Refusal(Status.Code.RESOURCE_EXHAUSTED, why + "; send the same request again shortly").toFailure();
         fail(failure.toBuilder().setRetryAfterMillis(RETRY_AFTER_MILLIS).build());
     }
 
@@ -71,7 +75,9 @@ final class Exchange {
             case INVALID -> fail(Status.Code.INVALID_ARGUMENT, declined.message());
             case OVERLOADED -> overloaded(declined.message());
             case UNKNOWN_ID ->
-                fail(Status.Code.NOT_FOUND, "the ledger has not seen this ID, but it may still arrive; send it again, or resolve it");
+                fail(
+                        Status.Code.NOT_FOUND,
+                        "the ledger has not seen this ID, but it may still arrive; send it again, or resolve it");
         }
     }
 }

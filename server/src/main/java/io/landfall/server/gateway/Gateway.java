@@ -1,5 +1,8 @@
 package io.landfall.server.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
@@ -11,8 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 /// Asks groups' leaders on behalf of clients, from one loop. Every request is safe to repeat, so it is sent again
 /// whenever the leader changes or stays silent, until it is answered or its deadline passes.
@@ -101,7 +102,8 @@ public final class Gateway {
         call.sentNanos = nowNanos;
         call.sentRoute = post.routes().version(errand.group());
         long left = call.deadlineNanos - nowNanos;
-        Message request = errand.request((int) NANOSECONDS.toMillis(Math.max(0, left - Math.min(RETURN_TRIP_NANOS, left / 2))));
+        Message request =
+                errand.request((int) NANOSECONDS.toMillis(Math.max(0, left - Math.min(RETURN_TRIP_NANOS, left / 2))));
         if (errand.isLocal()) {
             post.sendTo(post.self(), errand.group(), call.address, request);
         } else {

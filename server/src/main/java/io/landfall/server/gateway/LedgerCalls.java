@@ -33,7 +33,8 @@ final class LedgerCalls {
         TransactionId id = submit.header().id();
         return askAbout(
                 id,
-                wait -> new ToLedger.Submit(submit.header(), submit.collections(), submit.bodies(), submit.timeoutMillis(), wait),
+                wait -> new ToLedger.Submit(
+                        submit.header(), submit.collections(), submit.bodies(), submit.timeoutMillis(), wait),
                 exchange -> {
                     List<Outcome.Share> unknown = submit.collections().stream()
                             .map(collection -> new Outcome.Share(collection, Standing.ABSENT))
@@ -52,52 +53,68 @@ final class LedgerCalls {
     Calls.Plan partials(PartialsRequest request) {
         int limit = Requests.limit(request.getLimit(), Limits.DEFAULT_PARTIALS_PAGE, Limits.PARTIALS_PAGE);
         Bytes after = Names.fromToken(request.getPageToken());
-        int shard = after.isEmpty() ? 1 : catalog.get().shardOf(Names.id(Responses.wrap(after)).name());
-        return new Calls.Plan(shard, exchange -> listPartials(exchange, shard, after, limit, PartialsResponse.newBuilder()));
+        int shard = after.isEmpty()
+                ? 1
+                : catalog.get().shardOf(Names.id(Responses.wrap(after)).name());
+        return new Calls.Plan(
+                shard, exchange -> listPartials(exchange, shard, after, limit, PartialsResponse.newBuilder()));
     }
 
     private void listPartials(Exchange exchange, int shard, Bytes after, int limit, PartialsResponse.Builder page) {
         ToLedger.ListPartials request = new ToLedger.ListPartials(after, limit - page.getPartialsCount());
-        exchange.ask(shard, request, ToGateway.Partials.class, found -> named(exchange, found.outcomes(), known -> {
-            for (int i = 0; i < found.ids().size(); i++) {
-                page.addPartials(Outcomes.of(Names.id(Responses.wrap(found.ids().get(i))), found.outcomes().get(i), known));
-            }
-            boolean full = page.getPartialsCount() >= limit || page.build().getSerializedSize() >= Limits.TRANSACTION_BYTES;
-            if (found.more() || (full && shard < known.ledgerShards())) {
-                exchange.answer(Answer.newBuilder().setPartials(page.setNextPageToken(Names.toToken(found.ids().getLast()))));
-            } else if (shard < known.ledgerShards()) {
-                listPartials(exchange, shard + 1, Bytes.EMPTY, limit, page);
-            } else {
-                exchange.answer(Answer.newBuilder().setPartials(page));
-            }
-        }));
+        exchange.ask(
+                shard,
+                request,
+                ToGateway.Partials.class,
+                found -> named(exchange, found.outcomes(), known -> {
+                    for (int i = 0; i < found.ids().size(); i++) {
+                        page.addPartials(Outcomes.of(
+                                Names.id(Responses.wrap(found.ids().get(i))),
+                                found.outcomes().get(i),
+                                known));
+                    }
+                    boolean full = page.getPartialsCount() >= limit
+                            || page.build().getSerializedSize() >= Limits.TRANSACTION_BYTES;
+                    if (found.more() || (full && shard < known.ledgerShards())) {
+                        exchange.answer(Answer.newBuilder()
+                                .setPartials(page.setNextPageToken(
+                                        Names.toToken(found.ids().getLast()))));
+                    } else if (shard < known.ledgerShards()) {
+                        listPartials(exchange, shard + 1, Bytes.EMPTY, limit, page);
+                    } else {
+                        exchange.answer(Answer.newBuilder().setPartials(page));
+                    }
+                }));
     }
 
     private Calls.Plan askAbout(TransactionId id, IntFunction<Message> request, Consumer<Exchange> atDeadline) {
         int shard = catalog.get().shardOf(id.name());
-        return new Calls.Plan(shard, exchange -> exchange.gateway.ask(
-                new Gateway.Errand() {
-                    @Override
-                    public int group() {
-                        return shard;
-                    }
+        return new Calls.Plan(
+                shard,
+                exchange -> exchange.gateway.ask(
+                        new Gateway.Errand() {
+                            @Override
+                            public int group() {
+                                return shard;
+                            }
 
-                    @Override
-                    public Message request(int waitMillis) {
-                        return request.apply(waitMillis);
-                    }
+                            @Override
+                            public Message request(int waitMillis) {
+                                return request.apply(waitMillis);
+                            }
 
-                    @Override
-                    public void answered(ToGateway answer) {
-                        exchange.expect(answer, ToGateway.Verdict.class, verdict -> respond(exchange, id, verdict));
-                    }
+                            @Override
+                            public void answered(ToGateway answer) {
+                                exchange.expect(
+                                        answer, ToGateway.Verdict.class, verdict -> respond(exchange, id, verdict));
+                            }
 
-                    @Override
-                    public void timedOut() {
-                        atDeadline.accept(exchange);
-                    }
-                },
-                exchange.deadlineNanos));
+                            @Override
+                            public void timedOut() {
+                                atDeadline.accept(exchange);
+                            }
+                        },
+                        exchange.deadlineNanos));
     }
 
     private void respond(Exchange exchange, TransactionId id, ToGateway.Verdict verdict) {
@@ -105,7 +122,8 @@ final class LedgerCalls {
             io.landfall.api.Outcome outcome = Outcomes.of(id, verdict.outcome(), known);
             if (verdict.reused()) {
                 String advice = "ID '" + id + "' already belongs to a transaction with other content; choose a new ID";
-                exchange.fail(new Refusal(Status.Code.ALREADY_EXISTS, advice).toFailure().toBuilder().setFirst(outcome).build());
+                exchange.fail(new Refusal(Status.Code.ALREADY_EXISTS, advice)
+                        .toFailure().toBuilder().setFirst(outcome).build());
             } else {
                 exchange.answer(Answer.newBuilder().setOutcome(outcome));
             }

@@ -15,7 +15,11 @@ final class Names {
     /// The catalog that was used has no such collection, but a newer one may.
     static final class UnknownCollection extends RuntimeException {
         UnknownCollection(String name) {
-            super("there is no collection '" + name + "'; create it with PUT /v1/collections/" + name, null, false, false);
+            super(
+                    "there is no collection '" + name + "'; create it with PUT /v1/collections/" + name,
+                    null,
+                    false,
+                    false);
         }
     }
 
@@ -68,7 +72,8 @@ final class Names {
     /// A key, or empty.
     static Bytes bound(ByteString key) {
         if (key.size() > Limits.KEY_BYTES) {
-            throw Refusal.invalid("a key may have " + Limits.KEY_BYTES + " bytes at most, not " + key.size() + "; shorten or hash it");
+            throw Refusal.invalid("a key may have " + Limits.KEY_BYTES + " bytes at most, not " + key.size()
+                    + "; shorten or hash it");
         }
         return new Bytes(key.toByteArray());
     }

@@ -1,5 +1,7 @@
 package io.landfall.server.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.landfall.api.Add;
 import io.landfall.api.Delete;
@@ -17,7 +19,6 @@ import io.landfall.core.wire.Bytes;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
 
 /// Turns an [Outcome] into the API's form, with advice for people.
 final class Outcomes {
@@ -37,17 +38,21 @@ final class Outcomes {
     }
 
     static io.landfall.api.Outcome of(TransactionId id, Outcome outcome, Catalog catalog) {
-        io.landfall.api.Outcome.Builder out = io.landfall.api.Outcome.newBuilder().setIdBytes(Responses.wrap(id.bytes()));
+        io.landfall.api.Outcome.Builder out =
+                io.landfall.api.Outcome.newBuilder().setIdBytes(Responses.wrap(id.bytes()));
         for (Outcome.Share part : outcome.parts()) {
             String collection = requireNonNull(catalog.group(part.collection())).name();
             out.addParts(part(outcome.kind(), part.standing()).setCollection(collection));
         }
         switch (outcome.kind()) {
             case COMMITTED -> out.setOutcome(io.landfall.api.Outcome.Kind.COMMITTED);
-            case PENDING -> out.setOutcome(io.landfall.api.Outcome.Kind.PENDING)
-                    .setMessage("not finished yet; send it again or look it up, under the same ID");
-            case PARTIAL -> out.setOutcome(io.landfall.api.Outcome.Kind.PARTIAL)
-                    .setMessage("only the LANDED parts took effect; do not retry, but repair it with a new transaction");
+            case PENDING ->
+                out.setOutcome(io.landfall.api.Outcome.Kind.PENDING)
+                        .setMessage("not finished yet; send it again or look it up, under the same ID");
+            case PARTIAL ->
+                out.setOutcome(io.landfall.api.Outcome.Kind.PARTIAL)
+                        .setMessage(
+                                "only the LANDED parts took effect; do not retry, but repair it with a new transaction");
             case LOST -> {
                 out.setOutcome(io.landfall.api.Outcome.Kind.LOST)
                         .setReason(reason(outcome.reason()))
@@ -64,13 +69,15 @@ final class Outcomes {
     private static PartOutcome.Builder part(Outcome.Kind kind, Standing standing) {
         PartOutcome.Builder out = PartOutcome.newBuilder().setState(PartOutcome.State.NOT_LANDED);
         return switch (standing) {
-            case Standing.Committed(long revision) when revision == 0 && kind == Outcome.Kind.PARTIAL ->
-                out.setReason(io.landfall.api.Reason.NO_ACTIONS);
+            case Standing.Committed(long revision)
+            when revision == 0 && kind == Outcome.Kind.PARTIAL -> out.setReason(io.landfall.api.Reason.NO_ACTIONS);
             // Whether a part without actions counts as landed depends on the others.
-            case Standing.Committed(long revision) when revision == 0 && kind == Outcome.Kind.PENDING ->
-                out.setState(PartOutcome.State.STAGED);
-            case Standing.Committed(long revision) -> out.setState(PartOutcome.State.LANDED).setRevision(revision);
-            case Standing.Refused(Reason reason, Bytes key) -> out.setReason(reason(reason)).setKeyBytes(Responses.wrap(key));
+            case Standing.Committed(long revision)
+            when revision == 0 && kind == Outcome.Kind.PENDING -> out.setState(PartOutcome.State.STAGED);
+            case Standing.Committed(long revision) ->
+                out.setState(PartOutcome.State.LANDED).setRevision(revision);
+            case Standing.Refused(Reason reason, Bytes key) ->
+                out.setReason(reason(reason)).setKeyBytes(Responses.wrap(key));
             case Standing.Dropped(Reason reason, Bytes key, byte[] body) ->
                 out.setReason(reason(reason))
                         .setKeyBytes(Responses.wrap(key))
@@ -82,7 +89,10 @@ final class Outcomes {
     }
 
     private static List<io.landfall.api.Action> actions(byte[] body) {
-        return Part.decode(body).touches().stream().filter(Part.Touch::writes).map(Outcomes::action).toList();
+        return Part.decode(body).touches().stream()
+                .filter(Part.Touch::writes)
+                .map(Outcomes::action)
+                .toList();
     }
 
     private static io.landfall.api.Action action(Part.Touch touch) {
@@ -106,7 +116,9 @@ final class Outcomes {
     }
 
     private static io.landfall.api.Reason reason(Reason reason) {
-        return reason == Reason.NONE ? io.landfall.api.Reason.REASON_UNSPECIFIED : io.landfall.api.Reason.valueOf(reason.name());
+        return reason == Reason.NONE
+                ? io.landfall.api.Reason.REASON_UNSPECIFIED
+                : io.landfall.api.Reason.valueOf(reason.name());
     }
 
     private static String advice(Reason reason, TransactionId id) {

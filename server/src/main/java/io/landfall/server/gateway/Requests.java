@@ -47,8 +47,13 @@ public final class Requests {
     ToLedger.Submit submit(Transaction transaction, Catalog catalog) {
         TransactionId id = Names.id(transaction.getIdBytes());
         requireWithinLimits(transaction);
-        int timeout = millis("timeout", transaction.hasTimeout() ? transaction.getTimeout() : null, Limits.DEFAULT_TIMEOUT, settings.maxTimeout());
-        int hold = millis("hold", transaction.hasHold() ? transaction.getHold() : null, Limits.DEFAULT_HOLD, settings.maxHold());
+        int timeout = millis(
+                "timeout",
+                transaction.hasTimeout() ? transaction.getTimeout() : null,
+                Limits.DEFAULT_TIMEOUT,
+                settings.maxTimeout());
+        int hold = millis(
+                "hold", transaction.hasHold() ? transaction.getHold() : null, Limits.DEFAULT_HOLD, settings.maxHold());
         if (timeout == 0) {
             throw Refusal.invalid("the timeout must be at least 1 ms; leave it out for the default");
         }
@@ -62,7 +67,8 @@ public final class Requests {
         for (io.landfall.api.Part part : transaction.getPartsList()) {
             Integer group = Names.collection(part.getCollection(), catalog);
             if (collections.contains(group)) {
-                throw Refusal.invalid("collection '" + part.getCollection() + "' is named twice; put its checks and actions in one part");
+                throw Refusal.invalid("collection '" + part.getCollection()
+                        + "' is named twice; put its checks and actions in one part");
             }
             collections.add(group);
         }
@@ -114,7 +120,8 @@ public final class Requests {
         if (asked == null) {
             return (int) Math.min(usual.toMillis(), most.toMillis());
         }
-        long millis = Math.clamp(asked.getSeconds(), -1, Integer.MAX_VALUE) * 1000L + Math.ceilDiv(asked.getNanos(), 1_000_000);
+        long millis = Math.clamp(asked.getSeconds(), -1, Integer.MAX_VALUE) * 1000L
+                + Math.ceilDiv(asked.getNanos(), 1_000_000);
         if (asked.getSeconds() < 0 || asked.getNanos() < 0 || millis > most.toMillis()) {
             throw Refusal.invalid("the " + what + " must be between 0 and " + most.toSeconds() + " s");
         }
@@ -130,7 +137,8 @@ public final class Requests {
 
     private static void requireWithinLimits(Transaction transaction) {
         if (transaction.getPartsCount() == 0 || transaction.getPartsCount() > Limits.PARTS) {
-            throw Refusal.invalid("a transaction needs 1 to " + Limits.PARTS + " parts, not " + transaction.getPartsCount());
+            throw Refusal.invalid(
+                    "a transaction needs 1 to " + Limits.PARTS + " parts, not " + transaction.getPartsCount());
         }
         int keys = 0;
         for (io.landfall.api.Part part : transaction.getPartsList()) {
@@ -144,7 +152,8 @@ public final class Requests {
 
     private static Part part(io.landfall.api.Part part) {
         if (part.getChecksCount() + part.getActionsCount() == 0 && !part.hasRevision()) {
-            throw Refusal.invalid("the part for '" + part.getCollection() + "' is empty; give it checks or actions, or leave it out");
+            throw Refusal.invalid(
+                    "the part for '" + part.getCollection() + "' is empty; give it checks or actions, or leave it out");
         }
         Map<Bytes, Part.Touch> touches = new LinkedHashMap<>();
         for (io.landfall.api.Action action : part.getActionsList()) {
@@ -159,9 +168,12 @@ public final class Requests {
             if (known != null && known.checks() && known.revision() != check.getRevision()) {
                 throw Refusal.invalid("key '" + key + "' is checked against two revisions; keep one");
             }
-            touches.put(key, new Part.Touch(key, revision(check.getRevision()), known == null ? Action.NONE : known.action()));
+            touches.put(
+                    key,
+                    new Part.Touch(key, revision(check.getRevision()), known == null ? Action.NONE : known.action()));
         }
-        return new Part(part.hasRevision() ? revision(part.getRevision()) : Part.UNCHECKED, List.copyOf(touches.values()));
+        return new Part(
+                part.hasRevision() ? revision(part.getRevision()) : Part.UNCHECKED, List.copyOf(touches.values()));
     }
 
     private static Part.Touch touch(io.landfall.api.Action action) {
@@ -182,7 +194,8 @@ public final class Requests {
             case TEXT -> new Value.Text(new Bytes(put.getTextBytes().toByteArray()));
             case BYTES -> new Value.Binary(new Bytes(put.getBytes().toByteArray()));
             case INT -> new Value.Int(put.getInt());
-            case VALUE_NOT_SET -> throw Refusal.invalid("the put of '" + put.getKey() + "' needs a text, bytes or int value");
+            case VALUE_NOT_SET ->
+                throw Refusal.invalid("the put of '" + put.getKey() + "' needs a text, bytes or int value");
         };
     }
 
@@ -197,7 +210,8 @@ public final class Requests {
 
     private static long revision(long given) {
         if (given < 0 || given == Long.MAX_VALUE) {
-            throw Refusal.invalid("revision " + Long.toUnsignedString(given) + " cannot exist; use one that a read gave");
+            throw Refusal.invalid(
+                    "revision " + Long.toUnsignedString(given) + " cannot exist; use one that a read gave");
         }
         return given;
     }

@@ -28,10 +28,12 @@ final class Responses {
     }
 
     static ScanResponse scan(ToGateway.Page page) {
-        ScanResponse.Builder response =
-                ScanResponse.newBuilder().setRevision(page.cells().revision()).setNextPageToken(Names.toToken(page.next()));
+        ScanResponse.Builder response = ScanResponse.newBuilder()
+                .setRevision(page.cells().revision())
+                .setNextPageToken(Names.toToken(page.next()));
         for (int i = 0; i < page.keys().size(); i++) {
-            response.addEntries(entry(wrap(page.keys().get(i)), page.cells().cells().get(i)));
+            response.addEntries(
+                    entry(wrap(page.keys().get(i)), page.cells().cells().get(i)));
         }
         return response.build();
     }
@@ -39,8 +41,9 @@ final class Responses {
     static ChangesResponse changes(ToGateway.Changes answer) {
         ChangesResponse.Builder response = ChangesResponse.newBuilder().setRevision(answer.revision());
         for (Change change : answer.changes()) {
-            io.landfall.api.Change.Builder out =
-                    io.landfall.api.Change.newBuilder().setRevision(change.revision()).setTransactionBytes(wrap(change.transaction()));
+            io.landfall.api.Change.Builder out = io.landfall.api.Change.newBuilder()
+                    .setRevision(change.revision())
+                    .setTransactionBytes(wrap(change.transaction()));
             change.writes().forEach(write -> out.addWrites(write(write)));
             response.addChanges(out);
         }
@@ -48,7 +51,10 @@ final class Responses {
     }
 
     static io.landfall.api.Collection collection(Catalog.Group group) {
-        return io.landfall.api.Collection.newBuilder().setName(group.name()).addAllMembers(group.members()).build();
+        return io.landfall.api.Collection.newBuilder()
+                .setName(group.name())
+                .addAllMembers(group.members())
+                .build();
     }
 
     static ByteString wrap(Bytes bytes) {
@@ -56,7 +62,10 @@ final class Responses {
     }
 
     private static Entry.Builder entry(ByteString key, Cell cell) {
-        Entry.Builder entry = Entry.newBuilder().setKeyBytes(key).setRevision(cell.revision()).setTransactionBytes(wrap(cell.transaction()));
+        Entry.Builder entry = Entry.newBuilder()
+                .setKeyBytes(key)
+                .setRevision(cell.revision())
+                .setTransactionBytes(wrap(cell.transaction()));
         return switch (cell.value()) {
             case Value.Absent _ -> entry;
             case Value.Int(long number) -> entry.setInt(number);

@@ -1,12 +1,13 @@
 package io.landfall.server.member;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.core.group.Mark;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
-import static java.util.Objects.requireNonNull;
 
 /// How often each [Mark] has been reached on this node.
 final class Marks {

@@ -1,5 +1,7 @@
 package io.landfall.server.member;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Log;
 import io.landfall.core.group.Replica;
@@ -10,7 +12,6 @@ import io.landfall.server.post.Post;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /// One member of one group: applies its log to a [Replica], and runs a [Term] whenever it leads.
 final class Member implements StateMachine {

@@ -34,7 +34,8 @@ public final class Members implements StateMachine.Factory {
     /// @param posts one for each loop
     public Members(List<Post> posts, Store store, Settings settings, Catalog founded) {
         this.posts = posts;
-        this.lookups = posts.stream().map(post -> new Lookups(post.loop(), store)).toList();
+        this.lookups =
+                posts.stream().map(post -> new Lookups(post.loop(), store)).toList();
         this.store = store;
         this.settings = settings;
         this.founded = founded;

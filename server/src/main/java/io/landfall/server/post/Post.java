@@ -91,7 +91,11 @@ public final class Post {
     }
 
     private void transmit(int node, int inbox, Address from, boolean forwarded, Message message) {
-        outgoing.clear().number(from.node()).signed(from.inbox()).number(from.call()).flag(forwarded);
+        outgoing.clear()
+                .number(from.node())
+                .signed(from.inbox())
+                .number(from.call())
+                .flag(forwarded);
         Messages.write(message, outgoing);
         network.send(loop, node, Network.Channel.APPLICATION, inbox, writer);
         if (outgoing.size() > KEPT_BUFFER_BYTES) {

@@ -1,11 +1,12 @@
 package io.landfall.server.post;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.landfall.core.directory.Catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /// This node's best guess at each group's leader. A wrong guess costs time and nothing else. Any thread may call.
 public final class Routes {

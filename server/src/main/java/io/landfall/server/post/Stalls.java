@@ -44,7 +44,8 @@ public final class Stalls {
         return step != Stall.Step.STEP_UNSPECIFIED
                 && stalls.stream()
                         .anyMatch(stall -> stall.getStep() == step
-                                && (stall.getCollection().isEmpty() || stall.getCollection().equals(name)));
+                                && (stall.getCollection().isEmpty()
+                                        || stall.getCollection().equals(name)));
     }
 
     private static Stall.Step stepOf(Message message) {
