@@ -1,6 +1,7 @@
 package io.landfall.cli;
 
 import io.grpc.StatusRuntimeException;
+import io.landfall.bench.BenchCommand;
 import io.landfall.checker.CheckCommand;
 import io.landfall.torture.TortureCommand;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             InitCommand.class,
             StatusCommand.class,
+            BenchCommand.class,
             ReplaceCommand.class,
             ProceedWithoutCommand.class,
             TortureCommand.class,

@@ -59,6 +59,7 @@ final class Attempts {
         this.turn = Turn.newBuilder()
                 .setName(name)
                 .setSinceMicros(now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000)
+                .setWhole(checksWholeCollections())
                 .build();
     }
 
@@ -200,7 +201,7 @@ final class Attempts {
     }
 
     private Transaction transaction(Draft draft) {
-        Transaction.Builder transaction = draft.toBuilder(id());
+        Transaction.Builder transaction = draft.toBuilder(id()).setSinceMicros(turn.getSinceMicros());
         if (settings.hold != null) {
             transaction.setHold(Ledger.duration(settings.hold.toNanos()));
         }

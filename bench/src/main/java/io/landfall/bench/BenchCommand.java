@@ -1,0 +1,92 @@
+package io.landfall.bench;
+
+import io.landfall.bench.traffic.Workload;
+import io.landfall.client.Landfall;
+import io.landfall.client.Settings;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/// `landfall bench`. It exits with 1 if any answer was wrong.
+@Command(
+        name = "bench",
+        sortOptions = false,
+        abbreviateSynopsis = true,
+        description = "Replays a trace, or Tidewell's traffic, and checks every answer against the stored data.",
+        footer = "%nSee docs/benchmark.md.")
+@SuppressWarnings("NullAway.Init")
+public final class BenchCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec;
+
+    @Option(
+            names = "--cluster",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            defaultValue = "127.0.0.1:7400",
+            description = "Any of the cluster's nodes (default: ${DEFAULT-VALUE}).")
+    List<String> seeds = new ArrayList<>();
+
+    @Mixin
+    TrafficOptions traffic = new TrafficOptions();
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "S",
+            description = "Leaves the first S seconds out of the rates and waits.")
+    double warmup;
+
+    @Option(names = "--max-in-flight", paramLabel = "N", description = "Sheds bookings beyond these (default: 200000).")
+    int maxInFlight = 200_000;
+
+    @Option(names = "--timeline", description = "Adds the rate and the waits of each second.")
+    boolean timeline;
+
+    @Option(names = "--json", description = "Prints the result as one JSON object.")
+    boolean json;
+
+    @Mixin
+    ClientOptions client = new ClientOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        CommandLine command = spec.commandLine();
+        Settings settings;
+        Workload workload;
+        try {
+            traffic.validate();
+            TrafficOptions.require(
+                    warmup >= 0 && warmup < traffic.seconds(), "--warmup is part of --seconds, and must be less");
+            settings = client.settings();
+            workload = traffic.open();
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(command, e.getMessage(), e);
+        }
+        var plan = new Run.Plan(traffic.seconds(), warmup, traffic.clients(), maxInFlight, timeline);
+        try (workload;
+                Nodes nodes = new Nodes(seeds);
+                Landfall landfall = Landfall.connect(nodes.addresses(), settings)) {
+            if (traffic.trace == null) {
+                command.getErr().println("Seed " + traffic.seed + ".");
+            }
+            Report report = new Run(landfall, nodes, workload, plan, command.getErr()).execute();
+            PrintWriter out = command.getOut();
+            if (json) {
+                out.println(report.toJson());
+            } else {
+                report.print(out);
+            }
+            out.flush();
+            return report.wrong() == 0 ? 0 : 1;
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package io.landfall.bench;
+
+import io.grpc.Status;
+import io.landfall.bench.audit.Problems;
+import io.landfall.bench.audit.Witness;
+import io.landfall.bench.traffic.Line;
+import io.landfall.bench.traffic.Line.Booking;
+import io.landfall.client.AsyncLandfall;
+import io.landfall.client.LandfallException;
+import io.landfall.client.Outcome;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Sends the lines through the public client, and tells the tally and the witness how each ended.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Driver {
+    static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private final AsyncLandfall landfall;
+    private final Witness witness;
+    private final Tally tally;
+    private final int maxInFlight;
+    private final AtomicInteger inFlight = new AtomicInteger();
+    final Problems errors = new Problems();
+
+    Driver(AsyncLandfall landfall, Witness witness, Tally tally, int maxInFlight) {
+        this.landfall = landfall;
+        this.witness = witness;
+        this.tally = tally;
+        this.maxInFlight = maxInFlight;
+    }
+
+    /// Starts each line at its time, however many are still open. Its wait counts from then, even if it starts late.
+    void openLoop(ReadAhead lines, double seconds) throws InterruptedException {
+        for (Line line; (line = lines.next()) != null && line.at() < seconds; ) {
+            long due = (long) (line.at() * 1e9);
+            sleepUntil(due);
+            switch (line) {
+                case Booking booking -> book(booking, due, _ -> {});
+                case Line.Get get -> read(get, due);
+            }
+        }
+    }
+
+    /// Each client starts its next booking as soon as its last has ended.
+    Rivals closedLoop(ReadAhead lines, int clients, double seconds) throws InterruptedException {
+        Rivals rivals = new Rivals(clients);
+        BlockingQueue<Integer> idle = new LinkedBlockingQueue<>();
+        IntStream.range(0, clients).forEach(idle::add);
+        long end = (long) (seconds * 1e9);
+        while (true) {
+            Integer client = idle.poll(end - tally.now(), TimeUnit.NANOSECONDS);
+            long began = tally.now();
+            if (client == null || began >= end || !(lines.next() instanceof Booking booking)) {
+                return rivals;
+            }
+            book(booking, began, fate -> {
+                if (tally.isMeasured(began)) {
+                    rivals.record(client, fate, tally.now() - began);
+                }
+                idle.add(client);
+            });
+        }
+    }
+
+    /// Every call has a deadline, so this ends.
+    void awaitAnswers() throws InterruptedException {
+        while (inFlight.get() > 0) {
+            Thread.sleep(1);
+        }
+    }
+
+    int inFlight() {
+        return inFlight.get();
+    }
+
+    private void sleepUntil(long due) throws InterruptedException {
+        for (long early;
+                (early = due - tally.now()) > 0 && !Thread.currentThread().isInterrupted(); ) {
+            LockSupport.parkNanos(early);
+        }
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
+    }
+
+    private void book(Booking booking, long due, Consumer<Fate> ended) {
+        long lag = tally.now() - due;
+        if (inFlight.get() >= maxInFlight || lag >= PATIENCE.toNanos()) {
+            Fate fate = lag >= PATIENCE.toNanos() ? Fate.STARVED : Fate.SHED;
+            tally.booking(booking, fate, 0, due, lag);
+            ended.accept(fate);
+            return;
+        }
+        Witness.Watch watch = witness.watch(booking);
+        CompletableFuture<Outcome> answer;
+        try {
+            answer = watch.flight().send(landfall.withDeadline(PATIENCE.minusNanos(lag)));
+        } catch (IllegalArgumentException badId) {
+            answer = CompletableFuture.failedFuture(badId);
+        }
+        inFlight.incrementAndGet();
+        answer.thenApply(outcome -> fate(outcome, watch.answered(outcome), due)).whenComplete((result, error) -> {
+            try {
+                Fate fate = error == null ? result : fate(booking.id(), error);
+                tally.booking(booking, fate, watch.flight().attempts(), due, lag);
+                ended.accept(fate);
+            } finally {
+                inFlight.decrementAndGet();
+            }
+        });
+    }
+
+    private Fate fate(Outcome outcome, boolean repeated, long due) {
+        Fate fate = switch (outcome) {
+            case Outcome.Pending _ -> Fate.STARVED;
+            case Outcome.Lost loss when loss.retryable() -> Fate.STARVED;
+            case Outcome.Lost _ -> repeated ? Fate.REPEATED : Fate.REFUSED;
+            case Outcome.Committed _ -> repeated ? Fate.REPEATED : Fate.COMMITTED;
+            case Outcome.Partial _ -> repeated ? Fate.REPEATED : Fate.PARTIAL;
+        };
+        return fate.isServed() && tally.now() - due > PATIENCE.toNanos() ? Fate.STARVED : fate;
+    }
+
+    private Fate fate(String what, Throwable error) {
+        Throwable cause = error.getCause() == null ? error : error.getCause();
+        if (cause instanceof LandfallException e && e.code() == Status.Code.RESOURCE_EXHAUSTED) {
+            return Fate.SHED;
+        }
+        errors.add(what + ": " + (cause instanceof LandfallException ? cause.getMessage() : cause));
+        return Fate.FAILED;
+    }
+
+    private void read(Line.Get get, long due) {
+        inFlight.incrementAndGet();
+        var reads = get.keys().entrySet().stream()
+                .map(keys -> {
+                    var watch = witness.watchRead(keys.getKey());
+                    return landfall.withDeadline(PATIENCE)
+                            .read(keys.getKey(), keys.getValue())
+                            .thenAccept(watch);
+                })
+                .toArray(CompletableFuture[]::new);
+        CompletableFuture.allOf(reads).whenComplete((Void _, @Nullable Throwable error) -> {
+            tally.read(error == null || fate("a read", error).isServed(), due);
+            inFlight.decrementAndGet();
+        });
+    }
+}

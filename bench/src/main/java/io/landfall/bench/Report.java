@@ -1,0 +1,183 @@
+package io.landfall.bench;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.landfall.bench.audit.Problems;
+import java.io.PrintWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/// The result of a run. docs/benchmark.md says what each figure means.
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record Report(
+        String workload,
+        long offered,
+        long committed,
+        long refused,
+        long repeated,
+        long starved,
+        long shed,
+        long partial,
+        long failed,
+        long wrong,
+        double measuredSeconds,
+        double committedPerSecond,
+        double p50Ms,
+        double p99Ms,
+        double p999Ms,
+        double maxMs,
+        double infiniteMs,
+        Waits.Summary hot,
+        Waits.Summary sixPart,
+        Waits.Summary reads,
+        double attemptsPerBooking,
+        double serverCpuMsPerBooking,
+        int nodesMeasured,
+        double benchCpuMsPerBooking,
+        double longestStartLagMs,
+        Rivals.@Nullable Summary rivals,
+        @Nullable Sale sale,
+        @Nullable List<Tally.Second> timeline,
+        List<String> problems,
+        List<String> errors) {
+
+    record Sale(long stock, long sold) {}
+
+    record Extras(
+            Rivals.@Nullable Summary rivals,
+            @Nullable Sale sale,
+            @Nullable List<Tally.Second> timeline) {}
+
+    static Report of(String workload, Tally tally, Mark from, Mark to, Extras extras, Problems wrong, Problems errors) {
+        Waits.Summary all = tally.all.summary();
+        double seconds = Math.max(1e-3, (to.nanos() - from.nanos()) / 1e9);
+        double bookings = (double) Math.max(1, to.ended() - from.ended());
+        long[] nodeCpu = to.nodeCpuMillisSince(from);
+        return new Report(
+                workload,
+                tally.ended(),
+                tally.count(Fate.COMMITTED),
+                tally.count(Fate.REFUSED),
+                tally.count(Fate.REPEATED),
+                tally.count(Fate.STARVED),
+                tally.count(Fate.SHED),
+                tally.count(Fate.PARTIAL),
+                tally.count(Fate.FAILED),
+                wrong.count(),
+                rounded(seconds),
+                rounded((to.committed() - from.committed()) / seconds),
+                all.p50Ms(),
+                all.p99Ms(),
+                all.p999Ms(),
+                all.maxMs(),
+                Waits.INFINITE_MS,
+                tally.hot.summary(),
+                tally.sixPart.summary(),
+                tally.reads.summary(),
+                rounded(tally.attemptsPerBooking()),
+                rounded(Arrays.stream(nodeCpu).sum() / bookings),
+                nodeCpu.length,
+                rounded((to.ownCpuMillis() - from.ownCpuMillis()) / bookings),
+                rounded(tally.longestLagMs()),
+                extras.rivals,
+                extras.sale,
+                extras.timeline,
+                wrong.examples(),
+                errors.examples());
+    }
+
+    private static double rounded(double value) {
+        return Math.round(value * 1e3) / 1e3;
+    }
+
+    String toJson() throws JsonProcessingException {
+        return JsonMapper.builder()
+                .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .build()
+                .writeValueAsString(this);
+    }
+
+    void print(PrintWriter out) {
+        if (timeline != null) {
+            printTimeline(out, timeline);
+        }
+        out.printf(
+                Locale.ROOT,
+                "%s: %,.0f committed a second over %.1f s%n",
+                workload,
+                committedPerSecond,
+                measuredSeconds);
+        out.printf(
+                Locale.ROOT,
+                "%,d offered: %,d committed, %,d refused, %,d repeated, %,d starved, %,d shed, %,d partial, %,d failed%n%n",
+                offered,
+                committed,
+                refused,
+                repeated,
+                starved,
+                shed,
+                partial,
+                failed);
+        out.printf("%-10s %11s %11s %11s %11s%n", "wait", "p50", "p99", "p99.9", "max");
+        printWaits(out, "bookings", new Waits.Summary(offered, p50Ms, p99Ms, p999Ms, maxMs));
+        printWaits(out, "hot", hot);
+        printWaits(out, "six-part", sixPart);
+        printWaits(out, "reads", reads);
+        if (maxMs >= infiniteMs) {
+            out.println("(never: starved, shed, partial and failed bookings count as infinitely late)");
+        }
+        out.printf(
+                Locale.ROOT,
+                "%nFor each booking: %.3f attempts, %.3f ms of CPU on %d nodes, and %.3f ms in the benchmark.%n",
+                attemptsPerBooking,
+                serverCpuMsPerBooking,
+                nodesMeasured,
+                benchCpuMsPerBooking);
+        out.println("The benchmark started a booking at most " + Waits.format(longestStartLagMs) + " late.");
+        if (rivals != null) {
+            out.printf(
+                    Locale.ROOT,
+                    "Of %d clients the slowest committed %,d and the fastest %,d. Longest wait: %s.%n",
+                    rivals.clients(),
+                    rivals.fewestCommits(),
+                    rivals.mostCommits(),
+                    Waits.format(rivals.longestWaitMs()));
+        }
+        if (sale != null) {
+            out.printf(Locale.ROOT, "Sold %,d of %,d.%n", sale.sold, sale.stock);
+        }
+        errors.forEach(error -> out.println("failed: " + error));
+        problems.forEach(problem -> out.println("WRONG: " + problem));
+        out.println(wrong == 0 ? "Every answer agrees with the stored data." : "Wrong answers: " + wrong + ".");
+    }
+
+    private static void printTimeline(PrintWriter out, List<Tally.Second> timeline) {
+        out.printf("%6s %9s %9s %11s %11s%n", "second", "offered", "committed", "p50", "p99");
+        for (Tally.Second second : timeline) {
+            out.printf(
+                    "%6d %9d %9d %11s %11s%n",
+                    second.second(),
+                    second.offered(),
+                    second.committed(),
+                    Waits.format(second.p50Ms()),
+                    Waits.format(second.p99Ms()));
+        }
+        out.println();
+    }
+
+    private static void printWaits(PrintWriter out, String label, Waits.Summary waits) {
+        if (waits.count() > 0) {
+            out.printf(
+                    "%-10s %11s %11s %11s %11s%n",
+                    label,
+                    Waits.format(waits.p50Ms()),
+                    Waits.format(waits.p99Ms()),
+                    Waits.format(waits.p999Ms()),
+                    Waits.format(waits.maxMs()));
+        }
+    }
+}

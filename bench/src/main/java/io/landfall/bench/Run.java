@@ -1,0 +1,123 @@
+package io.landfall.bench;
+
+import io.landfall.bench.audit.Audit;
+import io.landfall.bench.traffic.OneKey;
+import io.landfall.bench.traffic.Workload;
+import io.landfall.client.Landfall;
+import io.landfall.client.Outcome;
+import java.io.PrintWriter;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/// One run of the benchmark: set up, offer the traffic, and check the answers.
+final class Run {
+    /// @param seconds includes the warm-up
+    /// @param clients 0 for open-loop
+    record Plan(double seconds, double warmup, int clients, int maxInFlight, boolean timeline) {}
+
+    private static final long SECOND = 1_000_000_000;
+
+    private final Landfall landfall;
+    private final Nodes nodes;
+    private final Workload workload;
+    private final Plan plan;
+    private final PrintWriter progress;
+    private long lastSaid = System.nanoTime();
+
+    Run(Landfall landfall, Nodes nodes, Workload workload, Plan plan, PrintWriter progress) {
+        this.landfall = landfall;
+        this.nodes = nodes;
+        this.workload = workload;
+        this.plan = plan;
+        this.progress = progress;
+    }
+
+    Report execute() throws InterruptedException {
+        say("Setting up " + workload.collections().size() + " collections for " + workload.name() + ".");
+        Setup.run(landfall, workload, keys -> sayNowAndThen(String.format(Locale.ROOT, "Loaded %,d keys.", keys)));
+        say("Noting what the collections hold.");
+        Audit audit = new Audit(landfall, workload);
+        try (ReadAhead lines = new ReadAhead(workload)) {
+            if (lines.firstId().map(audit::noticeEarlierRun).orElse(false)) {
+                say("An earlier run used the same IDs. What it finished counts as repeated, and must have no effect.");
+            }
+            return measure(lines, audit);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private Report measure(ReadAhead lines, Audit audit) throws InterruptedException {
+        Mark start = Mark.start(nodes);
+        Tally tally = new Tally(plan.warmup, plan.timeline);
+        Driver driver = new Driver(landfall.async(), audit.witness(), tally, plan.maxInFlight);
+        CompletableFuture<Mark> warm = new CompletableFuture<>();
+        Rivals rivals = null;
+        Mark end;
+        var timers =
+                Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().factory());
+        try {
+            timers.scheduleAtFixedRate(
+                    () -> say(tally.progress() + ", " + driver.inFlight() + " open"), 1, 1, TimeUnit.SECONDS);
+            timers.schedule(
+                    () -> warm.complete(plan.warmup > 0 ? Mark.now(tally, nodes) : start),
+                    (long) (plan.warmup * SECOND),
+                    TimeUnit.NANOSECONDS);
+            if (plan.clients > 0) {
+                rivals = driver.closedLoop(lines, plan.clients, plan.seconds);
+            } else {
+                driver.openLoop(lines, plan.seconds);
+            }
+            if (tally.now() < (plan.warmup + 1) * SECOND) {
+                // In so short a run, what is still open is not a negligible share.
+                driver.awaitAnswers();
+            }
+            end = Mark.now(tally, nodes);
+            driver.awaitAnswers();
+        } finally {
+            timers.shutdownNow();
+        }
+
+        check(audit, tally);
+        var extras = new Report.Extras(
+                rivals == null ? null : rivals.summary(), sale(audit, tally), plan.timeline ? tally.timeline() : null);
+        return Report.of(workload.name(), tally, warm.getNow(start), end, extras, audit.problems(), driver.errors);
+    }
+
+    private void check(Audit audit, Tally tally) {
+        say("Checking every answer against the stored data.");
+        audit.settle(outcome -> {
+            if (outcome instanceof Outcome.Partial) {
+                tally.starvedWasPartial();
+            }
+        });
+        audit.check(done -> sayNowAndThen(
+                "Checked " + done + " of " + workload.collections().size() + " collections."));
+    }
+
+    /// The audit has already tied every unit that left the stock to one booking. What remains is the total.
+    private Report.@Nullable Sale sale(Audit audit, Tally tally) {
+        if (!(workload instanceof OneKey sale && sale.withOrder())) {
+            return null;
+        }
+        long left = landfall.read(OneKey.COLLECTION, OneKey.KEY).getInt();
+        if (left < 0 || (left > 0 && tally.count(Fate.REFUSED) > 0)) {
+            audit.problems().add("the sell-out ended with " + left + " in stock");
+        }
+        return new Report.Sale(sale.stock(), sale.stock() - left);
+    }
+
+    private synchronized void sayNowAndThen(String news) {
+        if (System.nanoTime() - lastSaid >= SECOND) {
+            say(news);
+        }
+    }
+
+    private synchronized void say(String news) {
+        lastSaid = System.nanoTime();
+        progress.println(news);
+        progress.flush();
+    }
+}

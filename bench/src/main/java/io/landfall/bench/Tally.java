@@ -1,0 +1,136 @@
+package io.landfall.bench;
+
+import io.landfall.bench.traffic.Line.Booking;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// The run's clock and its figures. Times are nanoseconds from the start. Counts cover the whole run, and waits only
+/// what was due after the warm-up.
+final class Tally {
+    private static final long SECOND = 1_000_000_000;
+
+    /// The commits that were answered in one second, and the waits of the bookings that were due in it.
+    record Second(int second, long offered, long committed, double p50Ms, double p99Ms) {}
+
+    private static final class OpenSecond {
+        final Waits waits = new Waits(2);
+        long committed;
+    }
+
+    private final long origin = System.nanoTime();
+    private final long warmup;
+    private final boolean keepsTimeline;
+    private final long[] fates = new long[Fate.values().length];
+    private final List<OpenSecond> timeline = new ArrayList<>();
+    final Waits all = new Waits(3);
+    final Waits hot = new Waits(3);
+    final Waits sixPart = new Waits(3);
+    final Waits reads = new Waits(3);
+    private long attempts;
+    private long longestLag;
+    private Waits recent = new Waits(2);
+    private long recentSince;
+    private long committedBeforeRecent;
+
+    Tally(double warmupSeconds, boolean keepsTimeline) {
+        this.warmup = (long) (warmupSeconds * SECOND);
+        this.keepsTimeline = keepsTimeline;
+    }
+
+    long now() {
+        return System.nanoTime() - origin;
+    }
+
+    boolean isMeasured(long due) {
+        return due >= warmup;
+    }
+
+    /// `lag` is how late the benchmark itself was in starting the booking.
+    void booking(Booking booking, Fate fate, int attemptCount, long due, long lag) {
+        long now = now();
+        long wait = now - due;
+        synchronized (this) {
+            fates[fate.ordinal()]++;
+            recent.record(fate.isServed(), wait);
+            if (keepsTimeline) {
+                secondOf(due).waits.record(fate.isServed(), wait);
+                secondOf(now).committed += fate == Fate.COMMITTED ? 1 : 0;
+            }
+            if (isMeasured(due)) {
+                attempts += attemptCount;
+                longestLag = Math.max(longestLag, lag);
+                all.record(fate.isServed(), wait);
+                if (booking.hot()) {
+                    hot.record(fate.isServed(), wait);
+                }
+                if (booking.parts().size() == 6) {
+                    sixPart.record(fate.isServed(), wait);
+                }
+            }
+        }
+    }
+
+    synchronized void read(boolean served, long due) {
+        if (isMeasured(due)) {
+            reads.record(served, now() - due);
+        }
+    }
+
+    /// A booking that was pending when its time ran out has turned out to be partial.
+    synchronized void starvedWasPartial() {
+        fates[Fate.STARVED.ordinal()]--;
+        fates[Fate.PARTIAL.ordinal()]++;
+    }
+
+    private OpenSecond secondOf(long time) {
+        int second = (int) Math.max(0, time / SECOND);
+        while (timeline.size() <= second) {
+            timeline.add(new OpenSecond());
+        }
+        return timeline.get(second);
+    }
+
+    synchronized Progress progress() {
+        long now = now();
+        long committed = count(Fate.COMMITTED);
+        Progress progress = new Progress(
+                Math.round(now / 1e9),
+                committed,
+                count(Fate.REFUSED),
+                ended() - committed - count(Fate.REFUSED) - count(Fate.REPEATED),
+                (committed - committedBeforeRecent) * 1e9 / (now - recentSince),
+                recent.summary().p99Ms());
+        recent = new Waits(2);
+        recentSince = now;
+        committedBeforeRecent = committed;
+        return progress;
+    }
+
+    synchronized long count(Fate fate) {
+        return fates[fate.ordinal()];
+    }
+
+    synchronized long ended() {
+        return Arrays.stream(fates).sum();
+    }
+
+    synchronized double attemptsPerBooking() {
+        return attempts / (double) Math.max(1, all.summary().count());
+    }
+
+    synchronized double longestLagMs() {
+        return longestLag / 1e6;
+    }
+
+    synchronized List<Second> timeline() {
+        return IntStream.range(0, timeline.size())
+                .mapToObj(second -> {
+                    Waits.Summary waits = timeline.get(second).waits.summary();
+                    return new Second(
+                            second, waits.count(), timeline.get(second).committed, waits.p50Ms(), waits.p99Ms());
+                })
+                .toList();
+    }
+}

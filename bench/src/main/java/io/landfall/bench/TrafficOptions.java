@@ -1,0 +1,132 @@
+package io.landfall.bench;
+
+import io.landfall.bench.traffic.Arrivals;
+import io.landfall.bench.traffic.Crossing;
+import io.landfall.bench.traffic.OneKey;
+import io.landfall.bench.traffic.Op;
+import io.landfall.bench.traffic.Tidewell;
+import io.landfall.bench.traffic.Tidewell.Heat;
+import io.landfall.bench.traffic.Trace;
+import io.landfall.bench.traffic.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/// Says what traffic to offer.
+final class TrafficOptions {
+    private static final long ENDLESS_STOCK = 1_000_000_000_000L;
+
+    @Option(
+            names = "--trace",
+            paramLabel = "FILE",
+            description = "Replays this trace (docs/trace-format.md), plain or .gz.")
+    @Nullable
+    Path trace;
+
+    @Option(
+            names = "--workload",
+            paramLabel = "NAME",
+            description =
+                    "tidewell (the default), hot-parts, moving-hot, one-key-add, one-key-rmw, crossing or sell-out.")
+    String workload = "tidewell";
+
+    @Option(names = "--rate", paramLabel = "R", description = "Bookings a second, on average (default: 1000).")
+    @Nullable
+    Double rate;
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "S",
+            description = "How long to run, warm-up included (default: 10, or the whole trace).")
+    @Nullable
+    Double seconds;
+
+    @Option(
+            names = "--clients",
+            paramLabel = "N",
+            description = "Instead of a rate, N rivals that each book again as soon as they have an answer "
+                    + "(default: 200 for one-key-rmw, 20 for crossing).")
+    @Nullable
+    Integer clients;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Fixes the traffic and its IDs (default: a new one).")
+    long seed = new SecureRandom().nextLong();
+
+    @Option(names = "--collections", paramLabel = "N", description = "For Tidewell: a multiple of 5 (default: 300).")
+    int collections = 300;
+
+    @Option(names = "--uniform", description = "For tidewell: no hot collections, and no popular lanes.")
+    boolean uniform;
+
+    @Option(names = "--add", description = "Reserves with a bounded add, instead of reading and then writing.")
+    boolean add;
+
+    @Option(names = "--move-every", paramLabel = "S", description = "For moving-hot (default: 10 seconds).")
+    double moveEvery = 10;
+
+    @Option(names = "--keys", paramLabel = "N", description = "For crossing: keys in each collection (default: 1).")
+    int keys = 1;
+
+    @Option(names = "--stock", paramLabel = "N", description = "For sell-out (default: half of what is asked for).")
+    @Nullable
+    Long stock;
+
+    /// Throws [IllegalArgumentException] if the options make no sense together.
+    void validate() {
+        require(rate() > 0 && seconds() > 0 && moveEvery > 0, "--rate, --seconds and --move-every must be positive");
+        require(keys > 0 && (clients == null || clients > 0), "--keys and --clients must be positive");
+        require(rate == null || clients == null, "give either --rate or --clients");
+        require(
+                trace == null || (rate == null && clients == null),
+                "a trace has its own times: leave out --rate and --clients");
+    }
+
+    Workload open() throws IOException {
+        if (trace != null) {
+            return new Trace(trace);
+        }
+        Arrivals arrivals = new Arrivals(rate(), seed);
+        Op.Kind reservation = add ? Op.Kind.ADD : Op.Kind.RMW;
+        return switch (workload) {
+            case "tidewell" ->
+                new Tidewell(arrivals, collections, uniform ? new Heat.None() : new Heat.Fixed(), reservation);
+            case "hot-parts" -> new Tidewell(arrivals, collections, new Heat.ThreeCollections(), reservation);
+            case "moving-hot" -> new Tidewell(arrivals, collections, new Heat.Moving(moveEvery), reservation);
+            case "one-key-add" -> new OneKey(workload, arrivals, Op.Kind.ADD, ENDLESS_STOCK, false);
+            case "one-key-rmw" -> new OneKey(workload, arrivals, Op.Kind.RMW, ENDLESS_STOCK, false);
+            case "crossing" -> new Crossing(arrivals, keys);
+            case "sell-out" ->
+                new OneKey(
+                        workload, arrivals, reservation, stock != null ? stock : (long) (rate() * seconds() / 2), true);
+            default -> throw new IllegalArgumentException("there is no workload called " + workload);
+        };
+    }
+
+    double seconds() {
+        return seconds != null ? seconds : trace != null ? Double.POSITIVE_INFINITY : 10;
+    }
+
+    /// 0 for open-loop.
+    int clients() {
+        if (clients != null || rate != null || trace != null) {
+            return clients == null ? 0 : clients;
+        }
+        return switch (workload) {
+            case "one-key-rmw" -> 200;
+            case "crossing" -> 20;
+            default -> 0;
+        };
+    }
+
+    private double rate() {
+        return rate == null ? 1_000 : rate;
+    }
+
+    static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}

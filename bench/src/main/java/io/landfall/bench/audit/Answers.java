@@ -1,0 +1,250 @@
+package io.landfall.bench.audit;
+
+import static io.landfall.bench.traffic.Values.hash;
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.api.PartOutcome;
+import io.landfall.api.ReadResponse;
+import io.landfall.api.Reason;
+import io.landfall.bench.traffic.Flight;
+import io.landfall.bench.traffic.Flight.Reading;
+import io.landfall.bench.traffic.Line.Booking;
+import io.landfall.bench.traffic.Line.Part;
+import io.landfall.bench.traffic.Op;
+import io.landfall.client.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Turns each answer into claims about collections, and then forgets the booking. A loss claims nothing: if it did
+/// land, that shows as a change which nobody claimed.
+final class Answers implements Witness {
+    record Unsettled(String id, Watch watch) {}
+
+    private final Map<String, Claims> claims;
+    private final Problems problems;
+    private final boolean idsMayRepeat;
+    private final Map<String, Watched> inFlight = new ConcurrentHashMap<>();
+    private final Names landings = new Names();
+    private final Names refusals = new Names();
+    private final Queue<Unsettled> unsettled = new ConcurrentLinkedQueue<>();
+    private volatile boolean ranBefore;
+
+    Answers(Map<String, Claims> claims, Problems problems, boolean idsMayRepeat) {
+        this.claims = claims;
+        this.problems = problems;
+        this.idsMayRepeat = idsMayRepeat;
+    }
+
+    /// The same IDs were used in an earlier run, so a refusal may be that run's, and cannot be checked against this
+    /// one.
+    void ranBefore() {
+        ranBefore = true;
+    }
+
+    /// The bookings that were pending. Each is returned once.
+    List<Unsettled> takeUnsettled() {
+        List<Unsettled> taken = new ArrayList<>(unsettled);
+        unsettled.clear();
+        return taken;
+    }
+
+    @Override
+    public Watch watch(Booking booking) {
+        Watched watched = new Watched(booking);
+        Watched first = idsMayRepeat ? inFlight.putIfAbsent(booking.id(), watched) : null;
+        if (first == null) {
+            return watched;
+        }
+        // Either copy's attempt may be the one that lands, so both send the same operations.
+        Watched twin = new Watched(first.flight.booking());
+        first.hasTwin = true;
+        twin.hasTwin = true;
+        return twin;
+    }
+
+    @Override
+    public Consumer<ReadResponse> watchRead(String collection) {
+        Claims read = claimsOn(collection);
+        long known = read.newest();
+        return response -> {
+            if (response.getRevision() < known) {
+                problems.add(collection + " was read at revision " + response.getRevision() + ", after " + known
+                        + " had been reported");
+            } else {
+                response.getEntriesList().forEach(entry -> read.saw(response.getRevision(), entry));
+            }
+        };
+    }
+
+    private Claims claimsOn(String collection) {
+        return requireNonNull(claims.get(collection));
+    }
+
+    private final class Watched implements Watch {
+        private final Flight flight;
+        private final List<Part> parts;
+        /// For each part, the revision that its collection had reached for certain when the booking began.
+        private final long[] known;
+        private volatile boolean hasTwin;
+
+        Watched(Booking booking) {
+            flight = new Flight(booking);
+            parts = booking.parts();
+            known = new long[parts.size()];
+            for (int i = 0; i < known.length; i++) {
+                known[i] = claimsOn(parts.get(i).collection()).newest();
+            }
+        }
+
+        @Override
+        public Flight flight() {
+            return flight;
+        }
+
+        @Override
+        public boolean answered(Outcome outcome) {
+            if (outcome instanceof Outcome.Pending) {
+                unsettled.add(new Unsettled(outcome.id(), this));
+                return false;
+            }
+            boolean repeated = outcome instanceof Outcome.Lost loss ? lost(loss) : landed(outcome);
+            if (idsMayRepeat) {
+                inFlight.remove(flight.booking().id(), this);
+            }
+            return repeated;
+        }
+
+        private boolean landed(Outcome outcome) {
+            if (idsMayRepeat) {
+                long digest = digest(outcome);
+                long earlier = landings.putIfAbsent(flight.booking().id(), digest);
+                if (earlier != 0) {
+                    require(earlier == digest, outcome, "landed, but its name had already landed in another way");
+                    return true;
+                }
+            }
+            if (isFromAnEarlierRun(outcome)) {
+                return true;
+            }
+            require(outcome.parts().size() == parts.size(), outcome, "does not list the parts that were submitted");
+            int landed = 0;
+            for (PartOutcome reported : outcome.parts()) {
+                int index = indexOf(reported.getCollection());
+                require(index >= 0, outcome, "lists a part that was not submitted");
+                if (index >= 0 && partLanded(outcome, reported, index)) {
+                    landed++;
+                }
+            }
+            boolean fits =
+                    outcome instanceof Outcome.Committed ? landed == parts.size() : landed > 0 && landed < parts.size();
+            require(fits, outcome, "does not agree with the states of its parts");
+            return false;
+        }
+
+        private boolean partLanded(Outcome outcome, PartOutcome reported, int index) {
+            Part part = parts.get(index);
+            int actions = 0;
+            for (Op op : part.ops()) {
+                actions += op.writes() ? 1 : 0;
+            }
+            if (reported.getState() != PartOutcome.State.LANDED) {
+                require(reported.getState() == PartOutcome.State.NOT_LANDED, outcome, "has a part that is not final");
+                require(reported.getActionsCount() == actions, outcome, "does not give back what did not land");
+                return false;
+            }
+            if (actions > 0) {
+                long revision = reported.getRevision();
+                Claims collection = claimsOn(part.collection());
+                collection.landed(outcome.id(), revision, part.ops());
+                for (Reading check : hasTwin ? List.<Reading>of() : flight.checks()) {
+                    if (check.collection().equals(part.collection())) {
+                        collection.saw(revision - 1, check.entry());
+                    }
+                }
+            }
+            return true;
+        }
+
+        /// If this is untrue, its changes stay unclaimed and are reported as such.
+        private boolean isFromAnEarlierRun(Outcome outcome) {
+            if (!ranBefore) {
+                return false;
+            }
+            for (PartOutcome part : outcome.parts()) {
+                Claims collection = claims.get(part.getCollection());
+                if (part.getRevision() > (collection == null ? 0 : collection.start)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        private boolean lost(Outcome.Lost loss) {
+            if (loss.retryable() || loss.reason() == Reason.OTHER_ATTEMPT) {
+                return false;
+            }
+            boolean repeated =
+                    idsMayRepeat && refusals.putIfAbsent(flight.booking().id(), 1) != 0;
+            if (repeated || ranBefore) {
+                return repeated;
+            }
+            Reading gaveUpOn = flight.gaveUpOn();
+            boolean explained = gaveUpOn != null
+                    && refused(gaveUpOn.collection(), gaveUpOn.op().key(), null);
+            for (PartOutcome part : loss.parts()) {
+                explained |= part.getReason() == loss.reason()
+                        && refused(part.getCollection(), part.getKey(), loss.reason());
+            }
+            for (Reading check : flight.checks()) {
+                explained = explained
+                        || (check.entry().getRevision() != 0
+                                && refused(check.collection(), check.op().key(), Reason.EXISTS));
+            }
+            require(explained, loss, "was refused, but not for any of its operations: " + loss.message());
+            return false;
+        }
+
+        /// Claims that the operation on this key was impossible. Returns false if it has none that this reason fits.
+        private boolean refused(String collection, String key, @Nullable Reason reason) {
+            Op.Kind kind = reason == null ? Op.Kind.RMW : reason == Reason.EXISTS ? Op.Kind.INSERT : Op.Kind.ADD;
+            int index = indexOf(collection);
+            for (Op op : index < 0 ? List.<Op>of() : parts.get(index).ops()) {
+                if (op.kind() == kind && op.key().equals(key)) {
+                    Claims refusing = claimsOn(collection);
+                    refusing.refused(hasTwin ? refusing.start : known[index], op);
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        private int indexOf(String collection) {
+            for (int i = 0; i < parts.size(); i++) {
+                if (parts.get(i).collection().equals(collection)) {
+                    return i;
+                }
+            }
+            return -1;
+        }
+    }
+
+    private static long digest(Outcome outcome) {
+        long digest = hash(outcome.id());
+        for (PartOutcome part : outcome.parts()) {
+            digest = hash(digest, (part.getRevision() << 4) | part.getStateValue());
+        }
+        return digest | 1;
+    }
+
+    private void require(boolean holds, Outcome outcome, String otherwise) {
+        if (!holds) {
+            problems.add("the outcome of " + outcome.id() + " " + otherwise);
+        }
+    }
+}

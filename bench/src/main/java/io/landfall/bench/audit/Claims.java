@@ -1,0 +1,110 @@
+package io.landfall.bench.audit;
+
+import static io.landfall.bench.traffic.Values.hash;
+
+import io.landfall.api.Entry;
+import io.landfall.bench.audit.Condition.Kind;
+import io.landfall.bench.traffic.Op;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+
+/// All that the answers of a run say about one collection, and what it held before.
+///
+/// Revisions have no gaps, so they index an array, and a landed part costs eight bytes.
+final class Claims {
+    /// Far more than can be in flight. A wild revision must be reported, not used as an index.
+    private static final long MAX_REVISION_JUMP = 100_000_000;
+
+    final String collection;
+    /// The collection's revision before the run.
+    final long start;
+    /// By the key's hash.
+    final Long2LongHashMap before = new Long2LongHashMap(Stored.ABSENT);
+
+    private final Problems problems;
+    private final LongList fingerprints = new LongList();
+    private final LongList conditions = new LongList();
+    private volatile long newest;
+
+    Claims(String collection, long start, Problems problems) {
+        this.collection = collection;
+        this.start = start;
+        this.newest = start;
+        this.problems = problems;
+    }
+
+    void heldBefore(Entry entry) {
+        before.put(hash(entry.getKey()), Stored.valueOf(entry));
+    }
+
+    void landed(String transaction, long revision, List<Op> ops) {
+        long fingerprint = Fingerprint.of(transaction, ops);
+        if (!claim(revision, fingerprint)) {
+            problems.add(transaction + " claims revision " + revision + " of " + collection + ", which is not free");
+            return;
+        }
+        for (Op op : ops) {
+            if (op.kind() == Op.Kind.ADD && op.isBounded()) {
+                require(revision, Kind.WITHIN, op.key(), op.min(), op.max());
+            } else if (op.kind() == Op.Kind.INSERT && !Fingerprint.onlyInserts(fingerprint)) {
+                require(revision - 1, Kind.ABSENT, op.key(), 0, 0);
+            }
+        }
+    }
+
+    private synchronized boolean claim(long revision, long fingerprint) {
+        if (revision <= start || revision > newest + MAX_REVISION_JUMP || fingerprintAt(revision) != 0) {
+            return false;
+        }
+        fingerprints.set(revision - start, fingerprint);
+        newest = Math.max(newest, revision);
+        return true;
+    }
+
+    /// The key held this entry when the collection was at this revision.
+    void saw(long revision, Entry entry) {
+        Kind kind = entry.getRevision() == 0 ? Kind.ABSENT : entry.getRevision() <= start ? Kind.UNCHANGED : Kind.HOLDS;
+        require(revision, kind, entry.getKey(), Stored.of(entry).digest(), 0);
+    }
+
+    /// The operation was impossible at some revision from this one on.
+    void refused(long since, Op op) {
+        Kind kind = op.kind() == Op.Kind.INSERT ? Kind.EVER_PRESENT : Kind.EVER_OUTSIDE;
+        require(since, kind, op.key(), op.leastBefore(), op.greatestBefore());
+    }
+
+    private synchronized void require(long revision, Kind kind, String key, long low, long high) {
+        conditions.add((revision << 8) | kind.ordinal());
+        conditions.add(hash(key));
+        conditions.add(low);
+        conditions.add(high);
+    }
+
+    /// The highest revision that an outcome has reported. Whatever begins now must see it.
+    long newest() {
+        return newest;
+    }
+
+    /// 0 if no outcome claimed this revision.
+    synchronized long fingerprintAt(long revision) {
+        return fingerprints.get(revision - start);
+    }
+
+    synchronized List<Condition> conditionsInOrder() {
+        Kind[] kinds = Kind.values();
+        List<Condition> all = new ArrayList<>();
+        for (long i = 0; i < conditions.size(); i += 4) {
+            long head = conditions.get(i);
+            all.add(new Condition(
+                    head >> 8,
+                    kinds[(int) (head & 0xff)],
+                    conditions.get(i + 1),
+                    conditions.get(i + 2),
+                    conditions.get(i + 3)));
+        }
+        all.sort(Comparator.comparingLong(Condition::revision));
+        return all;
+    }
+}

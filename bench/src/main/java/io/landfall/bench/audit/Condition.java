@@ -1,0 +1,42 @@
+package io.landfall.bench.audit;
+
+/// Something that an answer implied about one key, just after the change with this revision.
+///
+/// @param key the key's hash
+record Condition(long revision, Kind kind, long key, long low, long high) {
+    enum Kind {
+        WITHIN("an add was committed although it passed its bounds"),
+        ABSENT("a key that existed was read as absent, or inserted"),
+        UNCHANGED("a read or check saw a value from before the run, which had been replaced"),
+        /// `low` is the digest.
+        HOLDS("a read or check saw something else than the key held"),
+        /// A refusal is right if its reason held at this revision or at any later one.
+        EVER_OUTSIDE("a booking was refused as out of bounds, but never was"),
+        EVER_PRESENT("a booking was refused because its key existed, but it never did");
+
+        final String violation;
+
+        Kind(String violation) {
+            this.violation = violation;
+        }
+    }
+
+    boolean mayHoldLater() {
+        return kind == Kind.EVER_OUTSIDE || kind == Kind.EVER_PRESENT;
+    }
+
+    boolean holds(Stored stored) {
+        return switch (kind) {
+            case WITHIN -> isWithin(stored);
+            case ABSENT -> !stored.exists();
+            case UNCHANGED -> stored.digest() == 0;
+            case HOLDS -> stored.digest() == low;
+            case EVER_OUTSIDE -> !isWithin(stored);
+            case EVER_PRESENT -> stored.exists();
+        };
+    }
+
+    private boolean isWithin(Stored stored) {
+        return stored.value() != Stored.NOT_AN_INTEGER && stored.asCounter() >= low && stored.asCounter() <= high;
+    }
+}

@@ -1,0 +1,233 @@
+package io.landfall.bench.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.landfall.api.Change;
+import io.landfall.api.Entry;
+import io.landfall.api.PartOutcome;
+import io.landfall.api.ReadResponse;
+import io.landfall.api.Reason;
+import io.landfall.api.Write;
+import io.landfall.bench.traffic.Line;
+import io.landfall.bench.traffic.Op;
+import io.landfall.bench.traffic.Values;
+import io.landfall.client.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// Starts from a truthful history, in which booking "a" took 2 of a stock of 3, and adds one untruth in each test.
+class AuditTest {
+    private final Problems problems = new Problems();
+    private final Claims claims = new Claims("c", 10, problems);
+    private final Answers answers = new Answers(Map.of("c", claims), problems, true);
+    private final List<Change> changes = new ArrayList<>();
+    private final Map<String, Entry> keys = new TreeMap<>();
+
+    @BeforeEach
+    void bookOnce() {
+        keys.put(
+                "stock",
+                Entry.newBuilder().setKey("stock").setRevision(4).setInt(3).build());
+        keys.put(
+                "old",
+                Entry.newBuilder().setKey("old").setRevision(5).setText("x").build());
+        keys.values().forEach(claims::heldBefore);
+        store("a~2", order("a", "order/a"), stock(1));
+        answer(committed("a~2", 11), Op.insert("order/a", 20), take(2));
+    }
+
+    @Test
+    void rightAnswersPass() {
+        assertThat(answer(committed("a~2", 11), Op.insert("order/a", 20), take(2)))
+                .isTrue();
+        answer(refused("b", Reason.OUT_OF_BOUNDS, "stock"), take(2));
+        answer(refused("c", Reason.EXISTS, "old"), Op.insert("old", 5));
+        answers.watchRead("c")
+                .accept(ReadResponse.newBuilder()
+                        .setRevision(11)
+                        .addAllEntries(keys.values())
+                        .build());
+        assertThat(check()).isEmpty();
+    }
+
+    @Test
+    void catchesACommitThatWasNeverStored() {
+        answer(committed("b", 12), take(1));
+        assertCaught("a later one was reported");
+    }
+
+    @Test
+    void catchesALossThatLanded() {
+        answer(new Outcome.Lost("b", List.of(), Reason.BUSY, true, "", ""), take(1));
+        store("b", stock(0));
+        assertCaught("which no outcome reported");
+    }
+
+    @Test
+    void catchesANameThatLandedTwice() {
+        store("a~3", stock(0));
+        answer(committed("a~3", 12), take(1));
+        assertCaught("already landed");
+    }
+
+    @Test
+    void catchesTwoCommitsAtOneRevision() {
+        answer(committed("b", 11), take(1));
+        assertCaught("not free");
+    }
+
+    @Test
+    void catchesALostUpdate() {
+        store("b", stock(2));
+        answer(committed("b", 12), Op.take(Op.Kind.RMW, "stock", 1));
+        assertCaught("is not what was reported");
+    }
+
+    @Test
+    void catchesAWrongValue() {
+        store("b", order("another", "order/b"));
+        answer(committed("b", 12), Op.insert("order/b", 20));
+        assertCaught("is not what was reported");
+    }
+
+    @Test
+    void catchesAnInsertOverAnExistingKey() {
+        store("b", order("b", "old"));
+        answer(committed("b", 12), Op.insert("old", 20));
+        assertCaught("which existed");
+    }
+
+    @Test
+    void catchesOverselling() {
+        store("b", stock(-1));
+        answer(committed("b", 12), take(2));
+        assertCaught("passed its bounds");
+    }
+
+    @Test
+    void catchesSoldOutWithStockLeft() {
+        answer(refused("b", Reason.OUT_OF_BOUNDS, "stock"), take(1));
+        assertCaught("but never was");
+    }
+
+    @Test
+    void catchesSoldOutThatWasTrueOnlyBeforeTheBookingBegan() {
+        store("refill", stock(9));
+        answer(committed("refill", 12), Op.count(Op.Kind.ADD, "stock", 8));
+        answer(refused("b", Reason.OUT_OF_BOUNDS, "stock"), take(2));
+        assertCaught("but never was");
+    }
+
+    @Test
+    void catchesARefusedInsertOfANewKey() {
+        answer(refused("b", Reason.EXISTS, "order/b"), Op.insert("order/b", 20));
+        assertCaught("but it never did");
+    }
+
+    @Test
+    void catchesAPartialThatLandedWhereItSaysItDidNot() {
+        PartOutcome missing = PartOutcome.newBuilder()
+                .setCollection("c")
+                .setState(PartOutcome.State.NOT_LANDED)
+                .build();
+        answer(new Outcome.Partial("b", List.of(missing), ""), take(1));
+        store("b", stock(0));
+        assertCaught("which no outcome reported");
+    }
+
+    @Test
+    void catchesAStaleRead() {
+        answers.watchRead("c").accept(ReadResponse.newBuilder().setRevision(10).build());
+        assertCaught("after 11 had been reported");
+    }
+
+    @Test
+    void catchesAReadOfAReplacedValue() {
+        Entry old = Entry.newBuilder().setKey("stock").setRevision(4).setInt(3).build();
+        answers.watchRead("c")
+                .accept(ReadResponse.newBuilder()
+                        .setRevision(11)
+                        .addEntries(old)
+                        .build());
+        assertCaught("which had been replaced");
+    }
+
+    @Test
+    void catchesAKeyThatDisagreesWithTheChanges() {
+        keys.computeIfPresent(
+                "order/a", (_, entry) -> entry.toBuilder().setTransaction("a").build());
+        assertCaught("is not what the changes left");
+    }
+
+    @Test
+    void catchesMissingKeys() {
+        keys.remove("order/a");
+        keys.remove("old");
+        assertCaught("2 of its keys are missing");
+    }
+
+    private void assertCaught(String problem) {
+        assertThat(check()).anyMatch(found -> found.contains(problem));
+    }
+
+    private List<String> check() {
+        Replay replay = new Replay(claims, problems);
+        replay.followChanges(changes.stream());
+        replay.compareKeys(keys.values().stream());
+        return problems.examples();
+    }
+
+    private boolean answer(Outcome outcome, Op... ops) {
+        String name = outcome.id().replaceAll("~.*", "");
+        return answers.watch(new Line.Booking(0, name, List.of(new Line.Part("c", List.of(ops))), false))
+                .answered(outcome);
+    }
+
+    private void store(String transaction, Write... writes) {
+        long revision = claims.start + changes.size() + 1;
+        changes.add(Change.newBuilder()
+                .setRevision(revision)
+                .setTransaction(transaction)
+                .addAllWrites(List.of(writes))
+                .build());
+        for (Write write : writes) {
+            var entry = Entry.newBuilder()
+                    .setKey(write.getKey())
+                    .setRevision(revision)
+                    .setTransaction(transaction);
+            keys.put(
+                    write.getKey(),
+                    (write.hasInt() ? entry.setInt(write.getInt()) : entry.setBytes(write.getBytes())).build());
+        }
+    }
+
+    private static Op take(int quantity) {
+        return Op.take(Op.Kind.ADD, "stock", quantity);
+    }
+
+    private static Write stock(long left) {
+        return Write.newBuilder().setKey("stock").setInt(left).build();
+    }
+
+    private static Write order(String booking, String key) {
+        return Write.newBuilder()
+                .setKey(key)
+                .setBytes(ByteString.copyFrom(Values.of(booking, key, 20)))
+                .build();
+    }
+
+    private static Outcome committed(String id, long revision) {
+        var part = PartOutcome.newBuilder().setCollection("c").setState(PartOutcome.State.LANDED);
+        return new Outcome.Committed(id, List.of(part.setRevision(revision).build()));
+    }
+
+    private static Outcome refused(String id, Reason reason, String key) {
+        var part = PartOutcome.newBuilder().setCollection("c").setReason(reason).setKey(key);
+        return new Outcome.Lost(id, List.of(part.build()), reason, false, "", "");
+    }
+}

@@ -1,0 +1,116 @@
+package io.landfall.bench.traffic;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.within;
+
+import io.landfall.bench.traffic.Line.Booking;
+import io.landfall.bench.traffic.Line.Part;
+import io.landfall.bench.traffic.Tidewell.Heat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TrafficTest {
+    @Test
+    void tidewellHasTheShapeOfTheJob() {
+        List<Booking> bookings = tidewell(new Heat.Fixed());
+        assertThat(bookings.getLast().at()).isCloseTo(50, within(1.0));
+        for (int size = 2; size <= 6; size++) {
+            int wanted = size;
+            assertThat(share(bookings, booking -> booking.parts().size() == wanted))
+                    .isCloseTo(0.2, within(0.01));
+        }
+        assertThat(share(bookings, booking -> touches(booking, "capacity-00[012]")))
+                .isCloseTo(0.4, within(0.01));
+        assertThat(bookings)
+                .allMatch(booking -> booking.hot() == touches(booking, "capacity-00[012]"))
+                .allMatch(booking -> booking.parts().stream()
+                                .map(Part::collection)
+                                .distinct()
+                                .count()
+                        == booking.parts().size());
+        // 1 / (the sum of k ^ -0.6 for k up to 20,000)
+        assertThat(share(
+                        bookings,
+                        booking -> booking.parts().get(1).ops().getFirst().key().equals("lane/0")))
+                .isCloseTo(0.0077, within(0.0015));
+    }
+
+    @Test
+    void hotPartsPutsTwoFifthsOfAllPartsOnThreeCollections() {
+        List<Part> parts = tidewell(new Heat.ThreeCollections()).stream()
+                .flatMap(booking -> booking.parts().stream())
+                .toList();
+        assertThat(share(parts, part -> part.collection().matches("(orders|capacity|invoices)-000")))
+                .isCloseTo(0.4, within(0.01));
+    }
+
+    @Test
+    void theHotSetMoves() {
+        List<Booking> later = tidewell(new Heat.Moving(10)).stream()
+                .filter(booking -> booking.at() > 10 && booking.at() < 20)
+                .toList();
+        assertThat(share(later, booking -> touches(booking, "capacity-00[345]")))
+                .isCloseTo(0.4, within(0.02));
+    }
+
+    @Test
+    void readsEveryKindOfLineFromAGzippedTrace(@TempDir Path dir) throws IOException {
+        Path file = dir.resolve("t.jsonl.gz");
+        try (var out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write("""
+                {"trace": 1, "name": "example", "collections": ["c"], "later": {"x": [1]}}
+                {"load": "c", "key": "n", "int": 5}
+                {"load": "c", "key": "b", "bytes": 120}
+                {"parts": {"c": [{"key": "n", "op": "add", "delta": -2, "min": 0}, {"op": "insert", "key": "o", "bytes": 9}]}, "id": "b-1", "at": 1}
+                {"at": 1.5, "get": {"c": ["o"]}}
+                """.getBytes(UTF_8));
+        }
+        try (Trace trace = new Trace(file)) {
+            List<Workload.Load> loads = new ArrayList<>();
+            trace.forEachLoad(loads::add);
+            assertThat(loads)
+                    .containsExactly(new Workload.Load("c", "n", true, 5), new Workload.Load("c", "b", false, 120));
+            Part part = new Part("c", List.of(Op.take(Op.Kind.ADD, "n", 2), Op.insert("o", 9)));
+            assertThat(trace.next()).isEqualTo(new Booking(1, "b-1", List.of(part), false));
+            assertThat(trace.next()).isEqualTo(new Line.Get(1.5, Map.of("c", List.of("o"))));
+            assertThat(trace.next()).isNull();
+        }
+    }
+
+    @Test
+    void aMalformedTraceSaysWhichLine(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("t.jsonl"), """
+            {"trace": 1, "collections": ["c"]}
+            {"at": 0, "id": "b", "parts": {"c": [{"op": "swap", "key": "k"}]}}
+            """);
+        try (Trace trace = new Trace(file)) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> trace.forEachLoad(_ -> {}))
+                    .withMessageContainingAll("line 2", "swap");
+        }
+    }
+
+    private static List<Booking> tidewell(Heat heat) {
+        Tidewell tidewell = new Tidewell(new Arrivals(1_000, 1), 300, heat, Op.Kind.RMW);
+        return Stream.generate(tidewell::next).limit(50_000).toList();
+    }
+
+    private static boolean touches(Booking booking, String collections) {
+        return booking.parts().stream().anyMatch(part -> part.collection().matches(collections));
+    }
+
+    private static <T> double share(List<T> all, Predicate<T> some) {
+        return all.stream().filter(some).count() / (double) all.size();
+    }
+}

@@ -1,0 +1,297 @@
+package io.landfall.client;
+
+import static io.landfall.api.Outcome.Kind.COMMITTED;
+import static io.landfall.api.Outcome.Kind.LOST;
+import static io.landfall.api.Outcome.Kind.PARTIAL;
+import static io.landfall.api.Outcome.Kind.PENDING;
+import static io.landfall.client.ScriptedNode.failure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.grpc.Status.Code;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Check;
+import io.landfall.api.Entry;
+import io.landfall.api.PartOutcome;
+import io.landfall.api.ReadResponse;
+import io.landfall.api.Reason;
+import io.landfall.api.Transaction;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LandfallTest {
+    private static final Transaction BOOKING = new Draft().add("c", "k", 1).build("b");
+
+    private final List<ScriptedNode> nodes = new ArrayList<>();
+    private final List<Landfall> clients = new ArrayList<>();
+
+    @AfterEach
+    void close() {
+        clients.forEach(Landfall::close);
+        nodes.forEach(ScriptedNode::close);
+    }
+
+    @Test
+    void resendsTheIdenticalTransactionUntilItsOutcomeIsFinal() {
+        answer(
+                failure(Code.UNAVAILABLE),
+                outcome("b", PENDING),
+                failure(Code.RESOURCE_EXHAUSTED),
+                outcome("b", COMMITTED));
+        assertThat(connect().submit(BOOKING)).isInstanceOf(Outcome.Committed.class);
+        assertThat(calls()).map(Call::getSubmit).hasSize(4).containsOnly(BOOKING);
+    }
+
+    @Test
+    void waitsAsLongAsAnOverloadedNodeSays() {
+        Answer.Builder overloaded = failure(Code.RESOURCE_EXHAUSTED);
+        overloaded.getFailureBuilder().setRetryAfterMillis(700);
+        List<Long> arrivals = new ArrayList<>();
+        node(call -> {
+            arrivals.add(System.nanoTime());
+            return arrivals.size() == 1 ? overloaded : outcome("b", COMMITTED);
+        });
+        connect().submit(BOOKING);
+        assertThat(Duration.ofNanos(arrivals.get(1) - arrivals.get(0))).isGreaterThanOrEqualTo(Duration.ofMillis(700));
+    }
+
+    @Test
+    void overloadIsAnErrorOnlyIfNoCopyCanHaveArrived() {
+        answer(
+                failure(Code.RESOURCE_EXHAUSTED),
+                failure(Code.UNAVAILABLE),
+                failure(Code.RESOURCE_EXHAUSTED),
+                outcome("b", COMMITTED));
+        Landfall landfall = connect(Settings.defaults().withWaitOutOverload(false));
+        assertThatExceptionOfType(LandfallException.class).isThrownBy(() -> landfall.submit(BOOKING));
+        assertThat(landfall.submit(BOOKING)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void anUnknownResultIsPendingAndLeadsToNoNewAttempt() {
+        node(call -> call.hasRead() ? read(call) : failure(Code.UNAVAILABLE));
+        Landfall landfall = connect();
+        landfall.read("c", "k");
+        Outcome outcome = landfall.withDeadline(Duration.ofSeconds(1)).transact("b", LandfallTest::increment);
+        assertThat(outcome).isInstanceOf(Outcome.Pending.class);
+        assertThat(submitted()).doesNotContain("b~2");
+    }
+
+    @Test
+    void closingLeavesOpenTransactionsPending() {
+        node(call -> outcome("b", PENDING));
+        Landfall landfall = connect();
+        var open = landfall.async().withDeadline(Duration.ofHours(1)).submit(BOOKING);
+        landfall.close();
+        assertThat(open.join()).isInstanceOf(Outcome.Pending.class);
+    }
+
+    @Test
+    void aNodeThatFallsSilentIsLeftAndThenAvoided() {
+        AtomicBoolean first = new AtomicBoolean(true);
+        for (int i = 0; i < 2; i++) {
+            int self = i;
+            node(call -> {
+                nodes.get(self).silent |= first.getAndSet(false);
+                return outcome("b", COMMITTED);
+            });
+        }
+        Landfall landfall = connect();
+        assertThat(landfall.submit(BOOKING)).isInstanceOf(Outcome.Committed.class);
+        ScriptedNode silent = nodes.get(nodes.get(0).silent ? 0 : 1);
+        // Only a call sent before the node counts as down can still go there, and it comes back once it does.
+        while (submitsTo(silent, landfall) > 0) {
+            assertThat(silent.calls).hasSizeLessThan(10);
+        }
+        silent.silent = false;
+        while (submitsTo(silent, landfall) == 0) {
+            Thread.onSpinWait();
+        }
+    }
+
+    private static int submitsTo(ScriptedNode node, Landfall landfall) {
+        int before = node.calls.size();
+        for (int i = 0; i < 50; i++) {
+            landfall.submit(BOOKING);
+        }
+        return node.calls.size() - before;
+    }
+
+    @Test
+    void aRetryableLossLeadsToANewAttemptOfTheSameAge() {
+        answer(loss("b", Reason.STALE, true), loss("b~2", Reason.BUSY, true), outcome("b~3", COMMITTED));
+        assertThat(connect().transact("b", LandfallTest::increment).id()).isEqualTo("b~3");
+        assertThat(submitted()).containsExactly("b", "b~2", "b~3");
+        assertThat(calls())
+                .map(call -> call.hasRead()
+                        ? call.getRead().getTurn().getSinceMicros()
+                        : call.getSubmit().getSinceMicros())
+                .hasSize(6)
+                .doesNotContain(0L)
+                .containsOnly(calls().get(1).getSubmit().getSinceMicros());
+        assertThat(calls().get(1).getSubmit().getParts(0).getChecksList())
+                .containsExactly(Check.newBuilder().setKey("k").setRevision(7).build());
+    }
+
+    @Test
+    void theNaiveDesignIsOnlySettings() {
+        answer(outcome("b", COMMITTED));
+        connect(Settings.defaults()
+                        .withChecks(Settings.Checks.WHOLE_COLLECTION)
+                        .withHold(Duration.ZERO)
+                        .withTurns(Settings.Turns.NEVER))
+                .transact("b", LandfallTest::increment);
+        assertThat(calls().get(0).getRead().hasTurn()).isFalse();
+        Transaction sent = calls().get(1).getSubmit();
+        assertThat(sent.hasHold()).isTrue();
+        assertThat(sent.getParts(0).getRevision()).isEqualTo(9);
+        assertThat(sent.getParts(0).getChecksList()).isEmpty();
+    }
+
+    @Test
+    void neitherAPartialNorAFinalLossIsTriedAgain() {
+        answer(outcome("a", PARTIAL), loss("b", Reason.OUT_OF_BOUNDS, false));
+        Landfall landfall = connect();
+        assertThat(landfall.transact("a", LandfallTest::increment)).isInstanceOf(Outcome.Partial.class);
+        assertThat(landfall.transact("b", LandfallTest::increment)).isInstanceOf(Outcome.Lost.class);
+        assertThat(submitted()).containsExactly("a", "b");
+    }
+
+    @Test
+    void anInsertOfAKeyThatWasNotReadIsRefusedForGood() {
+        Answer.Builder exists = loss("b", Reason.EXISTS, true);
+        exists.getOutcomeBuilder()
+                .addParts(
+                        PartOutcome.newBuilder().setCollection("c").setKey("k").setReason(Reason.EXISTS));
+        answer(exists, failure(Code.NOT_FOUND), loss("b~2", Reason.RESOLVED, true));
+        Outcome.Lost loss = (Outcome.Lost) connect().transact("b", tx -> tx.insert("c", "k", 1));
+        assertThat(loss.reason()).isEqualTo(Reason.EXISTS);
+        assertThat(loss.retryable()).isFalse();
+        assertThat(submitted()).containsExactly("b");
+    }
+
+    @Test
+    void followsAnEarlierCallsAttemptsToTheOneThatLanded() {
+        answer(taken(loss("b", Reason.STALE, true)), taken(outcome("b~2", PENDING)), outcome("b~2", COMMITTED));
+        assertThat(connect().transact("b", LandfallTest::increment)).isEqualTo(new Outcome.Committed("b~2", List.of()));
+        assertThat(submitted()).containsExactly("b", "b~2");
+    }
+
+    @Test
+    void reportsTheOtherAttemptIfThatOneLanded() {
+        Answer.Builder other = loss("b", Reason.OTHER_ATTEMPT, false);
+        other.getOutcomeBuilder().setOtherAttempt("b~5");
+        answer(other, outcome("b~5", COMMITTED));
+        assertThat(connect().transact("b", LandfallTest::increment)).isEqualTo(new Outcome.Committed("b~5", List.of()));
+        assertThat(calls()).map(call -> call.getResolve().getId()).contains("b~5");
+    }
+
+    @Test
+    void givingUpReportsAnEarlierSubmitThatWasStillOnItsWay() {
+        answer(loss("b", Reason.RESOLVED, true), failure(Code.NOT_FOUND), outcome("b~2", COMMITTED));
+        assertThat(connect().transact("b", LandfallTest::soldOut)).isEqualTo(new Outcome.Committed("b~2", List.of()));
+    }
+
+    @Test
+    void givingUpReleasesTurnsAndShutsOutLateAttempts() {
+        answer(failure(Code.NOT_FOUND), loss("b", Reason.RESOLVED, true));
+        Outcome.Lost loss = (Outcome.Lost) connect().transact("b", LandfallTest::soldOut);
+        assertThat(loss.gaveUp()).isTrue();
+        assertThat(loss.message()).isEqualTo("sold out");
+        assertThat(submitted()).isEmpty();
+        assertThat(calls())
+                .anyMatch(call -> call.getRead().getTurn().getRelease())
+                .anyMatch(Call::hasResolve);
+    }
+
+    @Test
+    void readsRepeatAndSeeTheFunctionsOwnWrites() {
+        answer(outcome("b", COMMITTED));
+        connect().transact("b", tx -> {
+            assertThat(tx.readInt("c", "k")).isEqualTo(40);
+            tx.add("c", "k", 2).put("c", "new", "text");
+            assertThat(tx.readInt("c", "k")).isEqualTo(42);
+            assertThat(tx.readText("c", "new")).contains("text");
+            tx.delete("c", "k");
+            assertThat(tx.exists("c", "k")).isFalse();
+        });
+        assertThat(calls()).filteredOn(Call::hasRead).hasSize(1);
+    }
+
+    private static void increment(Tx tx) {
+        tx.put("c", "k", tx.readInt("c", "k") + 1);
+    }
+
+    private static void soldOut(Tx tx) {
+        tx.readInt("c", "k");
+        tx.giveUp("sold out");
+    }
+
+    /** One node that serves every read, and gives these answers in turn to the other calls. */
+    private void answer(Answer.Builder... answers) {
+        Queue<Answer.Builder> script = new ArrayDeque<>(List.of(answers));
+        node(call -> call.hasRead() ? read(call) : script.isEmpty() ? failure(Code.INVALID_ARGUMENT) : script.remove());
+    }
+
+    private void node(Function<Call, Answer.Builder> script) {
+        nodes.add(new ScriptedNode(script));
+    }
+
+    private Landfall connect() {
+        return connect(Settings.defaults());
+    }
+
+    private Landfall connect(Settings settings) {
+        Landfall client =
+                Landfall.connect(nodes.stream().map(ScriptedNode::address).toList(), settings);
+        clients.add(client);
+        return client;
+    }
+
+    private List<Call> calls() {
+        return nodes.get(0).calls;
+    }
+
+    private List<String> submitted() {
+        return calls().stream()
+                .filter(Call::hasSubmit)
+                .map(call -> call.getSubmit().getId())
+                .toList();
+    }
+
+    private static Answer.Builder read(Call call) {
+        Entry.Builder entry = Entry.newBuilder()
+                .setKey(call.getRead().getKeys(0))
+                .setRevision(7)
+                .setInt(40);
+        return Answer.newBuilder()
+                .setRead(ReadResponse.newBuilder().setRevision(9).addEntries(entry));
+    }
+
+    private static Answer.Builder outcome(String id, io.landfall.api.Outcome.Kind kind) {
+        return Answer.newBuilder()
+                .setOutcome(io.landfall.api.Outcome.newBuilder().setId(id).setOutcome(kind));
+    }
+
+    private static Answer.Builder loss(String id, Reason reason, boolean retryable) {
+        Answer.Builder answer = outcome(id, LOST);
+        answer.getOutcomeBuilder().setReason(reason).setRetryable(retryable);
+        return answer;
+    }
+
+    private static Answer.Builder taken(Answer.Builder first) {
+        Answer.Builder answer = failure(Code.ALREADY_EXISTS);
+        answer.getFailureBuilder().setFirst(first.getOutcome());
+        return answer;
+    }
+}

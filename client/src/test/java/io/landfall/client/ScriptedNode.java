@@ -1,0 +1,84 @@
+package io.landfall.client;
+
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.landfall.api.Answer;
+import io.landfall.api.Answers;
+import io.landfall.api.Call;
+import io.landfall.api.Calls;
+import io.landfall.api.Failure;
+import io.landfall.api.LandfallGrpc;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+
+/** Answers as a test says, to reach what a real cluster does only by chance. Real ones are in system-tests. */
+final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCloseable {
+    /** Without pings. */
+    final List<Call> calls = new CopyOnWriteArrayList<>();
+
+    volatile boolean silent;
+
+    private final Function<Call, Answer.Builder> script;
+    private final Server server;
+
+    ScriptedNode(Function<Call, Answer.Builder> script) {
+        this.script = script;
+        try {
+            server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .addService(this)
+                    .build()
+                    .start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    String address() {
+        return "localhost:" + server.getPort();
+    }
+
+    static Answer.Builder failure(Status.Code code) {
+        return Answer.newBuilder().setFailure(Failure.newBuilder().setCode(code.value()));
+    }
+
+    @Override
+    public StreamObserver<Calls> session(StreamObserver<Answers> answers) {
+        return new StreamObserver<>() {
+            @Override
+            public void onNext(Calls message) {
+                for (Call call : message.getCallsList()) {
+                    boolean isPing = call.getRequestCase() == Call.RequestCase.REQUEST_NOT_SET;
+                    if (!isPing) {
+                        calls.add(call);
+                    }
+                    Answer.Builder answer = isPing ? failure(Status.Code.INVALID_ARGUMENT) : script.apply(call);
+                    if (!silent) {
+                        answers.onNext(Answers.newBuilder()
+                                .addAnswers(answer.setTag(call.getTag()))
+                                .build());
+                    }
+                }
+            }
+
+            @Override
+            public void onError(Throwable broken) {}
+
+            @Override
+            public void onCompleted() {
+                answers.onCompleted();
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        server.shutdownNow();
+    }
+}

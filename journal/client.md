@@ -1,0 +1,19 @@
+# The Java client
+
+These were decided by reasoning, not by measuring rivals.
+
+**One stream for each node, owned by one thread.** A booking is about three calls, and the client shares a machine with
+the servers. Calls go into a queue; the event loop that runs the socket packs all that wait into one message, and one
+sweep every 100 ms serves all deadlines. Nothing is locked, and no call has a timer unless it must be tried again.
+
+**Silence is not slowness.** A call may rightly take seconds, so a stream that has been quiet for 300 ms is pinged with
+an empty call, which a node refuses without asking anyone. After 1.2 s without any answer its calls move, but only if
+another node is answering: when the whole machine is slow, sending everything again would make it slower.
+
+**Giving up needs the ledger.** A function that finds "sold out" after a crash may be looking at its own earlier
+booking. So before `transact` reports a loss that the ledger did not decide, it follows the name's earlier attempts.
+A lookup alone is not enough, because the dead application's last submit may still be on its way. A resolve alone is
+not enough, because its answer is the same whether this call or an earlier one shut the attempt out, and the earlier
+one may have gone on. It takes both, so a refusal by the function costs one lookup and one ledger write.
+
+**A pending submit is sent again, not looked up,** because it may never have reached the ledger.
