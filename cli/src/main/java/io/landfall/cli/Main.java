@@ -3,6 +3,7 @@ package io.landfall.cli;
 import io.grpc.StatusRuntimeException;
 import io.landfall.bench.BenchCommand;
 import io.landfall.checker.CheckCommand;
+import io.landfall.server.process.NodeCommand;
 import io.landfall.torture.TortureCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +24,7 @@ import picocli.CommandLine.ScopeType;
         footer = "%nNew here? Try ./landfall demo. To run the tests: ./landfall test",
         subcommands = {
             ClusterCommand.class,
+            NodeCommand.class,
             InitCommand.class,
             StatusCommand.class,
             BenchCommand.class,

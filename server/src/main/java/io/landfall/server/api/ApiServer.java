@@ -71,9 +71,9 @@ public final class ApiServer implements AutoCloseable {
         health.setStatus(LandfallGrpc.SERVICE_NAME, status);
     }
 
+    /// Does not wait.
     @Override
     public void close() {
-        server.close();
-        var _ = workers.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        var _ = server.stop().thenRun(workers::shutdownGracefully);
     }
 }

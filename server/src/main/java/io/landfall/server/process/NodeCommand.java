@@ -1,0 +1,112 @@
+package io.landfall.server.process;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import io.landfall.api.NodeInfo;
+import io.landfall.replication.loop.Halt;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", sortOptions = false, description = "Runs one node in the foreground.")
+public final class NodeCommand implements Callable<Integer> {
+    private static final int PEER_PORT_OFFSET = 100;
+    private static final int MOST_LOOPS = 64;
+
+    @Option(names = "--data", required = true, paramLabel = "D", description = "The folder for all that it keeps.")
+    Path data = Path.of("");
+
+    @Option(names = "--api", paramLabel = "HOST:PORT", description = "Where clients reach it (${DEFAULT-VALUE}).")
+    String api = "127.0.0.1:7400";
+
+    @Option(names = "--peer", paramLabel = "HOST:PORT", description = "Where nodes reach it (the API's port + 100).")
+    @Nullable
+    String peer;
+
+    @Option(names = "--listen", paramLabel = "HOST", description = "Binds both ports here instead, such as 0.0.0.0.")
+    @Nullable
+    String listen;
+
+    @Option(names = "--zone", paramLabel = "Z", description = "Groups are spread over zones.")
+    String zone = "";
+
+    @Option(names = "--cluster-id", paramLabel = "ID", description = "Refuses to be a node of any other cluster.")
+    @Nullable
+    String clusterId;
+
+    @Option(names = "--loops", paramLabel = "N", description = "Event loops (half the cores, from 1 to 4).")
+    int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+    @Mixin
+    SettingsOptions settings = new SettingsOptions();
+
+    @Option(names = "--test-faults", description = "Lets any client inject faults. Never use it in production.")
+    boolean testFaults;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        NodeProcess.Options options = options();
+        configureLibraries();
+        Thread.setDefaultUncaughtExceptionHandler((thread, thrown) -> {
+            throw Halt.because("its thread " + thread.getName() + " failed. This is a bug; restart the node", thrown);
+        });
+        NodeProcess process = NodeProcess.start(options);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            process.stepDown();
+            // An ordinary exit would run RocksDB's destructors under its running threads.
+            Runtime.getRuntime().halt(0);
+        }));
+        Thread.sleep(Long.MAX_VALUE);
+        return 0;
+    }
+
+    NodeProcess.Options options() {
+        HostAndPort clients = address("--api", api);
+        String peers = peer != null
+                ? peer
+                : api.substring(0, api.lastIndexOf(':') + 1) + (clients.getPort() + PEER_PORT_OFFSET);
+        if (address("--peer", peers).equals(clients)) {
+            throw new CannotStart("--api and --peer are both %s: give each its own port", api);
+        }
+        if (!Charter.isZone(zone)) {
+            throw new CannotStart("--zone takes at most 64 letters, digits, '.', '_' or '-'");
+        }
+        if (loops < 1 || loops > MOST_LOOPS) {
+            throw new CannotStart("--loops must be from 1 to %d", MOST_LOOPS);
+        }
+        NodeInfo self =
+                NodeInfo.newBuilder().setApi(api).setPeer(peers).setZone(zone).build();
+        return new NodeProcess.Options(data, self, listen, clusterId, loops, testFaults, settings.toSettings());
+    }
+
+    private static HostAndPort address(String option, String text) {
+        if (!Charter.isAddress(text)) {
+            throw new CannotStart("%s must be HOST:PORT with a port from 1 to 65535, not %s", option, text);
+        }
+        HostAndPort address = HostAndPort.fromString(text);
+        if (InetAddresses.isInetAddress(address.getHost())
+                && InetAddresses.forString(address.getHost()).isAnyLocalAddress()) {
+            throw new CannotStart(
+                    "nobody can connect to %s: give %s a name that others can reach, and add --listen %s",
+                    text, option, address.getHost());
+        }
+        return address;
+    }
+
+    /// Read when the libraries load. An operator's own `-D` wins.
+    private static void configureLibraries() {
+        var properties = System.getProperties();
+        properties.putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
+        properties.putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+        properties.putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
+        properties.putIfAbsent("org.slf4j.simpleLogger.showThreadName", "false");
+        properties.putIfAbsent("org.slf4j.simpleLogger.log.com.linecorp.armeria", "error");
+        properties.putIfAbsent("com.linecorp.armeria.numCommonWorkers", "1");
+        // Skips unpacking a native TLS library.
+        properties.putIfAbsent("com.linecorp.armeria.tlsEngineType", "JDK");
+    }
+}

@@ -1,0 +1,268 @@
+package io.landfall.server.process;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import io.grpc.Status;
+import io.landfall.api.Faults;
+import io.landfall.api.FormRequest;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.NodeStatus;
+import io.landfall.replication.log.FileSharedLog;
+import io.landfall.replication.loop.Halt;
+import io.landfall.replication.loop.NettyLoops;
+import io.landfall.replication.net.LinkFaults;
+import io.landfall.replication.net.NettyNetwork;
+import io.landfall.server.Front;
+import io.landfall.server.Identity;
+import io.landfall.server.Node;
+import io.landfall.server.NodeSettings;
+import io.landfall.server.Platform;
+import io.landfall.server.Refusal;
+import io.landfall.server.api.ApiServer;
+import io.landfall.server.api.Host;
+import io.landfall.storage.RocksStore;
+import io.landfall.storage.Store;
+import io.landfall.storage.StoreFailure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Gives a [Node] real threads, sockets and a disk, as soon as it is known which node this is.
+///
+/// Nothing is ever closed: every way of stopping is a crash, so recovery is the path that is always tested.
+final class NodeProcess implements Host {
+    /// @param self the addresses that others use, and the zone
+    /// @param listenHost where to bind, if not at those addresses
+    record Options(
+            Path data,
+            NodeInfo self,
+            @Nullable String listenHost,
+            @Nullable String expectedCluster,
+            int loops,
+            boolean testFaults,
+            NodeSettings settings) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    private static final Duration STEP_DOWN_LIMIT = Duration.ofSeconds(3);
+
+    private final Options options;
+    private final DataFolder folder;
+    private final Membership membership;
+    private final NettyLoops loops;
+    private final NettyNetwork network;
+    private final CompletableFuture<Front> node = new CompletableFuture<>();
+    private final AtomicBoolean refusedInvitation = new AtomicBoolean();
+
+    private NodeProcess(Options options, DataFolder folder, Membership membership) throws IOException {
+        this.options = options;
+        this.folder = folder;
+        this.membership = membership;
+        this.loops = new NettyLoops(options.loops());
+        String peer = options.self().getPeer();
+        this.network = NettyNetwork.bind(loops, peer, bindAddress(peer).toString(), this::invited);
+    }
+
+    /// Returns once both ports are open.
+    static NodeProcess start(Options options) throws IOException {
+        Membership membership = new Membership(options.self(), options.expectedCluster());
+        DataFolder folder;
+        Optional<Identity> stored;
+        try {
+            folder = DataFolder.lock(options.data());
+            stored = folder.readIdentity();
+        } catch (IOException e) {
+            throw new CannotStart("%s", explain(options.data(), e));
+        }
+        stored.ifPresent(identity -> membership.resume(identity, folder));
+        NodeProcess process = new NodeProcess(options, folder, membership);
+        var _ = membership
+                .identity()
+                .thenAcceptAsync(
+                        identity -> process.become(identity, stored.isEmpty()),
+                        task -> Thread.ofPlatform().name("start").start(task));
+        process.serveApi();
+        if (!membership.identity().isDone()) {
+            LOG.info(
+                    "This node is empty, and listens at {}. It waits for `landfall init`, or for its peers.",
+                    options.self().getApi());
+        }
+        return process;
+    }
+
+    private void serveApi() {
+        HostAndPort at = bindAddress(options.self().getApi());
+        InetSocketAddress address = new InetSocketAddress(at.getHost(), at.getPort());
+        if (address.isUnresolved()) {
+            throw new CannotStart("the host %s is unknown: check --api and --listen", at.getHost());
+        }
+        try {
+            var _ = ApiServer.start(address, options.loops() / 2 + 1, this);
+        } catch (IOException e) {
+            throw new CannotStart(
+                    "cannot listen for clients at %s (%s): stop what is using it, or choose another --api address",
+                    at, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private HostAndPort bindAddress(String advertised) {
+        HostAndPort address = HostAndPort.fromString(advertised);
+        String host = options.listenHost();
+        return host == null ? address : HostAndPort.fromParts(host, address.getPort());
+    }
+
+    private void invited(String cluster, int id, byte[] introduction) {
+        try {
+            membership.invited(cluster, id, introduction);
+        } catch (Refusal e) {
+            if (!refusedInvitation.getAndSet(true)) {
+                LOG.warn("Refused a peer's invitation to be node {}: {}", id, e.getMessage());
+            }
+        }
+    }
+
+    private void become(Identity identity, boolean isNew) {
+        try {
+            if (isNew) {
+                folder.writeIdentity(identity);
+            }
+            Store store = openStore();
+            Platform platform = new Platform(
+                    loops.loops(),
+                    network,
+                    FileSharedLog.open(folder.log(), identity.cluster(), identity.node()),
+                    store,
+                    () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+                    new SecureRandom());
+            network.identify(
+                    identity.cluster(), identity.node(), Charter.of(identity).encode());
+            node.complete(Node.start(identity, platform, options.settings()));
+            LOG.info(
+                    "This is node {} of cluster {}, at {}.",
+                    identity.node(),
+                    identity.cluster(),
+                    options.self().getApi());
+        } catch (StoreFailure e) {
+            stop(e);
+        } catch (IOException | UncheckedIOException e) {
+            throw Halt.because(explain(folder.root(), e), null);
+        } catch (RuntimeException | Error e) {
+            throw Halt.because("it failed to start: " + e.getMessage(), e);
+        }
+    }
+
+    private Store openStore() throws IOException {
+        try {
+            return openStoreOnce();
+        } catch (StoreFailure e) {
+            if (e.kind() != StoreFailure.Kind.DAMAGED) {
+                throw e;
+            }
+            LOG.warn("Starting with an empty disk, because {}", e.getMessage());
+            folder.markDamaged();
+            return openStoreOnce();
+        }
+    }
+
+    private Store openStoreOnce() throws IOException {
+        folder.setAsideIfDamaged();
+        folder.makeParts();
+        return RocksStore.open(folder.state(), this::stop);
+    }
+
+    private void stop(StoreFailure failure) {
+        String reason = String.valueOf(failure.getMessage());
+        if (failure.kind() == StoreFailure.Kind.DAMAGED) {
+            try {
+                folder.markDamaged();
+                reason += ". Start it again, and it will copy its data from its peers";
+            } catch (IOException e) {
+                reason += ". Start it again with an empty data folder";
+            }
+        }
+        throw Halt.because(reason, failure.getCause());
+    }
+
+    private static String explain(Path data, Exception e) {
+        Throwable cause = Throwables.getRootCause(e);
+        return cause.toString().contains("No space left")
+                ? "the disk is full: free some space for " + data + ", and start the node again"
+                : "cannot use the data folder " + data + " (" + cause + "): check its disk and permissions";
+    }
+
+    /// Hands over what it leads, so that a planned stop costs no election.
+    void stepDown() {
+        if (node.isDone()) {
+            node.join()
+                    .stepDown()
+                    .completeOnTimeout(null, STEP_DOWN_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    @Override
+    public Front front() {
+        if (node.isDone()) {
+            return node.join();
+        }
+        throw new Refusal(
+                Status.Code.UNAVAILABLE,
+                membership.identity().isDone()
+                        ? "this node is starting: send the same call again, or ask another node"
+                        : "this node belongs to no cluster yet: ask another node, or form one with `landfall init`");
+    }
+
+    /// A node that is starting answers once it has. It must not look empty, or someone might form a cluster of it.
+    @Override
+    public CompletableFuture<NodeStatus> status(boolean withGroups) {
+        CompletableFuture<NodeStatus> status = membership.identity().isDone()
+                ? node.thenCompose(front -> front.status(withGroups))
+                : CompletableFuture.completedFuture(
+                        NodeStatus.newBuilder().setState(NodeStatus.State.EMPTY).build());
+        long cpuMillis = ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .map(Duration::toMillis)
+                .orElse(0L);
+        return status.thenApply(found -> found.toBuilder()
+                .setSelf(options.self().toBuilder()
+                        .setId(found.getSelf().getId())
+                        .setRetired(found.getSelf().getRetired()))
+                .setCpuMillis(cpuMillis)
+                .build());
+    }
+
+    @Override
+    public CompletableFuture<Void> form(FormRequest request) {
+        membership.form(request);
+        return node.thenRun(() -> {});
+    }
+
+    @Override
+    public void setFaults(Faults faults) {
+        if (!options.testFaults()) {
+            throw new Refusal(Status.Code.PERMISSION_DENIED, "faults are for tests: start the node with --test-faults");
+        }
+        Map<Integer, LinkFaults.Fault> links = new HashMap<>();
+        for (Faults.Link link : faults.getLinksList()) {
+            Duration delay = Duration.ofMillis(Integer.toUnsignedLong(link.getDelayMillis()));
+            links.put(link.getNode(), new LinkFaults.Fault(link.getCut(), delay));
+        }
+        Front front = front();
+        network.faults().set(links);
+        front.setFaults(faults);
+    }
+}

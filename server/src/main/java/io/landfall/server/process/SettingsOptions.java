@@ -1,0 +1,90 @@
+package io.landfall.server.process;
+
+import io.landfall.core.group.Settings;
+import io.landfall.replication.RaftSettings;
+import io.landfall.server.NodeSettings;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/// [NodeSettings] as options of `landfall node`. The hidden ones are for experiments and tests.
+final class SettingsOptions {
+    private static final NodeSettings USUAL = NodeSettings.defaults();
+    private static final int MIB_SHIFT = 20;
+
+    @Option(
+            names = "--max-timeout",
+            paramLabel = "S",
+            description = "The longest timeout that a transaction may ask for (${DEFAULT-VALUE} seconds).")
+    long maxTimeoutSeconds = USUAL.maxTimeout().toSeconds();
+
+    @Option(
+            names = "--max-hold",
+            paramLabel = "S",
+            description = "The longest hold that a transaction may ask for (${DEFAULT-VALUE} seconds).")
+    long maxHoldSeconds = USUAL.maxHold().toSeconds();
+
+    @Option(
+            names = "--heartbeat",
+            paramLabel = "MS",
+            description = "Five missed heartbeats start an election (${DEFAULT-VALUE} ms). The same on all nodes.")
+    long heartbeatMillis = USUAL.raft().heartbeat().toMillis();
+
+    @Option(
+            names = "--kept-log",
+            paramLabel = "MIB",
+            description = "Log kept on disk for members that fall behind (${DEFAULT-VALUE} MiB).")
+    long keptLogMiB = USUAL.raft().keptLogBytes() >> MIB_SHIFT;
+
+    @Option(
+            names = "--copy-rate",
+            paramLabel = "MIB",
+            description = "The most state sent each second to members that need a copy (${DEFAULT-VALUE} MiB).")
+    long copyMiBPerSecond = USUAL.raft().copyBytesPerSecond() >> MIB_SHIFT;
+
+    @Option(names = "--tiny-log", hidden = true, description = "Flushes, trims and copies after very little work.")
+    boolean tinyLog;
+
+    @Option(names = "--pace-micros", hidden = true)
+    long paceMicros = USUAL.protocol().pace().toNanos() / 1000;
+
+    @Option(names = "--full-round", hidden = true)
+    int fullRound = USUAL.protocol().fullRound();
+
+    @Option(names = "--turn-millis", hidden = true)
+    long turnMillis = USUAL.protocol().turn().toMillis();
+
+    @Option(names = "--patience-millis", hidden = true)
+    long patienceMillis = USUAL.protocol().patience().toMillis();
+
+    @Option(names = "--rivalry", hidden = true)
+    Settings.Rivalry rivalry = USUAL.protocol().rivalry();
+
+    NodeSettings toSettings() {
+        Settings protocol = new Settings(
+                Duration.ofNanos(1000 * within("--pace-micros", paceMicros, 0, 1_000_000)),
+                (int) within("--full-round", fullRound, 1, 1_000_000),
+                Duration.ofMillis(within("--turn-millis", turnMillis, 0, 60_000)),
+                Duration.ofMillis(within("--patience-millis", patienceMillis, 0, 60_000)),
+                rivalry);
+        RaftSettings sizes = tinyLog ? RaftSettings.tiny() : USUAL.raft();
+        RaftSettings raft = new RaftSettings(
+                Duration.ofMillis(within("--heartbeat", heartbeatMillis, 10, 60_000)),
+                sizes.heapLogBytes(),
+                sizes.heapLogEntries(),
+                sizes.checkpointBytes(),
+                tinyLog ? sizes.keptLogBytes() : within("--kept-log", keptLogMiB, 1, 1 << 20) << MIB_SHIFT,
+                within("--copy-rate", copyMiBPerSecond, 1, 1 << 20) << MIB_SHIFT);
+        return new NodeSettings(
+                protocol,
+                raft,
+                Duration.ofSeconds(within("--max-timeout", maxTimeoutSeconds, 1, 3600)),
+                Duration.ofSeconds(within("--max-hold", maxHoldSeconds, 1, 3600)));
+    }
+
+    private static long within(String option, long value, long least, long most) {
+        if (value < least || value > most) {
+            throw new CannotStart("%s must be from %d to %d", option, least, most);
+        }
+        return value;
+    }
+}
