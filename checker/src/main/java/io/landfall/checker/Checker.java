@@ -10,12 +10,16 @@ import java.util.TreeMap;
 
 /// Judges a history. It knows only the public API and what the documents promise.
 public final class Checker {
+    private static final int WORTH_MANY_THREADS = 100_000;
+
     private Checker() {}
 
     public static Report check(History history) {
         var facts = new Facts(history);
-        return new Report(
-                Promise.all().stream().map(promise -> judge(promise, facts)).toList(), figures(facts));
+        var promises = facts.operations().size() < WORTH_MANY_THREADS
+                ? Promise.all().stream()
+                : Promise.all().parallelStream();
+        return new Report(promises.map(promise -> judge(promise, facts)).toList(), figures(facts));
     }
 
     private static Verdict judge(Promise promise, Facts facts) {
