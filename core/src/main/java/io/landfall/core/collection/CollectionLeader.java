@@ -133,13 +133,14 @@ final class CollectionLeader implements Leader {
             host.mark(Mark.PEND_SHUT_OUT);
             parts.bar(part, Reason.INTERRUPTED, Bytes.EMPTY, false);
         }
-        part.holdStartNanos = host.nanoTime();
+        part.renew(step.question(), host.nanoTime());
         parts.tell(from, part.ticket, step.question(), part.standing);
     }
 
     private void restage(Address from, ToCollection.Step step, LivePart part) {
-        if (part.isStaged()) {
-            part.holdStartNanos = host.nanoTime();
+        boolean doneBefore = step.question() <= part.holdQuestion;
+        if (part.isStaged() || doneBefore) {
+            part.renew(step.question(), host.nanoTime());
             parts.tell(from, part.ticket, step.question(), part.standing);
         } else if (!part.isNew()) {
             askedBy(from, step, part);

@@ -33,9 +33,12 @@ final class LivePart extends Waiter {
     @Nullable
     Address asker;
 
-    int question;
+    long question;
 
     long holdStartNanos;
+    /// The last question that started the hold.
+    long holdQuestion;
+
     long lastContactNanos;
     long nextWoundNanos;
 
@@ -74,8 +77,17 @@ final class LivePart extends Waiter {
         needs.forEach(need -> need.slot.reserve(need));
         standing = Standing.STAGED;
         holdStartNanos = nowNanos;
+        holdQuestion = Math.max(holdQuestion, question);
         lastContactNanos = nowNanos;
         nextWoundNanos = nowNanos;
+    }
+
+    /// Only a new question renews the hold. Else a coordinator that hears no answer would keep the keys for ever.
+    void renew(long byQuestion, long nowNanos) {
+        if (byQuestion > holdQuestion) {
+            holdQuestion = byQuestion;
+            holdStartNanos = nowNanos;
+        }
     }
 
     void release() {

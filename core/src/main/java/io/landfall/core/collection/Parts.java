@@ -161,7 +161,7 @@ final class Parts {
         receipts(watermark.floor()).keySet().removeIf(watermark::covers);
     }
 
-    void tell(Address to, Ticket ticket, int question, Standing standing) {
+    void tell(Address to, Ticket ticket, long question, Standing standing) {
         rounds.answer(to, new ToLedger.Stands(ticket, host.group(), question, standing));
     }
 

@@ -12,10 +12,14 @@ final class Turn extends Waiter {
     /// The reads that are waiting for it.
     final List<Runnable> reads = new ArrayList<>(1);
 
+    /// However often the transaction reads, its turn ends by then.
+    final long lastChanceNanos;
+
     boolean whole;
     long expiresNanos;
 
-    Turn(Bytes name, long sinceMicros) {
+    Turn(Bytes name, long sinceMicros, long lastChanceNanos) {
         super(name, sinceMicros);
+        this.lastChanceNanos = lastChanceNanos;
     }
 }

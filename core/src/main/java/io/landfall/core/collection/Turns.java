@@ -31,7 +31,8 @@ final class Turns {
 
     /// Adds a read, whose slots are loaded, to its transaction's turn.
     Turn join(ToCollection.TakeTurn request, Runnable read) {
-        Turn turn = byName.computeIfAbsent(request.name(), name -> new Turn(name, request.sinceMicros()));
+        Turn turn = byName.computeIfAbsent(
+                request.name(), name -> new Turn(name, request.sinceMicros(), host.nanoTime() + LONGEST_WAIT_NANOS));
         request.read().keys().forEach(key -> turn.slots.add(cache.pin(key)));
         if (request.whole() && !turn.whole) {
             turn.whole = true;
@@ -50,13 +51,14 @@ final class Turns {
     }
 
     boolean hasWaitedEnough(Turn turn) {
-        return host.nanoTime() - turn.waitingSinceNanos >= LONGEST_WAIT_NANOS;
+        return host.nanoTime() - turn.lastChanceNanos >= 0;
     }
 
     /// Answers its reads, and starts its clock.
     void begin(Turn turn) {
         turn.waiting = false;
-        turn.expiresNanos = host.nanoTime() + turnNanos;
+        long now = host.nanoTime();
+        turn.expiresNanos = now + Math.min(turnNanos, turn.lastChanceNanos + turnNanos - now);
         turn.reads.forEach(Runnable::run);
         turn.reads.clear();
     }
@@ -73,7 +75,7 @@ final class Turns {
         long now = host.nanoTime();
         for (Iterator<Turn> turns = byName.values().iterator(); turns.hasNext(); ) {
             Turn turn = turns.next();
-            if (!turn.waiting && now - turn.expiresNanos >= 0) {
+            if (now - (turn.waiting ? turn.lastChanceNanos + turnNanos : turn.expiresNanos) >= 0) {
                 turns.remove();
                 release(turn);
                 host.mark(Mark.TURN_EXPIRED);

@@ -64,7 +64,7 @@ public final class Coordinator implements Leader {
         } else if (open != null || entry.landedAttempt() != 0) {
             loseToOtherAttempt(
                     from, submit, entry, open != null ? open.header().id().attempt() : entry.landedAttempt());
-        } else if (runs.size() >= MAX_OPEN || runs.bodyBytes() >= MAX_OPEN_BYTES) {
+        } else if (runs.size() >= MAX_OPEN || runs.bodyBytes() >= MAX_OPEN_BYTES || rounds.isFull()) {
             host.mark(Mark.OVERLOADED);
             host.reply(
                     from, new ToGateway.Declined(ToGateway.Declined.Why.OVERLOADED, "too many transactions are open"));

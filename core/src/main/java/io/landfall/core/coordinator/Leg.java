@@ -21,14 +21,14 @@ final class Leg {
     /// Null once answered.
     private @Nullable ToCollection request;
 
-    private int question;
+    private long question;
     private boolean wantsFinalAnswer;
     private boolean started;
     private long askedNanos;
     private long sentNanos;
     private int sentRoute;
 
-    Leg(Host host, Contacts.Contact contact, Ticket ticket, int question) {
+    Leg(Host host, Contacts.Contact contact, Ticket ticket, long question) {
         this.question = question;
         this.host = host;
         this.contact = contact;

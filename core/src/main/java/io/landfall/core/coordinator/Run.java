@@ -64,7 +64,7 @@ final class Run {
         entry = ledger.pin(header.id());
         legs = new ArrayList<>(binding.collections().size());
         // Each successor numbers its questions apart from those of earlier terms.
-        int question = ToCollection.Pend.QUESTION + ((ledger.rounds().term() - ticket.term()) & 0x3FFF) * 0x10000;
+        long question = ToCollection.Pend.QUESTION + ((long) (ledger.rounds().term() - ticket.term()) << 32);
         binding.collections()
                 .forEach(collection -> legs.add(new Leg(host, runs.contacts().of(collection), ticket, question)));
         callers = new Callers(host, ledger.rounds(), this::soFar);

@@ -17,6 +17,9 @@ public final class Rounds {
     private static final int FULL_ENTRY_BYTES = 1 << 20;
     private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
+    private static final int MAX_SEALED = 32;
+    private static final int MAX_HELD = 100_000;
+
     private record Round(byte[] entry, List<Runnable> held) {}
 
     private final Host host;
@@ -82,6 +85,11 @@ public final class Rounds {
     /// Whether more has been decided than the next round can carry, so that new work should wait.
     public boolean isFull() {
         return !sealed.isEmpty();
+    }
+
+    /// Whether rounds have been stuck for so long that taking any more in would exhaust memory.
+    boolean isSwamped() {
+        return sealed.size() >= MAX_SEALED || held.size() >= MAX_HELD;
     }
 
     public boolean hasEnded() {

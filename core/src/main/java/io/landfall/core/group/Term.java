@@ -24,6 +24,9 @@ public final class Term {
     }
 
     public void receive(Address from, Message message) {
+        if (rounds.isSwamped()) {
+            return; // Like any lost message, it will be sent again.
+        }
         leader.receive(from, message);
         keepTicking();
     }

@@ -15,7 +15,7 @@ public sealed interface ToCollection extends Message {
     /// @param timeoutMillis how long it may wait for rivals
     record Pend(Ticket ticket, Header header, byte[] body, int timeoutMillis) implements ToCollection {
         /// The question that the answer to a PEND repeats.
-        public static final int QUESTION = 1;
+        public static final long QUESTION = 1;
 
         @Override
         public void write(Encoder out) {
@@ -30,7 +30,7 @@ public sealed interface ToCollection extends Message {
     /// Everything else that a coordinator asks about a part.
     ///
     /// @param question repeated in the answer, so that an old "staged" is not taken for a renewed hold
-    record Step(Verb verb, Ticket ticket, int question) implements ToCollection {
+    record Step(Verb verb, Ticket ticket, long question) implements ToCollection {
         public enum Verb {
             /// Asks where the part stands, and shuts out a PEND that has yet to arrive.
             INQUIRE,
@@ -50,7 +50,7 @@ public sealed interface ToCollection extends Message {
         }
 
         static Step read(Decoder in) {
-            return new Step(in.choice(VERBS), Ticket.read(in), in.integer());
+            return new Step(in.choice(VERBS), Ticket.read(in), in.number());
         }
     }
 

@@ -64,14 +64,14 @@ public sealed interface ToLedger extends Message {
     }
 
     /// A collection's answer. It is sent only once the collection's committed log says so.
-    record Stands(Ticket ticket, int collection, int question, Standing standing) implements ToLedger {
+    record Stands(Ticket ticket, int collection, long question, Standing standing) implements ToLedger {
         @Override
         public void write(Encoder out) {
             standing.write(ticket.write(out).number(collection).number(question));
         }
 
         static Stands read(Decoder in) {
-            return new Stands(Ticket.read(in), in.integer(), in.integer(), Standing.read(in));
+            return new Stands(Ticket.read(in), in.integer(), in.number(), Standing.read(in));
         }
     }
 

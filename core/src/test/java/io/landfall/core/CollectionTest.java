@@ -1,0 +1,217 @@
+package io.landfall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.collection.CollectionReplica;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Action;
+import io.landfall.core.model.Cell;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.Value;
+import io.landfall.core.model.Watermark;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class CollectionTest {
+    private static final int HOLD_MILLIS = 1_000;
+    private static final Bytes KEY = Bytes.of("lane");
+
+    private final Rig rig = new Rig(20, CollectionReplica::new);
+
+    @Test
+    void nothingIsAnsweredUntilItsEntryCommits() {
+        rig.majority(false);
+        pend(1, put(5));
+        rig.receive(new ToCollection.Read(List.of(KEY)));
+        assertThat(rig.answers).isEmpty();
+        rig.majority(true);
+        assertThat(standing(1)).isEqualTo(Standing.STAGED);
+    }
+
+    @Test
+    void aStagedPartIsInvisibleAndDelaysNoPlainRead() {
+        pend(1, put(5));
+        assertThat(read()).isEqualTo(Cell.ABSENT);
+    }
+
+    @Test
+    void anAddIsAppliedOnceWhateverIsRepeatedUnderAnyLeader() {
+        pend(1, add(3));
+        step(Verb.COMMIT, 1, 2);
+        rig.elect();
+        pend(1, add(3));
+        step(Verb.COMMIT, 1, 2);
+        assertThat(standing(1)).isEqualTo(new Standing.Committed(1));
+        rig.receive(new ToCollection.Forget(new Watermark(ticket(2), Set.of())));
+        rig.elect();
+        pend(1, add(3));
+        step(Verb.COMMIT, 1, 2);
+        assertThat(read().value()).isEqualTo(new Value.Int(3));
+        assertThat(rig.open()).isZero();
+    }
+
+    @Test
+    void anInquiryShutsOutALatePend() {
+        step(Verb.INQUIRE, 1, 2);
+        rig.elect();
+        pend(1, put(5));
+        assertThat(standing(1)).isInstanceOf(Standing.Refused.class);
+    }
+
+    @Test
+    void aBoundMissedOnlyBecauseOfStagedRivalsIsNotSoldOut() {
+        pend(1, put(5));
+        step(Verb.COMMIT, 1, 2);
+        pend(2, add(-3));
+        pend(3, add(-3));
+        pend(4, add(-6));
+        assertThat(standing(3)).isEqualTo(Standing.ABSENT);
+        assertThat(standing(4)).isEqualTo(new Standing.Refused(Reason.OUT_OF_BOUNDS, KEY));
+        step(Verb.CANCEL, 2, 2);
+        assertThat(standing(3)).isEqualTo(Standing.STAGED);
+    }
+
+    @Test
+    void aStagedCreditHelpsNobody() {
+        pend(1, add(10));
+        pend(2, add(-1));
+        assertThat(standing(2)).isEqualTo(new Standing.Refused(Reason.OUT_OF_BOUNDS, KEY));
+    }
+
+    @Test
+    void aPartIsSafeWithinItsHoldAndDroppedOnlyIfARivalTookItsKey() {
+        pend(1, insert(5));
+        pend(2, insert(6));
+        rig.pass(HOLD_MILLIS - 100);
+        assertThat(standing(2)).isEqualTo(Standing.ABSENT);
+        rig.pass(200);
+        assertThat(standing(2)).isEqualTo(Standing.STAGED);
+        step(Verb.COMMIT, 1, 2);
+        assertThat(standing(1).isFinal()).isFalse();
+        step(Verb.COMMIT, 2, 2);
+        assertThat(standing(1))
+                .isInstanceOfSatisfying(
+                        Standing.Dropped.class,
+                        dropped -> assertThat(Part.decode(dropped.body())).isEqualTo(insert(5)));
+    }
+
+    @Test
+    void aRevokedPartStillCommitsIfItsRivalIsCancelled() {
+        pend(1, insert(5));
+        pend(2, insert(6));
+        rig.pass(HOLD_MILLIS + 100);
+        step(Verb.COMMIT, 1, 2);
+        step(Verb.CANCEL, 2, 2);
+        assertThat(standing(1)).isEqualTo(new Standing.Committed(1));
+    }
+
+    @Test
+    void aRepeatedQuestionDoesNotRenewTheHold() {
+        pend(1, put(5));
+        pend(2, put(6));
+        for (int i = 0; i < 4; i++) {
+            step(Verb.INQUIRE, 1, 2);
+            rig.pass(HOLD_MILLIS / 2);
+        }
+        assertThat(standing(2)).isEqualTo(Standing.STAGED);
+    }
+
+    @Test
+    void aWholeCollectionCheckConflictsWithAnyWriteAndIsNotOvertaken() {
+        pend(1, add(1));
+        pend(2, new Part(0, List.of()));
+        pend(3, add(1));
+        assertThat(standing(3)).isEqualTo(Standing.ABSENT);
+        step(Verb.COMMIT, 1, 2);
+        assertThat(standing(2)).isEqualTo(new Standing.Refused(Reason.STALE, Bytes.EMPTY));
+        assertThat(standing(3)).isEqualTo(Standing.STAGED);
+    }
+
+    @Test
+    void onlyAnOlderRivalWounds() {
+        pend(2, put(5));
+        pend(3, put(6));
+        rig.pass(100);
+        assertThat(rig.sent).isEmpty();
+        pend(1, put(7));
+        rig.pass(50);
+        assertThat(rig.sent).containsExactly(new Rig.Sent(1, new ToLedger.Wound(ticket(2))));
+    }
+
+    @Test
+    void aTurnReadsWhatTheWriterBeforeItCommitted() {
+        pend(1, put(5));
+        rig.receive(new ToCollection.TakeTurn(new ToCollection.Read(List.of(KEY)), Bytes.of("t2"), 2, false));
+        step(Verb.COMMIT, 1, 2);
+        assertThat(rig.answers)
+                .contains(new ToGateway.Cells(1, List.of(new Cell(1, Bytes.of("t1"), new Value.Int(5)))));
+    }
+
+    @Test
+    void anOpenPartOutlivesAWatermarkAndAsksItsLedger() {
+        pend(1, put(5));
+        rig.receive(new ToCollection.Forget(new Watermark(ticket(9), Set.of())));
+        rig.pass(1_200);
+        assertThat(rig.sent).singleElement().extracting(Rig.Sent::message).isInstanceOf(ToLedger.Overdue.class);
+    }
+
+    private static Part put(long value) {
+        return part(Part.UNCHECKED, new Action.Put(new Value.Int(value)));
+    }
+
+    private static Part insert(long value) {
+        return part(0, new Action.Put(new Value.Int(value)));
+    }
+
+    private static Part add(long delta) {
+        return part(Part.UNCHECKED, new Action.Add(delta, 0, Long.MAX_VALUE));
+    }
+
+    private static Part part(long revision, Action action) {
+        return new Part(Part.UNCHECKED, List.of(new Part.Touch(KEY, revision, action)));
+    }
+
+    private static Ticket ticket(int number) {
+        return new Ticket(1, 1, number);
+    }
+
+    /// A transaction's number is also its age.
+    private void pend(int number, Part part) {
+        Encoder body = new Encoder();
+        part.write(body);
+        Header header = new Header(new TransactionId(Bytes.of("t" + number), 1), 7, number, HOLD_MILLIS);
+        rig.receive(new ToCollection.Pend(ticket(number), header, body.toArray(), 5_000));
+    }
+
+    private void step(Verb verb, int number, long question) {
+        rig.receive(new ToCollection.Step(verb, ticket(number), question));
+    }
+
+    /// As last answered.
+    private Standing standing(int number) {
+        Standing last = Standing.ABSENT;
+        for (Message answer : rig.answers) {
+            if (answer instanceof ToLedger.Stands stands && stands.ticket().equals(ticket(number))) {
+                last = stands.standing();
+            }
+        }
+        return last;
+    }
+
+    private Cell read() {
+        rig.receive(new ToCollection.Read(List.of(KEY)));
+        return ((ToGateway.Cells) rig.answers.getLast()).cells().getFirst();
+    }
+}

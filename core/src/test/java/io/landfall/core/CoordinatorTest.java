@@ -1,0 +1,171 @@
+package io.landfall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.coordinator.Coordinator;
+import io.landfall.core.ledger.LedgerReplica;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.Watermark;
+import io.landfall.core.wire.Bytes;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class CoordinatorTest {
+    private static final int A = 20;
+    private static final int B = 21;
+    private static final Ticket TICKET = new Ticket(1, 1, 0);
+    private static final Standing DROPPED = new Standing.Dropped(Reason.STALE, Bytes.of("lane"), new byte[] {1});
+
+    private final Rig rig = new Rig(1, (host, saved) -> new LedgerReplica(host, saved, Coordinator::new));
+
+    @Test
+    void commitWaitsForBeginToBeDurable() {
+        rig.majority(false);
+        submit(1, 7);
+        answerBoth(Standing.STAGED);
+        assertThat(verbs(A)).isEmpty();
+        rig.majority(true);
+        assertThat(verbs(A)).containsExactly(Verb.COMMIT);
+    }
+
+    @Test
+    void givingUpCancelsAndIsReportedOnlyOnceDurable() {
+        submit(1, 7);
+        rig.majority(false);
+        rig.pass(5_100);
+        answerBoth(Standing.STAGED);
+        assertThat(verbs(A)).isEmpty();
+        assertThat(rig.answers).isEmpty();
+        rig.majority(true);
+        assertThat(verbs(A)).containsExactly(Verb.DISCARD);
+        assertThat(outcome().reason()).isEqualTo(Reason.TIMED_OUT);
+    }
+
+    @Test
+    void aSuccessorNeverGivesUp() {
+        submit(1, 7);
+        rig.elect();
+        rig.receive(new ToLedger.Wound(TICKET));
+        rig.pass(60_000);
+        assertThat(verbs(A)).containsOnly(Verb.INQUIRE);
+        answerBoth(Standing.STAGED);
+        assertThat(verbs(A)).endsWith(Verb.RESTAGE);
+        answerBoth(Standing.STAGED);
+        assertThat(verbs(A)).endsWith(Verb.COMMIT);
+    }
+
+    @Test
+    void aPartialWaitsForEveryPartAndIsKept() {
+        submit(1, 7);
+        answerBoth(Standing.STAGED);
+        answer(A, new Standing.Committed(4));
+        rig.pass(30_000);
+        assertThat(outcome().kind()).isEqualTo(Outcome.Kind.PENDING);
+        answer(B, DROPPED);
+        rig.elect();
+        submit(1, 7);
+        assertThat(outcome().kind()).isEqualTo(Outcome.Kind.PARTIAL);
+        submit(2, 8);
+        assertThat(outcome().reason()).isEqualTo(Reason.OTHER_ATTEMPT);
+    }
+
+    @Test
+    void checksAloneCannotMakeAPartial() {
+        submit(1, 7);
+        answerBoth(Standing.STAGED);
+        answer(A, new Standing.Committed(0));
+        answer(B, DROPPED);
+        assertThat(outcome().kind()).isEqualTo(Outcome.Kind.LOST);
+    }
+
+    @Test
+    void aResendJoinsItsTicketAndOtherContentIsAnError() {
+        submit(1, 7);
+        submit(1, 7);
+        submit(1, 8);
+        assertThat(rig.sent).hasSize(2);
+        assertThat(((ToGateway.Verdict) rig.answers.getLast()).reused()).isTrue();
+    }
+
+    @Test
+    void aResolvedIdNeverRuns() {
+        rig.receive(new ToLedger.Lookup(id(1), true, 0));
+        rig.elect();
+        submit(1, 7);
+        assertThat(outcome().reason()).isEqualTo(Reason.RESOLVED);
+        assertThat(rig.sent).isEmpty();
+    }
+
+    @Test
+    void anOrphanGetsAnOutcomeBeforeItIsDiscarded() {
+        rig.majority(false);
+        submit(1, 7);
+        rig.elect();
+        rig.majority(false);
+        rig.receive(new ToLedger.Overdue(TICKET, A, new Header(id(1), 7, 1, 10_000)));
+        assertThat(verbs(A)).isEmpty();
+        rig.majority(true);
+        assertThat(verbs(A)).containsExactly(Verb.DISCARD);
+        rig.receive(new ToLedger.Lookup(id(1), false, 0));
+        assertThat(outcome().kind()).isEqualTo(Outcome.Kind.LOST);
+    }
+
+    @Test
+    void aWatermarkNeverCoversAnOpenTicket() {
+        submit(1, 7);
+        answerBoth(Standing.STAGED);
+        rig.receive(
+                new ToLedger.Overdue(new Ticket(1, 0, 3), A, new Header(new TransactionId(Bytes.of("x"), 1), 7, 1, 0)));
+        rig.pass(3_000);
+        List<Watermark> watermarks = rig.sent.stream()
+                .filter(sent -> sent.message() instanceof ToCollection.Forget)
+                .map(sent -> ((ToCollection.Forget) sent.message()).watermark())
+                .toList();
+        assertThat(watermarks)
+                .anyMatch(watermark -> TICKET.isBefore(watermark.floor()))
+                .noneMatch(watermark -> watermark.covers(TICKET));
+    }
+
+    private static TransactionId id(int attempt) {
+        return new TransactionId(Bytes.of("booking"), attempt);
+    }
+
+    private void submit(int attempt, long fingerprint) {
+        Header header = new Header(id(attempt), fingerprint, 1, 10_000);
+        rig.receive(new ToLedger.Submit(header, List.of(A, B), List.of(new byte[1], new byte[1]), 5_000, 15_000));
+    }
+
+    private void answerBoth(Standing standing) {
+        answer(A, standing);
+        answer(B, standing);
+    }
+
+    private void answer(int collection, Standing standing) {
+        long question = steps(collection).reduce(ToCollection.Pend.QUESTION, (_, step) -> step.question(), Math::max);
+        rig.receive(new ToLedger.Stands(TICKET, collection, question, standing));
+    }
+
+    private List<Verb> verbs(int collection) {
+        return steps(collection).map(ToCollection.Step::verb).toList();
+    }
+
+    private Stream<ToCollection.Step> steps(int collection) {
+        return rig.sent.stream()
+                .filter(sent -> sent.group() == collection && sent.message() instanceof ToCollection.Step)
+                .map(sent -> (ToCollection.Step) sent.message());
+    }
+
+    private Outcome outcome() {
+        return ((ToGateway.Verdict) rig.answers.getLast()).outcome();
+    }
+}

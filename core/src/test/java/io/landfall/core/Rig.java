@@ -1,0 +1,226 @@
+package io.landfall.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Log;
+import io.landfall.core.group.Mark;
+import io.landfall.core.group.Replica;
+import io.landfall.core.group.Rows;
+import io.landfall.core.group.Settings;
+import io.landfall.core.group.Term;
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.Messages;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// One group's member, stepped by hand: the test says when time passes and when a round commits.
+final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
+    record Sent(int group, Message message) {}
+
+    private record Timer(long atNanos, long order, Runnable task) {}
+
+    static final Address CALLER = new Address(0, -1, 1);
+
+    /// Messages to groups, and answers.
+    final List<Sent> sent = new ArrayList<>();
+
+    final List<Message> answers = new ArrayList<>();
+
+    private final int group;
+    private final Map<Table, TreeMap<Bytes, byte[]>> tables = new EnumMap<>(Table.class);
+    private final PriorityQueue<Timer> timers =
+            new PriorityQueue<>(Comparator.comparingLong(Timer::atNanos).thenComparingLong(Timer::order));
+    private final Replica replica;
+    private Term leadership;
+    private @Nullable Runnable round;
+    private boolean hasMajority = true;
+    private int term = 1;
+    private long nowNanos;
+    private long order;
+
+    Rig(int group, java.util.function.BiFunction<Host, View, Replica> load) {
+        this.group = group;
+        replica = load.apply(this, this);
+        leadership = new Term(this, replica, this);
+    }
+
+    void receive(Message message) {
+        leadership.receive(CALLER, message);
+        pass(5);
+    }
+
+    void pass(long millis) {
+        long end = nowNanos + MILLISECONDS.toNanos(millis);
+        while (!timers.isEmpty() && timers.element().atNanos <= end) {
+            Timer next = timers.remove();
+            nowNanos = next.atNanos;
+            next.task.run();
+        }
+        nowNanos = end;
+    }
+
+    /// Rounds do not commit while this is false.
+    void majority(boolean present) {
+        hasMajority = present;
+        soon(this::finishRound);
+        pass(5);
+    }
+
+    /// Loses the round in flight, and starts the next term.
+    void elect() {
+        leadership.end();
+        round = null;
+        hasMajority = true;
+        term++;
+        replica.save(() -> leadership = new Term(this, replica, this));
+        pass(5);
+    }
+
+    int open() {
+        return leadership.open();
+    }
+
+    private void finishRound() {
+        Runnable finished = round;
+        if (hasMajority && finished != null) {
+            round = null;
+            finished.run();
+        }
+    }
+
+    @Override
+    public int term() {
+        return term;
+    }
+
+    @Override
+    public void append(byte[] entry, Runnable committed) {
+        confirm(() -> {
+            replica.apply(replica.appliedIndex() + 1, entry);
+            committed.run();
+        });
+    }
+
+    @Override
+    public void confirm(Runnable confirmed) {
+        round = confirmed;
+        soon(this::finishRound);
+    }
+
+    @Override
+    public int group() {
+        return group;
+    }
+
+    @Override
+    public Settings settings() {
+        return Settings.defaults();
+    }
+
+    @Override
+    public Rows rows() {
+        return this;
+    }
+
+    @Override
+    public long nanoTime() {
+        return nowNanos;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        timers.add(new Timer(nowNanos + delayNanos, order++, task));
+    }
+
+    @Override
+    public void soon(Runnable task) {
+        schedule(0, task);
+    }
+
+    @Override
+    public void send(int toGroup, Message message) {
+        sent.add(new Sent(toGroup, overTheWire(message)));
+    }
+
+    @Override
+    public void reply(Address to, Message message) {
+        answers.add(overTheWire(message));
+    }
+
+    private static Message overTheWire(Message message) {
+        Encoder out = new Encoder();
+        Messages.write(message, out);
+        return Messages.read(new Decoder(out.toArray()));
+    }
+
+    @Override
+    public int route(int toGroup) {
+        return 0;
+    }
+
+    @Override
+    public void doubt(int toGroup) {}
+
+    @Override
+    public void mark(Mark mark) {}
+
+    @Override
+    public void write(Consumer<Writer> writes, Runnable written) {
+        soon(() -> {
+            writes.accept(this);
+            written.run();
+        });
+    }
+
+    @Override
+    public void lookUp(Bytes key, Consumer<byte @Nullable []> found) {
+        soon(() -> found.accept(get(Table.KEYS, key.array())));
+    }
+
+    @Override
+    public <T> void read(Function<View, T> reader, Consumer<T> result) {
+        soon(() -> result.accept(reader.apply(this)));
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+        return table(table).get(new Bytes(key));
+    }
+
+    @Override
+    public void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
+        for (var row : table(table).tailMap(new Bytes(start)).entrySet()) {
+            if (!visitor.test(row.getKey().array(), row.getValue())) {
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void put(Table table, byte[] key, byte[] value) {
+        table(table).put(new Bytes(key), value);
+    }
+
+    @Override
+    public void delete(Table table, byte[] key) {
+        table(table).remove(new Bytes(key));
+    }
+
+    private TreeMap<Bytes, byte[]> table(Table table) {
+        return tables.computeIfAbsent(table, _ -> new TreeMap<>());
+    }
+}
