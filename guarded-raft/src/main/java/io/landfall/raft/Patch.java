@@ -15,7 +15,8 @@ public enum Patch {
     LOG_HEADROOM("log.RaftLog", "getLogCapacity"),
     COMPACT_FORWARD_ONLY("RaftNodeImpl", "findHighestLogIndexToTruncateUntilSnapshotIndex"),
     PRE_VOTE_AGAIN("task.LeaderElectionTimeoutTask", "doRun"),
-    ANSWER_OLD_SNAPSHOT("handler.InstallSnapshotRequestHandler", "checkSnapshotIndex");
+    ANSWER_OLD_SNAPSHOT("handler.InstallSnapshotRequestHandler", "checkSnapshotIndex"),
+    REPORT_FAILURES("task.RaftNodeStatusAwareTask", "getLogger");
 
     /// Marks a method of MicroRaft that carries its patch.
     @Retention(RetentionPolicy.RUNTIME)

@@ -1,14 +1,48 @@
 package io.landfall.replication;
 
+import io.landfall.raft.Guarded;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.loop.Loop;
+import io.landfall.replication.member.Checkpoints;
+import io.landfall.replication.member.Countdown;
+import io.landfall.replication.member.Counters;
+import io.landfall.replication.member.Host;
+import io.landfall.replication.member.Replay;
+import io.landfall.replication.member.Services;
 import io.landfall.replication.net.Network;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/// MicroRaft groups on shared loops, one shared log and one network.
-public abstract class RaftGroups implements Groups {
-    /// Replays the log and starts the members found in it.
+/// MicroRaft groups on shared loops, one shared log and one network. Each call goes to the [Host] of a loop.
+public final class RaftGroups implements Groups {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftGroups.class);
+
+    static {
+        // MicroRaft narrates every election of every group. The counters say the same in less space.
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.io.microraft", "error");
+    }
+
+    private final Services services;
+    private final List<Host> hosts;
+    private volatile boolean vouchedFor;
+
+    private RaftGroups(Services services, List<Host> hosts, boolean current) {
+        this.services = services;
+        this.hosts = hosts;
+        vouchedFor = current;
+    }
+
+    /// Replays the log on the caller's thread. The members found in it then start on their loops.
     public static RaftGroups start(
             int self,
             List<Loop> loops,
@@ -18,6 +52,115 @@ public abstract class RaftGroups implements Groups {
             StateMachine.Factory machines,
             RaftSettings settings,
             RandomGenerator random) {
-        throw new UnsupportedOperationException("not written yet");
+        Guarded.require();
+        Replay replay = new Replay();
+        SharedLog.Condition condition = log.replay(replay);
+        if (condition == SharedLog.Condition.DAMAGED) {
+            LOG.warn("The log is damaged. This node will recover from the others before it takes part.");
+        }
+        boolean current = condition == SharedLog.Condition.CURRENT;
+        Services services = new Services(self, network, log, store, machines, settings, new Counters());
+        List<Host> hosts = loops.stream()
+                .map(loop -> new Host(loop, loops.size(), services, new SplittableRandom(random.nextLong())))
+                .toList();
+        RaftGroups groups = new RaftGroups(services, hosts, current);
+        Checkpoints checkpoints = new Checkpoints(hosts, replay.checkpointPosition());
+        groups.onEveryLoop(
+                host -> host.start(replay, group -> groups.hostOf(group).equals(host), current));
+        loops.getFirst().execute(checkpoints::watch);
+        groups.listen();
+        return groups;
+    }
+
+    private void listen() {
+        Network.Receiver receiver = (_, from, group, message) -> hostOf(group).receive(from, group, message);
+        services.network().listen(Network.Channel.CATCH_UP, receiver);
+        services.network().listen(Network.Channel.RAFT, new Network.Receiver() {
+            @Override
+            public void receive(Loop loop, int from, int group, ByteBuf message) {
+                receiver.receive(loop, from, group, message);
+            }
+
+            @Override
+            public void disconnected(int node) {
+                onEveryLoop(host -> host.disconnected(node));
+            }
+        });
+    }
+
+    @Override
+    public Loop loopOf(int group) {
+        return hostOf(group).loop();
+    }
+
+    @Override
+    public void place(int group, Placement placement) {
+        if (placement.founders().size() < 2 || placement.members().size() < 2) {
+            // MicroRaft lets a lone voter commit without waiting for the shared fsync.
+            throw new IllegalArgumentException("A group needs at least two members: " + placement);
+        }
+        loopOf(group).execute(() -> hostOf(group).place(group, placement));
+    }
+
+    @Override
+    public void vouch() {
+        onEveryLoop(Host::vouch, () -> {
+            services.log().vouch();
+            vouchedFor = true;
+        });
+    }
+
+    @Override
+    public boolean isVouchedFor() {
+        return vouchedFor;
+    }
+
+    @Override
+    public void proceedWithout(Set<Integer> nodes) {
+        LOG.warn("Groups will start without hearing from nodes {}. What only they hold may be lost.", nodes);
+        Set<Integer> excused = Set.copyOf(nodes);
+        onEveryLoop(host -> host.excuse(excused));
+    }
+
+    @Override
+    public CompletableFuture<Void> stepDown() {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        onEveryLoop(Host::stepDown, () -> done.complete(null));
+        return done;
+    }
+
+    @Override
+    public CompletableFuture<List<Status>> status() {
+        Map<Integer, Status> byGroup = new ConcurrentSkipListMap<>();
+        CompletableFuture<List<Status>> all = new CompletableFuture<>();
+        onEveryLoop(
+                (host, done) -> {
+                    host.status().forEach(status -> byGroup.put(status.group(), status));
+                    done.run();
+                },
+                () -> all.complete(List.copyOf(byGroup.values())));
+        return all;
+    }
+
+    @Override
+    public Map<String, Long> counters() {
+        return services.counters().byName();
+    }
+
+    private Host hostOf(int group) {
+        return hosts.get(Math.floorMod(group, hosts.size()));
+    }
+
+    private void onEveryLoop(Consumer<Host> task) {
+        hosts.forEach(host -> host.loop().execute(() -> task.accept(host)));
+    }
+
+    private void onEveryLoop(BiConsumer<Host, Runnable> task, Runnable whenAllAreDone) {
+        Countdown all = new Countdown(whenAllAreDone);
+        for (Host host : hosts) {
+            Runnable done = all.add();
+            host.loop().execute(() -> task.accept(host, done));
+        }
+        all.start();
     }
 }

@@ -1,5 +1,6 @@
 package io.landfall.raft.weaving;
 
+import io.landfall.raft.FailureHandler;
 import io.landfall.raft.Patch;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
@@ -11,6 +12,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import net.bytebuddy.asm.Advice;
+import org.slf4j.Logger;
 
 /// The code that [Weaver] inlines into MicroRaft. It is copied into the patched method, so it can call no helper here.
 @SuppressWarnings("UnusedVariable") // Assigning to an @Advice.Return parameter sets the method's result.
@@ -28,6 +30,7 @@ final class Advices {
             case COMPACT_FORWARD_ONLY -> CompactForwardOnly.class;
             case PRE_VOTE_AGAIN -> PreVoteAgain.class;
             case ANSWER_OLD_SNAPSHOT -> AnswerOldSnapshot.class;
+            case REPORT_FAILURES -> ReportFailures.class;
         };
     }
 
@@ -36,6 +39,16 @@ final class Advices {
         @Advice.OnMethodExit
         static void exit(@Advice.This RaftState state, @Advice.Return(readOnly = false) int quorum) {
             quorum = state.effectiveGroupMembers().getMajorityQuorumSize();
+        }
+    }
+
+    /// Defect 3: what a task throws goes to the executor, if that is a [FailureHandler].
+    static final class ReportFailures {
+        @Advice.OnMethodExit
+        static void exit(@Advice.FieldValue("node") RaftNodeImpl node, @Advice.Return(readOnly = false) Logger logger) {
+            if (node.getExecutor() instanceof FailureHandler handler) {
+                logger = FailureHandler.asLogger(handler);
+            }
         }
     }
 

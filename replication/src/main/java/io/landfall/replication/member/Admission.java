@@ -1,0 +1,98 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.Groups;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// Decides whether a member may take part in its group, by an [Inquiry] whenever that is in doubt.
+///
+/// An unconfirmed member is confirmed when all the voters have answered, or sooner when a leader commits a fresh
+/// entry without it. A confirmed member that is long without a leader asks too, if it may have been removed, or if
+/// its floor may have come from an uncommitted entry on a disk that has since been lost.
+final class Admission {
+    private static final int DOUBT_AFTER_TICKS = 2 * Ticks.LEADER_TIMEOUT;
+
+    private final Member member;
+    private final Host host;
+    private final MemberLog log;
+    private @Nullable Inquiry inquiry;
+    private long nextInquiryAt;
+
+    Admission(Member member) {
+        this.member = member;
+        host = member.host();
+        log = member.log();
+    }
+
+    List<Integer> waitingFor() {
+        return inquiry == null ? List.of() : inquiry.waitingFor();
+    }
+
+    /// @param leaderlessTicks how long a confirmed member has been without a leader
+    void tick(long leaderlessTicks) {
+        boolean unconfirmed = log.standing().unconfirmed();
+        boolean inDoubt = unconfirmed || (leaderlessTicks > DOUBT_AFTER_TICKS && (log.isBelowFloor() || !isWanted()));
+        if (!inDoubt) {
+            inquiry = null;
+            return;
+        }
+        if (inquiry == null && (unconfirmed || host.now() >= nextInquiryAt)) {
+            inquiry = new Inquiry(member);
+        }
+        if (inquiry != null) {
+            inquiry.tick();
+            inquiry.conclude().ifPresent(this::concluded);
+        }
+    }
+
+    void reset() {
+        inquiry = null;
+    }
+
+    void answered(int from, Note.Answer answer) {
+        if (inquiry == null || inquiry.nonce() != answer.nonce()) {
+            return;
+        }
+        inquiry.record(from, answer);
+        Members committed = inquiry.committed();
+        if (!isWanted()
+                && !committed.all().contains(host.self())
+                && committed.index() >= log.latestMembers().index()) {
+            member.retire(committed);
+        } else {
+            inquiry.conclude().ifPresent(this::concluded);
+        }
+    }
+
+    void confirmed(Note.Confirmed note) {
+        if (inquiry != null && inquiry.nonce() == note.nonce() && log.standing().unconfirmed()) {
+            host.count(Event.REJOINS);
+            admit(note.entry().term(), note.entry());
+        }
+    }
+
+    private void concluded(Inquiry.Verdict verdict) {
+        if (log.standing().unconfirmed()) {
+            host.count(Event.COLD_STARTS);
+            admit(verdict.term(), verdict.floor());
+            return;
+        }
+        inquiry = null;
+        nextInquiryAt = host.now() + DOUBT_AFTER_TICKS;
+        if (verdict.floor().isBelow(log.standing().floor())) {
+            host.count(Event.FLOORS_LOWERED);
+            log.write(log.standing().withFloor(verdict.floor()));
+        }
+    }
+
+    private void admit(int term, LogEnd floor) {
+        inquiry = null;
+        log.write(log.standing().confirmed(host.self(), term, floor));
+        member.startConsensus();
+    }
+
+    private boolean isWanted() {
+        Groups.Placement placement = member.placement();
+        return placement != null && placement.members().contains(host.self());
+    }
+}

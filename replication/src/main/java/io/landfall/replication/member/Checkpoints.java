@@ -1,0 +1,96 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.log.SharedLog;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+
+/// Trims the shared log. Whenever it has grown enough:
+///
+/// 1. every state machine saves, and the store is flushed;
+/// 2. every member writes its standing again, with the point that was saved as its new base;
+/// 3. once that is durable, the log is trimmed, except for what members that are behind may yet need.
+public final class Checkpoints {
+    private record Saved(Point point, int resets) {}
+
+    private final List<Host> hosts;
+    private final Host first;
+    private final SharedLog log;
+    private long lastStart;
+
+    public Checkpoints(List<Host> hosts, long lastPosition) {
+        this.hosts = hosts;
+        first = hosts.getFirst();
+        log = first.sharedLog();
+        lastStart = lastPosition;
+    }
+
+    /// Call once, on the first loop.
+    public void watch() {
+        if (log.end() - lastStart >= first.settings().checkpointBytes()) {
+            new Checkpoint().begin();
+        } else {
+            first.loop().schedule(first.tickNanos(), this::watch);
+        }
+    }
+
+    private final class Checkpoint {
+        private final long start = log.end();
+        private final long previousStart = lastStart;
+        private final Map<Integer, Saved> saved = new ConcurrentHashMap<>();
+        private final AtomicLong keepFrom = new AtomicLong(start);
+
+        void begin() {
+            onEveryLoop(
+                    this::save, () -> first.await(first.store().flush(), _ -> onEveryLoop(this::rebase, this::trim)));
+        }
+
+        private void save(Host host, Countdown saving) {
+            for (Member member : host.members()) {
+                if (member.machine().isOpen()) {
+                    MemberLog own = member.log();
+                    saved.put(member.group(), new Saved(own.index().pointAt(own.committed()), own.resets()));
+                    member.machine().save(saving.add());
+                }
+            }
+        }
+
+        private void rebase(Host host, Countdown writing) {
+            for (Member member : host.members()) {
+                MemberLog own = member.log();
+                Saved state = saved.get(member.group());
+                own.rebase(state != null && state.resets == own.resets() ? state.point : own.base());
+                own.forgetBelow(log.start());
+                long base = own.base().index();
+                // A group that cannot commit must not pin the log for ever, so its last entries are written again.
+                if (base == own.committed() && own.index().positionAfter(base) < previousStart) {
+                    own.append(member.uncommitted(), base);
+                }
+                keepFrom.accumulateAndGet(Math.min(own.index().positionAfter(base), member.pin()), Math::min);
+            }
+            host.writer().whenDurable(writing.add());
+        }
+
+        private void trim() {
+            log.trim(Math.max(
+                    0, Math.min(keepFrom.get(), log.end() - first.settings().keptLogBytes())));
+            first.count(Event.CHECKPOINTS);
+            lastStart = start;
+            first.loop().schedule(first.tickNanos(), Checkpoints.this::watch);
+        }
+
+        private void onEveryLoop(BiConsumer<Host, Countdown> step, Runnable next) {
+            Countdown all = new Countdown(() -> first.loop().execute(next));
+            for (Host host : hosts) {
+                Runnable done = all.add();
+                host.loop().execute(() -> {
+                    step.accept(host, all);
+                    done.run();
+                });
+            }
+            all.start();
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package io.landfall.replication.member;
+
+import io.microraft.model.RaftModelFactory;
+import io.microraft.model.impl.DefaultRaftModelFactory;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/// MicroRaft's messages as bytes. The network carries the sender and the group. Snapshots never travel.
+final class Codec {
+    static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
+
+    private static final int APPEND = 0;
+    private static final int APPENDED = 1;
+    private static final int NOT_APPENDED = 2;
+    private static final int PRE_VOTE_REQUEST = 3;
+    private static final int PRE_VOTE = 4;
+    private static final int VOTE_REQUEST = 5;
+    private static final int VOTE = 6;
+    private static final int TAKE_OVER = 7;
+
+    private Codec() {}
+
+    /// Whether the message is followed by the number of the candidacy that it belongs to. See [Elections].
+    static boolean namesCandidacy(RaftMessage message) {
+        return message instanceof VoteRequest || message instanceof VoteResponse;
+    }
+
+    static void write(ByteBuf out, RaftMessage message) {
+        switch (message) {
+            case AppendEntriesRequest append -> {
+                begin(out, APPEND, message);
+                Wire.writeEnd(out, append.getPreviousLogTerm(), append.getPreviousLogIndex());
+                Wire.writeLong(out, append.getCommitIndex());
+                Wire.writeLong(out, append.getQuerySequenceNumber());
+                Wire.writeLong(out, append.getFlowControlSequenceNumber());
+                Wire.writeInt(out, append.getLogEntries().size());
+                for (LogEntry entry : append.getLogEntries()) {
+                    Wire.writeEntry(out, entry);
+                }
+            }
+            case AppendEntriesSuccessResponse ack -> {
+                Wire.writeLong(begin(out, APPENDED, message), ack.getLastLogIndex());
+                Wire.writeLong(out, ack.getQuerySequenceNumber());
+                Wire.writeLong(out, ack.getFlowControlSequenceNumber());
+            }
+            case AppendEntriesFailureResponse refusal -> {
+                Wire.writeLong(begin(out, NOT_APPENDED, message), refusal.getExpectedNextIndex());
+                Wire.writeLong(out, refusal.getQuerySequenceNumber());
+                Wire.writeLong(out, refusal.getFlowControlSequenceNumber());
+            }
+            case PreVoteRequest request ->
+                Wire.writeEnd(
+                        begin(out, PRE_VOTE_REQUEST, message), request.getLastLogTerm(), request.getLastLogIndex());
+            case PreVoteResponse vote -> begin(out, PRE_VOTE, message).writeBoolean(vote.isGranted());
+            case VoteRequest request -> {
+                Wire.writeEnd(begin(out, VOTE_REQUEST, message), request.getLastLogTerm(), request.getLastLogIndex());
+                out.writeBoolean(request.isSticky());
+            }
+            case VoteResponse vote -> begin(out, VOTE, message).writeBoolean(vote.isGranted());
+            case TriggerLeaderElectionRequest request ->
+                Wire.writeEnd(begin(out, TAKE_OVER, message), request.getLastLogTerm(), request.getLastLogIndex());
+            default -> throw new IllegalStateException("Cannot send " + message);
+        }
+    }
+
+    private static ByteBuf begin(ByteBuf out, int kind, RaftMessage message) {
+        Wire.writeInt(out.writeByte(kind), message.getTerm());
+        return out;
+    }
+
+    static RaftMessage read(ByteBuf in, Object group, Peer sender) {
+        int kind = in.readByte();
+        int term = Wire.readInt(in);
+        return switch (kind) {
+            case APPEND -> readAppend(in, group, sender, term);
+            case APPENDED ->
+                MODELS.createAppendEntriesSuccessResponseBuilder()
+                        .setGroupId(group)
+                        .setSender(sender)
+                        .setTerm(term)
+                        .setLastLogIndex(Wire.readLong(in))
+                        .setQuerySequenceNumber(Wire.readLong(in))
+                        .setFlowControlSequenceNumber(Wire.readLong(in))
+                        .build();
+            case NOT_APPENDED ->
+                MODELS.createAppendEntriesFailureResponseBuilder()
+                        .setGroupId(group)
+                        .setSender(sender)
+                        .setTerm(term)
+                        .setExpectedNextIndex(Wire.readLong(in))
+                        .setQuerySequenceNumber(Wire.readLong(in))
+                        .setFlowControlSequenceNumber(Wire.readLong(in))
+                        .build();
+            case PRE_VOTE_REQUEST ->
+                MODELS.createPreVoteRequestBuilder()
+                        .setGroupId(group)
+                        .setSender(sender)
+                        .setTerm(term)
+                        .setLastLogTerm(Wire.readInt(in))
+                        .setLastLogIndex(Wire.readLong(in))
+                        .build();
+            case PRE_VOTE ->
+                MODELS.createPreVoteResponseBuilder()
+                        .setGroupId(group)
+                        .setSender(sender)
+                        .setTerm(term)
+                        .setGranted(in.readBoolean())
+                        .build();
+            case VOTE_REQUEST ->
+                MODELS.createVoteRequestBuilder()
+                        .setGroupId(group)
+                        .setSender(sender)
+                        .setTerm(term)
+                        .setLastLogTerm(Wire.readInt(in))
+                        .setLastLogIndex(Wire.readLong(in))
+                        .setSticky(in.readBoolean())
+                        .build();
+            case VOTE ->
+                MODELS.createVoteResponseBuilder()
+                        .setGroupId(group)
+                        .setSender(sender)
+                        .setTerm(term)
+                        .setGranted(in.readBoolean())
+                        .build();
+            case TAKE_OVER ->
+                MODELS.createTriggerLeaderElectionRequestBuilder()
+                        .setGroupId(group)
+                        .setSender(sender)
+                        .setTerm(term)
+                        .setLastLogTerm(Wire.readInt(in))
+                        .setLastLogIndex(Wire.readLong(in))
+                        .build();
+            default -> throw new IllegalArgumentException("Unknown kind of message: " + kind);
+        };
+    }
+
+    private static RaftMessage readAppend(ByteBuf in, Object group, Peer sender, int term) {
+        int previousTerm = Wire.readInt(in);
+        long previousIndex = Wire.readLong(in);
+        var append = MODELS.createAppendEntriesRequestBuilder()
+                .setGroupId(group)
+                .setSender(sender)
+                .setTerm(term)
+                .setPreviousLogTerm(previousTerm)
+                .setPreviousLogIndex(previousIndex)
+                .setCommitIndex(Wire.readLong(in))
+                .setQuerySequenceNumber(Wire.readLong(in))
+                .setFlowControlSequenceNumber(Wire.readLong(in));
+        int count = Wire.readCount(in);
+        List<LogEntry> entries = new ArrayList<>(count);
+        for (int i = 1; i <= count; i++) {
+            entries.add(Wire.readEntry(in, previousIndex + i));
+        }
+        return append.setLogEntries(entries).build();
+    }
+
+    static AppendEntriesRequest withEntries(AppendEntriesRequest append, List<LogEntry> entries) {
+        return MODELS.createAppendEntriesRequestBuilder()
+                .setGroupId(append.getGroupId())
+                .setSender(append.getSender())
+                .setTerm(append.getTerm())
+                .setPreviousLogTerm(append.getPreviousLogTerm())
+                .setPreviousLogIndex(append.getPreviousLogIndex())
+                .setCommitIndex(append.getCommitIndex())
+                .setQuerySequenceNumber(append.getQuerySequenceNumber())
+                .setFlowControlSequenceNumber(append.getFlowControlSequenceNumber())
+                .setLogEntries(entries)
+                .build();
+    }
+}

@@ -1,0 +1,321 @@
+package io.landfall.replication.member;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.raft.FailureHandler;
+import io.landfall.raft.TransportGuards;
+import io.landfall.replication.net.Network;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.exception.IndeterminateStateException;
+import io.microraft.exception.NotLeaderException;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.statemachine.InternalCommitAware;
+import io.microraft.impl.task.LeaderBackoffResetTask;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// One run of MicroRaft for a confirmed member. A copy of the state ends it, and another starts from the copy.
+///
+/// All groups share one fsync, so MicroRaft's writes return before they are durable. Two rules keep anything from
+/// relying on them too early:
+///
+/// 1. A message waits until all that its member wrote before it is durable. Only a leader's entries are exempt,
+///    since they promise nothing about its disk. See [#send].
+/// 2. The task in which a leader counts its own log towards a majority runs only while the member has no write
+///    outstanding. MicroRaft 0.9 passes that task, and no other, to [#submit].
+final class Consensus
+        implements RaftNodeExecutor,
+                Transport,
+                io.microraft.statemachine.StateMachine,
+                InternalCommitAware,
+                FailureHandler {
+    static final int MAX_ENTRIES_PER_MESSAGE = 512;
+
+    private final Member member;
+    private final Host host;
+    private final MemberLog log;
+    private final RaftStorage storage;
+    private final RaftClock clock;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+    private final Elections elections;
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private @Nullable Leader leader;
+    private @Nullable Throwable failure;
+    private int knownLeader = Peer.NOBODY;
+    private boolean busy;
+    private boolean stopped;
+
+    Consensus(Member member, List<LogEntry> uncommitted) {
+        this.member = member;
+        host = member.host();
+        log = member.log();
+        storage = new RaftStorage(log);
+        clock = new RaftClock(host);
+        node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(member.group())
+                .setRestoredState(storage.restore(new Peer(host.self()), uncommitted))
+                .setConfig(RaftConfig.newBuilder()
+                        .setLeaderHeartbeatPeriodSecs(1)
+                        .setLeaderHeartbeatTimeoutSecs(Ticks.LOYALTY / Ticks.HEARTBEAT)
+                        .setCommitCountToTakeSnapshot(host.settings().heapLogEntries())
+                        .setMaxPendingLogEntryCount(MAX_ENTRIES_PER_MESSAGE)
+                        .setAppendEntriesRequestBatchSize(MAX_ENTRIES_PER_MESSAGE)
+                        .setTransferSnapshotsFromFollowersEnabled(false)
+                        .build())
+                .setExecutor(this)
+                .setTransport(this)
+                .setStateMachine(this)
+                .setStore(storage)
+                .setModelFactory(Codec.MODELS)
+                .setRandom(Random.from(host.random()))
+                .setClock(clock)
+                .build();
+        state = node.state();
+        elections = new Elections(member, node, clock);
+    }
+
+    void start() {
+        expect(node.start());
+        run(() -> {});
+    }
+
+    void stop() {
+        stopped = true;
+        endLeadership();
+        member.machine().leaderChanged(Peer.NOBODY);
+    }
+
+    RaftNodeImpl node() {
+        return node;
+    }
+
+    RaftClock clock() {
+        return clock;
+    }
+
+    Elections elections() {
+        return elections;
+    }
+
+    @Nullable
+    Leader leader() {
+        return leader;
+    }
+
+    int knownLeader() {
+        return knownLeader;
+    }
+
+    void deliver(RaftMessage message, long candidacy) {
+        if (!elections.admits(message, candidacy)) {
+            return;
+        }
+        if (message instanceof AppendEntriesRequest append) {
+            storage.leaderCommitted(append.getCommitIndex());
+        } else if (leader != null && message instanceof AppendEntriesSuccessResponse ack) {
+            leader.feeder().acknowledged(ack);
+        }
+        TransportGuards.deliver(node, message);
+        drain();
+        storage.leaderCommitted(0);
+        settle();
+    }
+
+    void tick() {
+        if (leader != null) {
+            run(leader::tick);
+        } else if (elections.isDue()) {
+            run(elections::act);
+        }
+    }
+
+    /// Drops the committed entries up to the index from the heap.
+    void compact(long index) {
+        if (index > state.log().snapshotIndex() && index <= state.lastApplied()) {
+            state.log().setSnapshot(log.index().pointAt(index).asSnapshot());
+        }
+    }
+
+    List<LogEntry> uncommitted() {
+        long last = state.log().lastLogOrSnapshotIndex();
+        return last == log.committed() ? List.of() : state.log().getLogEntriesBetween(log.committed() + 1, last);
+    }
+
+    /// Runs a task that calls MicroRaft, and then tells the state machine what came of it.
+    void run(Runnable task) {
+        if (!stopped) {
+            tasks.add(task);
+            if (!busy) {
+                drain();
+                settle();
+            }
+        }
+    }
+
+    /// Like [#run], but never calls back into the state machine, which is the caller.
+    void runForMachine(Runnable task) {
+        tasks.add(task);
+        if (!busy) {
+            drain();
+        }
+    }
+
+    /// Stops the node if the future fails, unless that is only because a term ended.
+    void expect(CompletableFuture<?> future) {
+        var _ = future.exceptionally(error -> {
+            if (!(error instanceof NotLeaderException || error instanceof IndeterminateStateException)) {
+                failure = error;
+            }
+            return null;
+        });
+    }
+
+    private void drain() {
+        busy = true;
+        for (Runnable task; (task = tasks.poll()) != null; ) {
+            task.run();
+            if (failure != null || node.getStatus() == RaftNodeStatus.TERMINATED) {
+                throw new IllegalStateException("The member of group " + member.group() + " has failed", failure);
+            }
+        }
+        busy = false;
+    }
+
+    private void settle() {
+        endLeadershipIfOver();
+        int now = Peer.nodeOf(state.leader());
+        if (now != knownLeader) {
+            knownLeader = now;
+            elections.leaderChanged(now);
+            member.machine().leaderChanged(now);
+        }
+        if (leader == null && state.role() == RaftRole.LEADER) {
+            host.count(Event.ELECTIONS_WON);
+            leader = new Leader(member, this);
+        }
+        if (leader != null) {
+            leader.settle();
+        }
+    }
+
+    private void endLeadershipIfOver() {
+        if (leader != null && !leader.isCurrent()) {
+            endLeadership();
+        }
+    }
+
+    private void endLeadership() {
+        Leader ended = leader;
+        leader = null;
+        if (ended != null) {
+            ended.end();
+        }
+    }
+
+    // What MicroRaft calls. It would swallow anything thrown here, so that is kept for `drain` to throw.
+
+    @Override
+    public void failed(Throwable thrown) {
+        failure = failure == null ? thrown : failure;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void submit(Runnable countOwnLog) {
+        log.whenDurable(() -> run(() -> {
+            if (log.isDurable()) {
+                countOwnLog.run();
+            } else {
+                submit(countOwnLog);
+            }
+        }));
+    }
+
+    /// Keeps only MicroRaft's timer for resending. [Elections] and [Leader] replace the others.
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        if (task instanceof LeaderBackoffResetTask) {
+            host.loop().schedule(host.heartbeatNanos() * unit.toMillis(delay) / 1000, () -> run(task));
+        }
+    }
+
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+        if (failure != null) {
+            return;
+        }
+        try {
+            Peer to = (Peer) target;
+            if (message instanceof AppendEntriesRequest append) {
+                member.send(
+                        to.node(),
+                        Network.Channel.RAFT,
+                        leader == null ? append : leader.outbox().shape(to, append));
+            } else if (message instanceof InstallSnapshotRequest) {
+                requireNonNull(leader).feeder().behind(to);
+            } else if (elections.releases(message)) {
+                long candidacy = elections.candidacyOf(message);
+                log.whenDurable(() -> member.send(to.node(), message, candidacy));
+            }
+        } catch (RuntimeException | Error e) {
+            failure = e;
+        }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+        return true;
+    }
+
+    @Override
+    public @Nullable Object runOperation(long index, Object entry) {
+        if (failure == null) {
+            try {
+                endLeadershipIfOver();
+                member.apply(index, (byte[]) entry);
+            } catch (RuntimeException | Error e) {
+                failure = e;
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void onInternalCommit(long index) {
+        runOperation(index, Wire.EMPTY);
+    }
+
+    @Override
+    public Object getNewTermOperation() {
+        return Wire.EMPTY;
+    }
+
+    @Override
+    public void takeSnapshot(long index, Consumer<Object> chunks) {}
+
+    @Override
+    public void installSnapshot(long index, List<Object> chunks) {}
+}

@@ -1,0 +1,146 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.StateStore;
+import org.jspecify.annotations.Nullable;
+
+/// Fetches a copy of the state for a member that is behind all of its leader's entries, a page at a time.
+///
+/// The member goes on voting meanwhile. Its log moves to the copy's point only once the copy is durable.
+final class CopyReceiver {
+    private final Member member;
+    private final Host host;
+    private @Nullable Copy copy;
+    private boolean flushing;
+
+    CopyReceiver(Member member) {
+        this.member = member;
+        host = member.host();
+    }
+
+    boolean isActive() {
+        return copy != null || flushing;
+    }
+
+    void offered(int source, Point oldest) {
+        if (copy != null && copy.source != source && copy.idleTicks() > 2 * Ticks.RESEND) {
+            abandon();
+        }
+        if (isActive() || !needs(oldest)) {
+            return;
+        }
+        if (member.machine().appliedIndex() >= oldest.index()) {
+            useOwnState(oldest);
+        } else if (host.copySlots().take()) {
+            copy = new Copy(source);
+            copy.ask();
+        }
+    }
+
+    void received(Note.Page page) {
+        if (copy != null && copy.id == page.copy()) {
+            copy.received(page);
+        }
+    }
+
+    void gone(long id) {
+        if (copy != null && copy.id == id) {
+            abandon();
+        }
+    }
+
+    void tick() {
+        if (copy == null || copy.adding) {
+            return;
+        }
+        if (copy.idleTicks() > Ticks.COPY_TIMEOUT) {
+            abandon();
+        } else if (host.now() - copy.askedAt >= Ticks.RESEND) {
+            copy.ask();
+        }
+    }
+
+    void abandon() {
+        Copy abandoned = copy;
+        copy = null;
+        if (abandoned != null && !abandoned.adding) {
+            abandoned.discard();
+        }
+    }
+
+    private boolean needs(Point point) {
+        return member.isRunning() && !member.log().reaches(point);
+    }
+
+    /// The state is ahead of the log, as after damage to the log, so it only has to be made durable.
+    private void useOwnState(Point point) {
+        flushing = true;
+        int resets = member.log().resets();
+        member.machine()
+                .save(() -> host.await(host.store().flush(), _ -> {
+                    flushing = false;
+                    if (needs(point) && member.log().resets() == resets) {
+                        host.count(Event.CATCH_UPS_BY_OWN_STATE);
+                        member.skipTo(point);
+                    }
+                }));
+    }
+
+    private final class Copy {
+        final long id = host.random().nextLong();
+        final int source;
+        long askedAt;
+        boolean adding;
+        private final StateStore.Import pages = host.store().startImport(member.group());
+        private @Nullable Point point;
+        private long movedAt = host.now();
+        private int next;
+
+        Copy(int source) {
+            this.source = source;
+        }
+
+        long idleTicks() {
+            return adding ? 0 : host.now() - movedAt;
+        }
+
+        void ask() {
+            askedAt = host.now();
+            member.send(source, new Note.PageRequest(id, next));
+        }
+
+        void received(Note.Page page) {
+            if (adding || page.number() != next) {
+                return;
+            }
+            boolean sameState = point == null || point.equals(page.point());
+            point = page.point();
+            if (!sameState || !needs(point) || point.index() <= member.machine().appliedIndex()) {
+                abandon();
+            } else if (page.bytes().length == 0) {
+                copy = null;
+                host.count(Event.CATCH_UPS_BY_COPY);
+                member.install(pages, point, host.copySlots()::release);
+            } else {
+                adding = true;
+                host.await(pages.add(page.bytes()), _ -> added());
+            }
+        }
+
+        private void added() {
+            adding = false;
+            movedAt = host.now();
+            next++;
+            if (equals(copy)) {
+                ask();
+            } else {
+                discard();
+            }
+        }
+
+        void discard() {
+            host.count(Event.COPIES_ABANDONED);
+            pages.abandon();
+            host.copySlots().release();
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package io.landfall.replication.member;
+
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import java.util.List;
+
+/// Decides when a member stands for election, and keeps it from helping any candidate below its floor.
+///
+/// Members stand one after another, the home member first, so that votes are seldom split.
+final class Elections {
+    private static final int TICKS_BETWEEN_RANKS = 3;
+    private static final int MAX_ELECTION_TICKS = 12 * Ticks.HEARTBEAT;
+
+    private final Member member;
+    private final Host host;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+    private final RaftClock clock;
+    /// A member with an old disk can stand in one term twice. A vote names the candidacy, so it counts only once.
+    private final long ownCandidacy;
+
+    private long askingCandidacy;
+    private long heardAt;
+    private long leaderlessSince;
+    private long standAt;
+    private int lastLeader = Peer.NOBODY;
+    private int failedElections;
+    private int awaitedTerm;
+    /// MicroRaft stands as soon as it starts. Its requests are dropped until it is really this member's turn.
+    private boolean hasStood;
+
+    Elections(Member member, RaftNodeImpl node, RaftClock clock) {
+        this.member = member;
+        this.node = node;
+        this.clock = clock;
+        host = member.host();
+        state = node.state();
+        ownCandidacy = host.random().nextLong();
+        leaderlessSince = host.now();
+        standAt = host.now() + (member.isHome() ? 0 : Ticks.LEADER_TIMEOUT + stagger());
+    }
+
+    /// The member has learned that it is the home one.
+    void cameHome() {
+        if (!hasStood) {
+            standAt = host.now();
+        }
+    }
+
+    long leaderlessTicks() {
+        return state.leader() == null ? host.now() - leaderlessSince : 0;
+    }
+
+    boolean isDue() {
+        return state.leader() == null ? host.now() >= standAt : host.now() - heardAt >= Ticks.LEADER_TIMEOUT;
+    }
+
+    void act() {
+        if (state.leader() != null) {
+            giveUpOnLeader(Event.LEADERS_TIMED_OUT);
+            return;
+        }
+        int pause = leaderlessTicks() < 2 * Ticks.LEADER_TIMEOUT ? 2 : 2 * Ticks.HEARTBEAT;
+        standAt = host.now() + pause + host.random().nextInt(Ticks.HEARTBEAT);
+        if (state.role() == RaftRole.CANDIDATE) {
+            node.toFollower(state.term());
+        }
+        if (mayStand()) {
+            hasStood = true;
+            node.runPreVote();
+        }
+    }
+
+    /// The leader's process seems to have gone. If it has not, the others stay loyal and nothing comes of this.
+    void leaderDisconnected() {
+        clock.skip(Ticks.LOYALTY);
+        giveUpOnLeader(Event.LEADERS_DISCONNECTED);
+    }
+
+    private void giveUpOnLeader(Event why) {
+        host.count(why);
+        node.leader(null);
+        standAt = host.now() + 1 + stagger();
+    }
+
+    void leaderChanged(int leader) {
+        if (leader != Peer.NOBODY) {
+            lastLeader = leader;
+            failedElections = 0;
+            return;
+        }
+        leaderlessSince = host.now();
+        if (standAt <= host.now()) {
+            standAt = host.now() + Ticks.HEARTBEAT + stagger();
+        }
+    }
+
+    /// Whether MicroRaft may see the message.
+    boolean admits(RaftMessage message, long candidacy) {
+        return switch (message) {
+            case AppendEntriesRequest append -> {
+                if (append.getTerm() >= state.term()) {
+                    heardAt = host.now();
+                }
+                yield true;
+            }
+            case PreVoteRequest request -> clearsFloor(new LogEnd(request.getLastLogTerm(), request.getLastLogIndex()));
+            case VoteRequest request -> {
+                askingCandidacy = candidacy;
+                yield clearsFloor(new LogEnd(request.getLastLogTerm(), request.getLastLogIndex()));
+            }
+            case VoteResponse _ -> candidacy == ownCandidacy;
+            // Only these two make a candidate, which votes for itself.
+            case PreVoteResponse _, TriggerLeaderElectionRequest _ -> mayStand();
+            default -> true;
+        };
+    }
+
+    /// Whether MicroRaft may send the message.
+    boolean releases(RaftMessage message) {
+        if (message instanceof VoteRequest || (message instanceof VoteResponse vote && vote.isGranted())) {
+            awaitElection();
+        }
+        return hasStood || !(message instanceof PreVoteRequest);
+    }
+
+    long candidacyOf(RaftMessage outgoing) {
+        return outgoing instanceof VoteResponse ? askingCandidacy : ownCandidacy;
+    }
+
+    /// Gives each election longer than the last, since slow disks or links may be why that one failed.
+    private void awaitElection() {
+        if (state.term() != awaitedTerm) {
+            awaitedTerm = state.term();
+            int patience = Math.min(++failedElections * 2 * Ticks.HEARTBEAT, MAX_ELECTION_TICKS);
+            standAt = host.now() + patience + host.random().nextInt(patience);
+        }
+    }
+
+    private boolean clearsFloor(LogEnd candidate) {
+        boolean barred = candidate.isBelow(member.log().standing().floor());
+        if (barred) {
+            host.count(Event.VOTES_BARRED_BY_FLOOR);
+        }
+        return !barred;
+    }
+
+    private boolean mayStand() {
+        return state.isVotingMember(state.localEndpoint()) && !member.log().isBelowFloor();
+    }
+
+    /// The order differs between groups, so that a lost node's groups spread over the others.
+    private int stagger() {
+        List<Integer> rivals = member.log().latestMembers().voters().stream()
+                .filter(voter -> voter != lastLeader || voter == host.self())
+                .toList();
+        int rank = Math.floorMod(rivals.indexOf(host.self()) + member.group(), Math.max(1, rivals.size()));
+        return TICKS_BETWEEN_RANKS * (member.isHome() ? 0 : rank);
+    }
+}

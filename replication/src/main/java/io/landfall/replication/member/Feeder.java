@@ -1,0 +1,205 @@
+package io.landfall.replication.member;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.replication.net.Network;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/// Serves the followers that need entries which have left the leader's heap.
+///
+/// MicroRaft would send such a follower a snapshot. Instead it gets ordinary Raft messages, whose entries are read
+/// back from the shared log. Only if those are trimmed is it offered a copy of the state.
+final class Feeder {
+    private static final int MAX_BYTES = 1 << 20;
+
+    /// One follower's catching up. It pins the shared log, and holds one of the loop's few slots while it runs.
+    private static final class Feed {
+        final Peer follower;
+        boolean running;
+        boolean reading;
+        /// The last entry that was sent and is not yet acknowledged, or 0.
+        long sentThrough;
+
+        long sentAt;
+
+        Feed(Peer follower) {
+            this.follower = follower;
+        }
+    }
+
+    private final Member member;
+    private final Host host;
+    private final RaftState state;
+    private final LogIndex index;
+    private final Followers followers;
+    private final Map<Integer, Feed> feeds = new TreeMap<>();
+    private long unreadableThrough;
+
+    Feeder(Member member, RaftState state, Followers followers) {
+        this.member = member;
+        this.state = state;
+        this.followers = followers;
+        host = member.host();
+        index = member.log().index();
+    }
+
+    /// MicroRaft calls this in place of each message to the follower, so at least every other heartbeat.
+    void behind(Peer follower) {
+        long held = heldBy(follower);
+        long oldest = oldest();
+        // This keeps the follower loyal, and its answer says whether it is alive and where it really is.
+        send(follower, Network.Channel.RAFT, Math.max(held, oldest), List.of());
+        if (!followers.answeredWithin(follower, Ticks.SILENCE)) {
+            return;
+        }
+        if (held < oldest) {
+            member.send(follower.node(), new Note.CopyOffer(index.pointAt(oldest)));
+        } else {
+            advance(feeds.computeIfAbsent(follower.node(), _ -> new Feed(follower)));
+        }
+    }
+
+    /// Call before MicroRaft sees the acknowledgement, so that it asks for the next entries at once.
+    void acknowledged(AppendEntriesSuccessResponse ack) {
+        Feed feed = feeds.isEmpty() ? null : feeds.get(Peer.nodeOf(ack.getSender()));
+        FollowerState follower = feed == null ? null : followers.get(feed.follower);
+        if (feed != null && follower != null && feed.sentThrough > 0 && ack.getLastLogIndex() >= feed.sentThrough) {
+            feed.sentThrough = 0;
+            follower.resetRequestBackoff();
+        }
+    }
+
+    void tick() {
+        if (feeds.isEmpty()) {
+            return;
+        }
+        for (Feed feed : List.copyOf(feeds.values())) {
+            if (isNeeded(feed)) {
+                advance(feed);
+            } else {
+                end(feed);
+            }
+        }
+    }
+
+    /// The position from which the shared log must be kept.
+    long pin() {
+        return feeds.values().stream()
+                .filter(this::isNeeded)
+                .mapToLong(feed -> index.positionAfter(heldBy(feed.follower)))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    void close() {
+        List.copyOf(feeds.values()).forEach(this::end);
+    }
+
+    private boolean isNeeded(Feed feed) {
+        if (!followers.answeredWithin(feed.follower, Ticks.QUORUM_TIMEOUT)) {
+            return false;
+        }
+        long held = heldBy(feed.follower);
+        boolean onHeap = held >= state.log().snapshotIndex() || state.log().containsLogEntry(Math.max(1, held));
+        return !onHeap && held >= oldest();
+    }
+
+    private void end(Feed feed) {
+        feeds.remove(feed.follower.node());
+        if (feed.running) {
+            feed.running = false;
+            host.feedSlots().release();
+        }
+    }
+
+    private void advance(Feed feed) {
+        if (!feed.running && host.feedSlots().take()) {
+            feed.running = true;
+            host.count(Event.CATCH_UPS_BY_LOG);
+        }
+        if (feed.running && !feed.reading && (feed.sentThrough == 0 || host.now() - feed.sentAt >= Ticks.RESEND)) {
+            read(feed, heldBy(feed.follower));
+        }
+    }
+
+    private void read(Feed feed, long held) {
+        List<CompletableFuture<LogEntry>> reads = new ArrayList<>();
+        long limit = Math.min(state.commitIndex(), held + Consensus.MAX_ENTRIES_PER_MESSAGE);
+        CompletableFuture<byte[]> block = null;
+        long blockPosition = -1;
+        for (long next = held + 1, bytes = 0; next <= limit && bytes < MAX_BYTES; next++) {
+            LogIndex.Location at = index.locate(next);
+            if (!at.block().isDurable()) {
+                break;
+            }
+            if (block == null || at.block().position() != blockPosition) {
+                blockPosition = at.block().position();
+                block = host.sharedLog().read(blockPosition);
+            }
+            long entry = next;
+            reads.add(block.thenApply(
+                    read -> Wire.readEntry(Unpooled.wrappedBuffer(read, at.offset(), at.size()), entry)));
+            bytes += at.size();
+        }
+        if (!reads.isEmpty()) {
+            feed.reading = true;
+            var all = CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new));
+            host.await(all.handle((_, error) -> error == null), readable -> finishReading(feed, held, reads, readable));
+        }
+    }
+
+    private void finishReading(Feed feed, long held, List<CompletableFuture<LogEntry>> reads, boolean readable) {
+        feed.reading = false;
+        if (!feed.running) {
+            return;
+        }
+        if (!readable) {
+            host.count(Event.UNREADABLE_BLOCKS);
+            unreadableThrough = Math.max(unreadableThrough, held + reads.size());
+        } else if (index.covers(held)) {
+            feed.sentThrough = held + reads.size();
+            feed.sentAt = host.now();
+            send(
+                    feed.follower,
+                    Network.Channel.CATCH_UP,
+                    held,
+                    reads.stream().map(CompletableFuture::resultNow).toList());
+        }
+    }
+
+    /// The first entry after which all can still be read.
+    private long oldest() {
+        return Math.max(unreadableThrough, index.lastBelow(host.sharedLog().start()));
+    }
+
+    private long heldBy(Peer follower) {
+        return requireNonNull(followers.get(follower)).nextIndex() - 1;
+    }
+
+    private void send(Peer to, Network.Channel channel, long previous, List<LogEntry> entries) {
+        member.send(
+                to.node(),
+                channel,
+                Codec.MODELS
+                        .createAppendEntriesRequestBuilder()
+                        .setGroupId(member.group())
+                        .setSender(state.localEndpoint())
+                        .setTerm(state.term())
+                        .setPreviousLogIndex(previous)
+                        .setPreviousLogTerm(index.termAt(previous))
+                        .setCommitIndex(state.commitIndex())
+                        .setQuerySequenceNumber(
+                                requireNonNull(state.leaderState()).querySequenceNumber(state.isVotingMember(to)))
+                        .setLogEntries(entries)
+                        .build());
+    }
+}

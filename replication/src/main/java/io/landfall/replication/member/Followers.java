@@ -1,0 +1,75 @@
+package io.landfall.replication.member;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// How a leader's followers are doing.
+final class Followers {
+    private final LeaderState state;
+    private final RaftClock clock;
+    /// For how many heartbeats in a row each has answered and kept up.
+    private final Map<Integer, Integer> goodBeats = new TreeMap<>();
+
+    private long committedAtLastBeat;
+
+    Followers(LeaderState state, RaftClock clock, long firstIndexOfTerm) {
+        this.state = state;
+        this.clock = clock;
+        committedAtLastBeat = firstIndexOfTerm;
+    }
+
+    /// Null for the leader itself, and for a node that is not a member.
+    @Nullable
+    FollowerState get(Peer peer) {
+        return state.getFollowerStateOrNull(peer);
+    }
+
+    boolean answeredWithin(Peer peer, int ticks) {
+        FollowerState follower = get(peer);
+        return follower != null && clock.ticksSince(follower.responseTimestamp()) < ticks;
+    }
+
+    boolean holds(Peer peer, long index) {
+        FollowerState follower = get(peer);
+        return follower != null && follower.matchIndex() >= index;
+    }
+
+    /// Whether the leader, which is always a voter, and the voters that answered lately make a majority.
+    boolean haveMajority(Members members, int withinTicks) {
+        int answering = 1;
+        for (int voter : members.voters()) {
+            answering += answeredWithin(new Peer(voter), withinTicks) ? 1 : 0;
+        }
+        return answering > members.voters().size() / 2;
+    }
+
+    /// Call at each heartbeat.
+    void review(long committed) {
+        goodBeats.keySet().removeIf(node -> get(new Peer(node)) == null);
+        for (RaftEndpoint endpoint : state.getFollowerStates().keySet()) {
+            Peer peer = (Peer) endpoint;
+            boolean good = answeredWithin(peer, 2 * Ticks.HEARTBEAT) && holds(peer, committedAtLastBeat);
+            goodBeats.put(peer.node(), good ? goodBeats(peer.node()) + 1 : 0);
+        }
+        committedAtLastBeat = Math.max(committedAtLastBeat, committed);
+    }
+
+    int goodBeats(int node) {
+        return goodBeats.getOrDefault(node, 0);
+    }
+
+    /// One of the nodes that is answering and keeping up. Different seeds spread the choice.
+    Optional<Integer> fittest(List<Integer> nodes, int seed) {
+        List<Integer> fit = nodes.stream()
+                .filter(node -> answeredWithin(new Peer(node), 2 * Ticks.HEARTBEAT))
+                .filter(node -> goodBeats(node) > 0 || holds(new Peer(node), committedAtLastBeat))
+                .toList();
+        return fit.isEmpty() ? Optional.empty() : Optional.of(fit.get(Math.floorMod(seed, fit.size())));
+    }
+}

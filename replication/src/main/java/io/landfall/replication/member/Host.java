@@ -1,0 +1,283 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.Groups;
+import io.landfall.replication.RaftSettings;
+import io.landfall.replication.StateMachine;
+import io.landfall.replication.StateStore;
+import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Network;
+import io.microraft.model.message.RaftMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/// The members on one loop, and what they share there. Call on that loop.
+public final class Host {
+    /// Committed entries stay on the heap for this many marks. There is a mark at each heartbeat, and whenever the
+    /// loop has applied this part of its share of the heap since the last.
+    private static final int HEAP_MARKS = 8;
+
+    private static final int MAX_HANDOVERS_AT_ONCE = 8;
+
+    private final Loop loop;
+    private final Services services;
+    private final RandomGenerator random;
+    private final LogWriter writer;
+    private final long bytesPerHeapMark;
+    private final double copyNanosPerByte;
+    private final IntObjectMap<Member> byGroup = new IntObjectHashMap<>();
+    private final List<Member> members = new ArrayList<>();
+    /// Groups of which the log holds too little to start from, but enough to show that they are not new.
+    private final Set<Integer> halfForgotten = new HashSet<>();
+
+    private final Set<Integer> excused = new HashSet<>();
+    private final Slots feedSlots = new Slots(8);
+    private final Slots copySlots = new Slots(4);
+    private boolean vouched;
+    private long now;
+    private long bytesSinceHeapMark;
+    private long copyFreeAtNanos = Long.MIN_VALUE;
+    private int handovers;
+
+    public Host(Loop loop, int loopCount, Services services, RandomGenerator random) {
+        this.loop = loop;
+        this.services = services;
+        this.random = random;
+        writer = new LogWriter(loop, services.log());
+        bytesPerHeapMark = services.settings().heapLogBytes() / loopCount / HEAP_MARKS;
+        copyNanosPerByte = 1e9 * loopCount / services.settings().copyBytesPerSecond();
+    }
+
+    /// Starts the members that were found in the log.
+    public void start(Replay replay, IntPredicate isMine, boolean current) {
+        vouched = current;
+        replay.groups().forEach((group, found) -> {
+            if (isMine.test(group)) {
+                restore(group, found, current);
+            }
+        });
+        tick();
+    }
+
+    private void restore(int group, Replay.Found found, boolean current) {
+        Standing standing = found.standing;
+        if (standing == null) {
+            halfForgotten.add(group);
+        } else if (found.base == null || !found.isWhole()) {
+            count(Event.LOGS_DISCARDED);
+            add(group, new MemberLog(group, writer, standing.inDoubt()), null).start(List.of());
+        } else {
+            MemberLog log = new MemberLog(group, writer, standing, found.index, found.base, found.committed);
+            if (!current && !standing.unconfirmed()) {
+                log.write(standing.inDoubt());
+            }
+            add(group, log, null).start(found.entries);
+        }
+        found.entries.clear();
+    }
+
+    public void place(int group, Groups.Placement placement) {
+        Member member = byGroup.get(group);
+        if (member != null) {
+            member.place(placement);
+        } else if (placement.members().contains(self())) {
+            // A group that has moved is not new, whatever this node remembers.
+            boolean isNew = vouched
+                    && !halfForgotten.contains(group)
+                    && Set.copyOf(placement.members()).equals(Set.copyOf(placement.founders()));
+            Standing blank = Standing.blank(placement.founders());
+            Standing standing = isNew ? blank.confirmed(self(), 0, LogEnd.EMPTY) : blank;
+            add(group, new MemberLog(group, writer, standing), placement).start(List.of());
+        }
+    }
+
+    private Member add(int group, MemberLog log, Groups.@Nullable Placement placement) {
+        Member member = new Member(group, this, log, placement);
+        byGroup.put(group, member);
+        members.add(member);
+        return member;
+    }
+
+    /// Takes groups placed from now on as new, and calls back once those placed so far are durable.
+    public void vouch(Runnable durable) {
+        vouched = true;
+        writer.whenDurable(durable);
+    }
+
+    public void excuse(Set<Integer> nodes) {
+        excused.addAll(nodes);
+    }
+
+    public void stepDown(Runnable done) {
+        Countdown handingOver = new Countdown(done);
+        for (Member member : members) {
+            Runnable one = handingOver.add();
+            if (!member.asLeader(leader -> leader.stepDown(one))) {
+                one.run();
+            }
+        }
+        handingOver.start();
+    }
+
+    public List<Groups.Status> status() {
+        return members.stream()
+                .filter(member -> !member.isRetired())
+                .map(Member::status)
+                .toList();
+    }
+
+    public void receive(int from, int group, ByteBuf in) {
+        Member member = byGroup.get(group);
+        if (member == null) {
+            return;
+        }
+        Object message;
+        long candidacy;
+        try {
+            boolean isNote = in.getByte(in.readerIndex()) >= Note.FIRST_KIND;
+            message = isNote ? Note.read(in) : Codec.read(in, group, new Peer(from));
+            candidacy = message instanceof RaftMessage raft && Codec.namesCandidacy(raft) ? in.readLong() : 0;
+        } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
+            count(Event.MALFORMED_MESSAGES);
+            return;
+        }
+        if (message instanceof Note note) {
+            member.receive(from, note);
+        } else {
+            member.receive((RaftMessage) message, candidacy);
+        }
+    }
+
+    public void disconnected(int node) {
+        members.forEach(member -> member.disconnected(node));
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    private void tick() {
+        now++;
+        handovers = Math.min(handovers + 2, MAX_HANDOVERS_AT_ONCE);
+        members.forEach(Member::tick);
+        if (now % Ticks.HEARTBEAT == 0) {
+            markHeap();
+        }
+        loop.schedule(tickNanos(), this::tick);
+    }
+
+    void applied(int bytes) {
+        boolean wasBelow = bytesSinceHeapMark < bytesPerHeapMark;
+        bytesSinceHeapMark += bytes;
+        if (wasBelow && bytesSinceHeapMark >= bytesPerHeapMark) {
+            loop.execute(this::markHeap);
+        }
+    }
+
+    private void markHeap() {
+        // Entries larger than a mark's share count as several marks.
+        long marks = Math.clamp(bytesSinceHeapMark / Math.max(1, bytesPerHeapMark), 1, HEAP_MARKS);
+        bytesSinceHeapMark = 0;
+        for (; marks > 0; marks--) {
+            members.forEach(member -> member.markHeap(HEAP_MARKS));
+        }
+    }
+
+    /// Whether another group may change its leader now. Each pauses for a moment, so only a few do at a time.
+    boolean takeHandover() {
+        return handovers > 0 && handovers-- > 0;
+    }
+
+    /// Runs the task once the loop's share of the rate for copies allows it to send these bytes.
+    void throttleCopy(int bytes, Runnable task) {
+        long nanos = loop.nanoTime();
+        long startAt = Math.max(nanos, copyFreeAtNanos);
+        copyFreeAtNanos = startAt + (long) (bytes * copyNanosPerByte);
+        loop.schedule(startAt - nanos, task);
+    }
+
+    /// Goes on with the result on the loop. A failure stops the node.
+    <T> void await(CompletableFuture<T> future, Consumer<T> next) {
+        var _ = future.whenComplete((result, error) -> loop.execute(() -> {
+            if (error != null) {
+                throw new IllegalStateException("The state store has failed", error);
+            }
+            next.accept(result);
+        }));
+    }
+
+    void send(int to, Network.Channel channel, int group, Consumer<ByteBuf> message) {
+        services.network().send(loop, to, channel, group, message);
+    }
+
+    void count(Event event) {
+        services.counters().count(event);
+    }
+
+    /// The number of [Ticks] so far.
+    long now() {
+        return now;
+    }
+
+    long heartbeatNanos() {
+        return settings().heartbeat().toNanos();
+    }
+
+    long tickNanos() {
+        return heartbeatNanos() / Ticks.HEARTBEAT;
+    }
+
+    boolean isExcused(int node) {
+        return excused.contains(node);
+    }
+
+    List<Member> members() {
+        return members;
+    }
+
+    int self() {
+        return services.self();
+    }
+
+    RaftSettings settings() {
+        return services.settings();
+    }
+
+    SharedLog sharedLog() {
+        return services.log();
+    }
+
+    StateStore store() {
+        return services.store();
+    }
+
+    StateMachine.Factory machines() {
+        return services.machines();
+    }
+
+    RandomGenerator random() {
+        return random;
+    }
+
+    LogWriter writer() {
+        return writer;
+    }
+
+    Slots feedSlots() {
+        return feedSlots;
+    }
+
+    Slots copySlots() {
+        return copySlots;
+    }
+}

@@ -1,0 +1,210 @@
+package io.landfall.replication.member;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.replication.Leadership;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.statemachine.NoOp;
+import io.microraft.impl.task.ReplicateTask;
+import io.microraft.impl.util.OrderedFuture;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// One term of this member's leadership. The state machine is told of it once the term's first entry is applied.
+final class Leader implements Leadership {
+    /// An unconfirmed member, waiting for the entry at this index to commit.
+    private record Rejoiner(long nonce, long index) {}
+
+    private static final long NOT_APPENDED = Long.MAX_VALUE;
+
+    private final Member member;
+    private final Host host;
+    private final Consensus consensus;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+    private final int term;
+    private final long firstIndex;
+    private final Followers followers;
+    private final Outbox outbox;
+    private final Feeder feeder;
+    private final Handover handover;
+    private final Mover mover;
+    private final Map<Integer, Rejoiner> rejoiners = new TreeMap<>();
+    private final Runnable appendWaiting = this::appendWaiting;
+    private boolean announced;
+    private boolean ended;
+    private long beatAtNanos;
+
+    // The state machine's one outstanding call.
+    private @Nullable Runnable callback;
+    private byte @Nullable [] waitingEntry;
+    private long awaitedIndex = NOT_APPENDED;
+    private boolean confirmed;
+
+    Leader(Member member, Consensus consensus) {
+        this.member = member;
+        this.consensus = consensus;
+        host = member.host();
+        node = consensus.node();
+        state = node.state();
+        term = state.term();
+        firstIndex = lastIndex();
+        followers = new Followers(requireNonNull(state.leaderState()), consensus.clock(), firstIndex);
+        outbox = new Outbox(host, consensus, followers);
+        feeder = new Feeder(member, state, followers);
+        handover = new Handover(host, node, followers);
+        mover = new Mover(member, this, followers, handover);
+        beatAtNanos = host.loop().nanoTime() + host.heartbeatNanos();
+    }
+
+    @Override
+    public int term() {
+        return term;
+    }
+
+    @Override
+    public void append(byte[] entry, Runnable committed) {
+        await(committed);
+        waitingEntry = entry;
+        consensus.runForMachine(appendWaiting);
+    }
+
+    @Override
+    public void confirm(Runnable onConfirmed) {
+        await(onConfirmed);
+        consensus.runForMachine(() -> {
+            if (isCurrent()) {
+                var query = node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+                consensus.expect(query);
+                var _ = query.thenRun(() -> confirmed = true);
+            }
+        });
+    }
+
+    private void await(Runnable next) {
+        if (callback != null && !ended) {
+            throw new IllegalStateException("Group " + member.group() + " already has a call outstanding");
+        }
+        callback = next;
+    }
+
+    private void appendWaiting() {
+        byte[] entry = waitingEntry;
+        if (entry != null && !handover.isUnderWay() && !host.writer().isBacklogged() && replicate(entry)) {
+            waitingEntry = null;
+            awaitedIndex = lastIndex();
+        }
+    }
+
+    /// Appends the operation unless MicroRaft cannot take it now. Call from a task of the consensus.
+    boolean replicate(Object operation) {
+        if (!isCurrent() || !node.canReplicateNewOperation(operation)) {
+            return false;
+        }
+        OrderedFuture<Object> outcome = new OrderedFuture<>();
+        new ReplicateTask(node, operation, outcome).run();
+        if (outcome.isDone()) {
+            throw new IllegalStateException("MicroRaft refused an entry", outcome.exceptionNow());
+        }
+        return true;
+    }
+
+    /// Commits a fresh entry for an unconfirmed member, which cannot have helped, and then tells it so.
+    void rejoin(int asker, long nonce) {
+        Rejoiner known = rejoiners.get(asker);
+        if ((known == null || known.nonce != nonce) && replicate(Wire.EMPTY)) {
+            rejoiners.put(asker, new Rejoiner(nonce, lastIndex()));
+        }
+    }
+
+    /// Passes on whatever MicroRaft's last task achieved.
+    void settle() {
+        long applied = state.lastApplied();
+        if (!rejoiners.isEmpty()) {
+            confirmRejoiners(applied);
+        }
+        if (!announced && applied >= firstIndex) {
+            announced = true;
+            member.machine().lead(this);
+        } else if (callback != null && (confirmed || applied >= awaitedIndex)) {
+            Runnable done = callback;
+            callback = null;
+            confirmed = false;
+            awaitedIndex = NOT_APPENDED;
+            done.run();
+        }
+        handover.proceed();
+    }
+
+    private void confirmRejoiners(long applied) {
+        rejoiners.entrySet().removeIf(waiting -> {
+            Rejoiner rejoiner = waiting.getValue();
+            if (rejoiner.index > applied) {
+                return false;
+            }
+            member.send(waiting.getKey(), new Note.Confirmed(rejoiner.nonce, new LogEnd(term, rejoiner.index)));
+            return true;
+        });
+    }
+
+    void tick() {
+        handover.tick();
+        feeder.tick();
+        appendWaiting();
+        // By the real clock, so that a busy loop's late ticks do not add up.
+        long nanos = host.loop().nanoTime();
+        if (nanos - beatAtNanos >= -host.tickNanos() / 2) {
+            beatAtNanos = nanos + host.heartbeatNanos();
+            beat();
+        }
+    }
+
+    private void beat() {
+        if (!followers.haveMajority(member.log().latestMembers(), Ticks.QUORUM_TIMEOUT)) {
+            host.count(Event.QUORUMS_LOST);
+            node.toFollower(term);
+            return;
+        }
+        outbox.heartbeat();
+        followers.review(state.commitIndex());
+        if (announced && !handover.isUnderWay()) {
+            mover.step();
+        }
+    }
+
+    /// Hands over to the fittest voter, if there is one, and calls back when that has worked or been given up.
+    void stepDown(Runnable done) {
+        followers.fittest(member.log().latestMembers().voters(), member.group()).ifPresent(handover::begin);
+        handover.whenOver(done);
+    }
+
+    boolean isCurrent() {
+        return !ended && state.role() == RaftRole.LEADER && state.term() == term;
+    }
+
+    void end() {
+        ended = true;
+        feeder.close();
+        if (announced) {
+            member.machine().follow();
+        }
+        handover.finish();
+    }
+
+    Outbox outbox() {
+        return outbox;
+    }
+
+    Feeder feeder() {
+        return feeder;
+    }
+
+    private long lastIndex() {
+        return state.log().lastLogOrSnapshotIndex();
+    }
+}

@@ -1,0 +1,14 @@
+package io.landfall.replication.member;
+
+/// The last entry of a log, which decides whether it is as up to date as another.
+record LogEnd(int term, long index) {
+    static final LogEnd EMPTY = new LogEnd(0, 0);
+
+    boolean isBelow(LogEnd other) {
+        return term != other.term ? term < other.term : index < other.index;
+    }
+
+    LogEnd max(LogEnd other) {
+        return isBelow(other) ? other : this;
+    }
+}

@@ -1,0 +1,135 @@
+package io.landfall.replication.member;
+
+import static java.util.Objects.requireNonNull;
+
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
+import io.microraft.model.log.LogEntry;
+import java.util.Arrays;
+import java.util.TreeMap;
+
+/// The entries that one member has in the shared log: where each is, its term, and the configurations among them.
+///
+/// It covers the entries after [#origin], without gaps, and knows the term and members at the origin too.
+final class LogIndex {
+    record Location(Block block, int offset, int size) {}
+
+    private final TreeMap<Long, Integer> termsFrom = new TreeMap<>();
+    private final TreeMap<Long, Members> membersFrom = new TreeMap<>();
+    private Block[] blocks = new Block[0];
+    private int[] offsets = new int[0];
+    private int[] sizes = new int[0];
+    private long origin;
+    private int count;
+    private int lastTerm;
+
+    /// Forgets every entry, and goes on from the point.
+    void reset(Point point) {
+        termsFrom.clear();
+        membersFrom.clear();
+        count = 0;
+        origin = point.index();
+        lastTerm = point.term();
+        moveOrigin(point);
+    }
+
+    /// Forgets the entries up to the point, which must be covered.
+    void moveOrigin(Point point) {
+        int dropped = (int) (point.index() - origin);
+        count -= dropped;
+        blocks = Arrays.copyOfRange(blocks, dropped, dropped + count);
+        offsets = Arrays.copyOfRange(offsets, dropped, dropped + count);
+        sizes = Arrays.copyOfRange(sizes, dropped, dropped + count);
+        origin = point.index();
+        termsFrom.headMap(origin).clear();
+        termsFrom.put(origin, point.term());
+        membersFrom.headMap(origin).clear();
+        membersFrom.put(origin, point.members());
+    }
+
+    /// Replaces any entries from this one's index on.
+    void add(LogEntry entry, Block block, int offset, int size) {
+        long index = entry.getIndex();
+        if (index <= origin || index > last() + 1) {
+            throw new IllegalStateException("Entry " + index + " does not follow " + origin + " to " + last());
+        }
+        if (index <= last()) {
+            count = slot(index);
+            termsFrom.tailMap(index).clear();
+            membersFrom.tailMap(index).clear();
+            lastTerm = termAt(index - 1);
+        }
+        if (count == blocks.length) {
+            int capacity = count + count / 2 + 8;
+            blocks = Arrays.copyOf(blocks, capacity);
+            offsets = Arrays.copyOf(offsets, capacity);
+            sizes = Arrays.copyOf(sizes, capacity);
+        }
+        blocks[count] = block;
+        offsets[count] = offset;
+        sizes[count++] = size;
+        if (entry.getTerm() != lastTerm) {
+            lastTerm = entry.getTerm();
+            termsFrom.put(index, lastTerm);
+        }
+        if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
+            membersFrom.put(index, Members.of(index, change));
+        }
+    }
+
+    long origin() {
+        return origin;
+    }
+
+    long last() {
+        return origin + count;
+    }
+
+    LogEnd end() {
+        return new LogEnd(lastTerm, last());
+    }
+
+    boolean covers(long index) {
+        return index >= origin && index <= last();
+    }
+
+    int termAt(long index) {
+        return requireNonNull(termsFrom.floorEntry(index)).getValue();
+    }
+
+    Members membersAt(long index) {
+        return requireNonNull(membersFrom.floorEntry(index)).getValue();
+    }
+
+    Point pointAt(long index) {
+        return new Point(index, termAt(index), membersAt(index));
+    }
+
+    Location locate(long index) {
+        int slot = slot(index);
+        return new Location(blocks[slot], offsets[slot], sizes[slot]);
+    }
+
+    /// How far the shared log can be trimmed without losing an entry that comes after the index.
+    long positionAfter(long index) {
+        long first = Math.max(index, origin) + 1;
+        return first > last() ? Long.MAX_VALUE : blocks[slot(first)].position();
+    }
+
+    /// The last index whose entry is below the position, or the origin.
+    long lastBelow(long position) {
+        int low = 0;
+        for (int high = count; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (blocks[middle].position() < position) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return origin + low;
+    }
+
+    private int slot(long index) {
+        return (int) (index - origin - 1);
+    }
+}

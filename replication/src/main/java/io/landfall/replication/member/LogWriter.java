@@ -1,0 +1,73 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.loop.Loop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+
+/// Gathers what one loop's members write in a turn into one block of the shared log.
+final class LogWriter {
+    /// A busy turn writes several blocks, because reading one old entry back means reading its whole block.
+    private static final int FULL_BYTES = 128 << 10;
+
+    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+
+    private final Loop loop;
+    private final SharedLog log;
+    private final ByteBuf bytes = Unpooled.buffer();
+    private final Runnable seal = this::seal;
+    private Block latest = Block.durableAt(0);
+    private boolean open;
+    private long unsyncedBytes;
+
+    LogWriter(Loop loop, SharedLog log) {
+        this.loop = loop;
+        this.log = log;
+    }
+
+    /// Returns the block that [#bytes] now fills. All that is written before the next call is stored atomically.
+    Block begin() {
+        if (bytes.writerIndex() >= FULL_BYTES) {
+            seal();
+        }
+        if (!open) {
+            open = true;
+            latest = new Block();
+            loop.afterTurn(seal);
+        }
+        return latest;
+    }
+
+    ByteBuf bytes() {
+        return bytes;
+    }
+
+    /// Runs the task once everything written so far is durable.
+    void whenDurable(Runnable task) {
+        latest.whenDurable(task);
+    }
+
+    /// Followers can commit without the leader's disk, so nothing else stops a slow one from filling the memory.
+    boolean isBacklogged() {
+        return unsyncedBytes > MAX_UNSYNCED_BYTES;
+    }
+
+    private void seal() {
+        if (!open) {
+            return;
+        }
+        open = false;
+        Block block = latest;
+        int size = bytes.readableBytes();
+        ByteBuf sealed = ByteBufAllocator.DEFAULT.buffer(size).writeBytes(bytes);
+        bytes.clear();
+        unsyncedBytes += size;
+        log.append(
+                sealed,
+                position -> loop.execute(() -> {
+                    unsyncedBytes -= size;
+                    block.becomeDurable(position);
+                }));
+    }
+}

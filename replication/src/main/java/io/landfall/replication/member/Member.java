@@ -1,0 +1,280 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.Groups;
+import io.landfall.replication.StateStore;
+import io.landfall.replication.net.Network;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.RaftMessage;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// This node's member of one group.
+///
+/// It always has a [MemberLog] and, until it retires, a [Machine]. While [Admission] lets it take part, a
+/// [Consensus] runs MicroRaft. [CopySender] and [CopyReceiver] move whole states, outside Raft.
+final class Member {
+    private final int group;
+    private final Host host;
+    private final MemberLog log;
+    private final Machine machine;
+    private final Admission admission;
+    private final CopySender sender;
+    private final CopyReceiver receiver;
+    /// The commit index at each of the host's last few marks, oldest first.
+    private final Deque<Long> heapMarks = new ArrayDeque<>();
+    /// The uncommitted entries, while there is no consensus to hold them.
+    private List<LogEntry> uncommitted = List.of();
+
+    private @Nullable Consensus consensus;
+    private Groups.@Nullable Placement placement;
+    private boolean replacingState;
+
+    Member(int group, Host host, MemberLog log, Groups.@Nullable Placement placement) {
+        this.group = group;
+        this.host = host;
+        this.log = log;
+        this.placement = placement;
+        machine = new Machine(group, host);
+        admission = new Admission(this);
+        sender = new CopySender(this);
+        receiver = new CopyReceiver(this);
+    }
+
+    /// @param replayed the entries after the log's base
+    void start(Collection<LogEntry> replayed) {
+        if (isRetired()) {
+            return;
+        }
+        machine.open();
+        if (machine.appliedIndex() < log.base().index()) {
+            // The state is older than the log says, so they were not copied at the same moment.
+            host.count(Event.LOGS_DISCARDED);
+            log.reset(log.standing().inDoubt(), Point.beginning(log.standing().founders()));
+        } else {
+            replayed.stream()
+                    .filter(entry -> entry.getIndex() <= log.committed())
+                    .forEach(entry -> machine.apply(entry.getIndex(), Wire.payload(entry)));
+            uncommitted = replayed.stream()
+                    .filter(entry -> entry.getIndex() > log.committed())
+                    .toList();
+        }
+        if (log.standing().unconfirmed()) {
+            admission.tick(0);
+        } else {
+            startConsensus();
+        }
+    }
+
+    void place(Groups.Placement next) {
+        placement = next;
+        if (consensus != null && isHome()) {
+            consensus.elections().cameHome();
+        }
+    }
+
+    void tick() {
+        if (replacingState) {
+            return;
+        }
+        if (isRetired()) {
+            if (placement != null && placement.members().contains(host.self())) {
+                log.write(log.standing().inDoubt());
+                start(List.of());
+            }
+            return;
+        }
+        if (consensus != null) {
+            consensus.tick();
+        }
+        admission.tick(consensus == null ? 0 : consensus.elections().leaderlessTicks());
+        sender.tick();
+        receiver.tick();
+    }
+
+    void receive(RaftMessage message, long candidacy) {
+        if (consensus != null) {
+            consensus.deliver(message, candidacy);
+        }
+    }
+
+    void receive(int from, Note note) {
+        switch (note) {
+            case Note.Ask ask -> answer(from, ask);
+            case Note.Answer answer -> admission.answered(from, answer);
+            case Note.Confirmed confirmed -> admission.confirmed(confirmed);
+            case Note.CopyOffer offer -> receiver.offered(from, offer.oldest());
+            case Note.PageRequest request -> sender.requested(from, request);
+            case Note.Page page -> receiver.received(page);
+            case Note.CopyGone gone -> receiver.gone(gone.copy());
+        }
+    }
+
+    private void answer(int asker, Note.Ask ask) {
+        Note.Answer answer = Inquiry.answer(log, ask);
+        log.whenDurable(() -> send(asker, answer));
+        if (ask.unconfirmed()) {
+            asLeader(leader -> leader.rejoin(asker, ask.nonce()));
+        }
+    }
+
+    void disconnected(int node) {
+        if (consensus != null && consensus.knownLeader() == node && node != host.self()) {
+            consensus.run(consensus.elections()::leaderDisconnected);
+        }
+    }
+
+    /// Runs the task if this member leads, and says whether it does.
+    boolean asLeader(Consumer<Leader> task) {
+        Leader leader = leader();
+        if (consensus != null && leader != null) {
+            consensus.run(() -> task.accept(leader));
+        }
+        return leader != null;
+    }
+
+    void apply(long index, byte[] entry) {
+        log.commit(index);
+        machine.apply(index, entry);
+        host.applied(entry.length);
+    }
+
+    void send(int to, Network.Channel channel, @Nullable RaftMessage message) {
+        if (message != null) {
+            host.send(to, channel, group, out -> Codec.write(out, message));
+        }
+    }
+
+    void send(int to, RaftMessage message, long candidacy) {
+        host.send(to, Network.Channel.RAFT, group, out -> {
+            Codec.write(out, message);
+            if (Codec.namesCandidacy(message)) {
+                out.writeLong(candidacy);
+            }
+        });
+    }
+
+    void send(int to, Note note) {
+        host.send(to, note instanceof Note.Page ? Network.Channel.CATCH_UP : Network.Channel.RAFT, group, note::write);
+    }
+
+    void startConsensus() {
+        consensus = new Consensus(this, uncommitted);
+        uncommitted = List.of();
+        consensus.start();
+    }
+
+    private void stopConsensus() {
+        if (consensus != null) {
+            consensus.stop();
+            consensus = null;
+        }
+        uncommitted = List.of();
+        admission.reset();
+        sender.close();
+        receiver.abandon();
+    }
+
+    /// Goes on from a point that the durable state has reached, and the log has not.
+    void skipTo(Point point) {
+        stopConsensus();
+        log.reset(log.standing(), point);
+        startConsensus();
+    }
+
+    /// Goes on from a copy of the state. A crash half-way leaves the state ahead of the log, which does no harm.
+    void install(StateStore.Import copy, Point point, Runnable installed) {
+        stopConsensus();
+        replacingState = true;
+        machine.replaceState(copy, () -> {
+            replacingState = false;
+            machine.open();
+            skipTo(point);
+            installed.run();
+        });
+    }
+
+    /// Drops the log and the state, and keeps only the standing. If the member is placed again, it is unconfirmed.
+    void retire(Members removedBy) {
+        host.count(Event.MEMBERS_RETIRED);
+        stopConsensus();
+        log.reset(
+                log.standing().retired(removedBy),
+                Point.beginning(log.standing().founders()));
+        replacingState = true;
+        machine.replaceState(host.store().startImport(group), () -> replacingState = false);
+    }
+
+    /// Notes how far the log is committed, and drops from the heap what was committed `kept` marks ago.
+    void markHeap(int kept) {
+        heapMarks.addLast(log.committed());
+        if (heapMarks.size() > kept) {
+            long old = heapMarks.removeFirst();
+            if (consensus != null) {
+                consensus.compact(old);
+            }
+        }
+    }
+
+    /// The uncommitted entries, or none if they are not at hand.
+    List<LogEntry> uncommitted() {
+        return consensus == null ? uncommitted : consensus.uncommitted();
+    }
+
+    /// The position from which other members need the shared log to be kept.
+    long pin() {
+        Leader leader = leader();
+        return Math.min(
+                sender.pin(), leader == null ? Long.MAX_VALUE : leader.feeder().pin());
+    }
+
+    Groups.Status status() {
+        return new Groups.Status(
+                group,
+                consensus == null ? Peer.NOBODY : consensus.knownLeader(),
+                log.standing().term(),
+                log.latestMembers().voters(),
+                machine.appliedIndex(),
+                consensus == null || receiver.isActive() || log.isBelowFloor(),
+                admission.waitingFor());
+    }
+
+    private @Nullable Leader leader() {
+        return consensus == null ? null : consensus.leader();
+    }
+
+    boolean isRunning() {
+        return consensus != null;
+    }
+
+    boolean isRetired() {
+        return log.standing().removedBy() != null;
+    }
+
+    boolean isHome() {
+        return placement != null && placement.home() == host.self();
+    }
+
+    int group() {
+        return group;
+    }
+
+    Host host() {
+        return host;
+    }
+
+    MemberLog log() {
+        return log;
+    }
+
+    Machine machine() {
+        return machine;
+    }
+
+    Groups.@Nullable Placement placement() {
+        return placement;
+    }
+}

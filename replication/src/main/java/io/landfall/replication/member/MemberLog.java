@@ -1,0 +1,137 @@
+package io.landfall.replication.member;
+
+import io.microraft.model.log.LogEntry;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/// One member's share of the shared log. A write shows here at once, and is durable later: see [#whenDurable].
+///
+/// Invariant: the durable state has reached the base, and the shared log keeps every entry after it.
+final class MemberLog {
+    private final int group;
+    private final LogWriter writer;
+    private final LogIndex index;
+    private Standing standing;
+    private Point base;
+    private long committed;
+    private int resets;
+    private Block lastWrite = Block.durableAt(0);
+
+    /// A member without entries.
+    MemberLog(int group, LogWriter writer, Standing standing) {
+        this(group, writer, standing, new LogIndex(), Point.beginning(standing.founders()), 0);
+        reset(standing, base);
+    }
+
+    MemberLog(int group, LogWriter writer, Standing standing, LogIndex index, Point base, long committed) {
+        this.group = group;
+        this.writer = writer;
+        this.standing = standing;
+        this.index = index;
+        this.base = base;
+        this.committed = committed;
+    }
+
+    Standing standing() {
+        return standing;
+    }
+
+    LogIndex index() {
+        return index;
+    }
+
+    Point base() {
+        return base;
+    }
+
+    /// The last entry that is known to be committed.
+    long committed() {
+        return committed;
+    }
+
+    /// Changes whenever the log is replaced, which makes any point taken from it before unusable.
+    int resets() {
+        return resets;
+    }
+
+    Members committedMembers() {
+        return standing.removedBy() != null ? standing.removedBy() : index.membersAt(committed);
+    }
+
+    Members latestMembers() {
+        return index.membersAt(index.last());
+    }
+
+    boolean isBelowFloor() {
+        return index.end().isBelow(standing.floor());
+    }
+
+    /// Whether the log leads to this committed point.
+    boolean reaches(Point point) {
+        return point.index() <= committed
+                || (index.covers(point.index()) && index.termAt(point.index()) == point.term());
+    }
+
+    void commit(long entry) {
+        committed = entry;
+    }
+
+    boolean isDurable() {
+        return lastWrite.isDurable();
+    }
+
+    /// Runs the task once all that this member has written so far is durable, which may be at once.
+    void whenDurable(Runnable task) {
+        lastWrite.whenDurable(task);
+    }
+
+    void write(Standing next) {
+        if (!next.equals(standing)) {
+            standing = next;
+            lastWrite = writer.begin();
+            next.write(RecordKind.STANDING.begin(writer.bytes(), group));
+        }
+    }
+
+    /// @param knownCommitted lets a restart apply entries without waiting for a leader
+    void append(List<LogEntry> entries, long knownCommitted) {
+        lastWrite = writer.begin();
+        ByteBuf out = writer.bytes();
+        for (LogEntry entry : entries) {
+            Wire.writeLong(RecordKind.ENTRY.begin(out, group), entry.getIndex());
+            Wire.writeLong(out, Math.max(0, entry.getIndex() - knownCommitted));
+            int offset = out.writerIndex();
+            Wire.writeEntry(out, entry);
+            index.add(entry, lastWrite, offset, out.writerIndex() - offset);
+        }
+    }
+
+    /// Replaces the log with a point that the durable state has reached.
+    void reset(Standing next, Point point) {
+        standing = next;
+        index.reset(point);
+        committed = point.index();
+        resets++;
+        writeBase(RecordKind.RESET, point);
+    }
+
+    /// Writes again all that a restart needs, apart from the entries after the point.
+    void rebase(Point point) {
+        writeBase(RecordKind.BASE, point);
+    }
+
+    private void writeBase(RecordKind kind, Point point) {
+        base = point;
+        lastWrite = writer.begin();
+        standing.write(RecordKind.STANDING.begin(writer.bytes(), group));
+        Wire.writePoint(kind.begin(writer.bytes(), group), point);
+    }
+
+    /// Stops tracking entries that were trimmed from the shared log.
+    void forgetBelow(long position) {
+        long gone = Math.min(index.lastBelow(position), base.index());
+        if (gone > index.origin()) {
+            index.moveOrigin(index.pointAt(gone));
+        }
+    }
+}

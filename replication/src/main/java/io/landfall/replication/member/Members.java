@@ -1,0 +1,65 @@
+package io.landfall.replication.member;
+
+import io.microraft.MembershipChangeMode;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
+import io.microraft.model.log.RaftGroupMembersView;
+import java.util.List;
+import java.util.stream.Stream;
+
+/// A group's configuration. Those of `all` that are not `voters` are learners.
+///
+/// @param index the entry that made it, or 0 for the founders
+record Members(long index, List<Integer> all, List<Integer> voters) {
+    static Members founding(List<Integer> founders) {
+        return new Members(0, founders, founders);
+    }
+
+    static Members of(long index, UpdateRaftGroupMembersOp change) {
+        return new Members(index, Peer.nodesOf(change.getMembers()), Peer.nodesOf(change.getVotingMembers()));
+    }
+
+    List<Integer> learners() {
+        return all.stream().filter(node -> !voters.contains(node)).toList();
+    }
+
+    Members withLearner(int node) {
+        return new Members(index, plus(all, node), voters);
+    }
+
+    Members withVoter(int learner) {
+        return new Members(index, all, plus(voters, learner));
+    }
+
+    Members without(int node) {
+        return new Members(index, minus(all, node), minus(voters, node));
+    }
+
+    RaftGroupMembersView asView() {
+        return Codec.MODELS
+                .createRaftGroupMembersViewBuilder()
+                .setLogIndex(index)
+                .setMembers(Peer.all(all))
+                .setVotingMembers(Peer.all(voters))
+                .build();
+    }
+
+    /// The entry that changes a group to this configuration. It names nobody as its subject: MicroRaft would stop a
+    /// member that applied its own removal, even an old one that it met while catching up after coming back.
+    UpdateRaftGroupMembersOp asChange() {
+        return Codec.MODELS
+                .createUpdateRaftGroupMembersOpBuilder()
+                .setMembers(Peer.all(all))
+                .setVotingMembers(Peer.all(voters))
+                .setEndpoint(new Peer(Peer.NOBODY))
+                .setMode(MembershipChangeMode.ADD_LEARNER)
+                .build();
+    }
+
+    private static List<Integer> plus(List<Integer> nodes, int node) {
+        return Stream.concat(nodes.stream(), Stream.of(node)).toList();
+    }
+
+    private static List<Integer> minus(List<Integer> nodes, int node) {
+        return nodes.stream().filter(other -> other != node).toList();
+    }
+}

@@ -1,0 +1,101 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.Groups;
+import io.microraft.report.RaftGroupMembers;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/// Moves a group towards its placement, one step a heartbeat, and then its leadership to the home member.
+///
+/// A new member joins as a learner, votes once it keeps up, and only then does an old one leave. So a leader with an
+/// out-of-date placement cannot shrink the group. A leader never removes itself: it hands over first.
+final class Mover {
+    private static final int BEATS_BEFORE_PROMOTION = 2;
+    private static final int BEATS_BEFORE_GOING_HOME = 12;
+
+    private final Member member;
+    private final Host host;
+    private final Leader leader;
+    private final Followers followers;
+    private final Handover handover;
+    private int beatsBeforeNextHandover;
+
+    Mover(Member member, Leader leader, Followers followers, Handover handover) {
+        this.member = member;
+        this.leader = leader;
+        this.followers = followers;
+        this.handover = handover;
+        host = member.host();
+    }
+
+    void step() {
+        MemberLog log = member.log();
+        Members members = log.latestMembers();
+        Groups.Placement placement = member.placement();
+        if (placement == null || members.index() > log.committed()) {
+            return;
+        }
+        if (members.index() == log.index().last()) {
+            // The next entry records on every disk that the change is committed, so a cold start can rely on it.
+            leader.replicate(Wire.EMPTY);
+            return;
+        }
+        Optional<Members> next = nextMembers(members, placement.members());
+        if (next.isEmpty()) {
+            moveLeadership(members, placement);
+        } else if (leader.replicate(next.get().asChange())) {
+            host.count(Event.MEMBERSHIP_CHANGES);
+        }
+    }
+
+    private Optional<Members> nextMembers(Members members, List<Integer> wanted) {
+        List<Integer> learners = members.learners();
+        for (int learner : learners) {
+            if (!wanted.contains(learner)) {
+                return Optional.of(members.without(learner));
+            }
+        }
+        if (members.voters().size() > wanted.size()) {
+            return members.voters().stream()
+                    .filter(voter -> voter != host.self() && !wanted.contains(voter))
+                    .min(Comparator.comparingInt(followers::goodBeats))
+                    .map(members::without)
+                    .filter(this::couldCommit);
+        }
+        for (int learner : learners) {
+            if (followers.goodBeats(learner) >= BEATS_BEFORE_PROMOTION) {
+                return Optional.of(members.withVoter(learner)).filter(this::couldCommit);
+            }
+        }
+        return wanted.stream()
+                .filter(node -> !members.all().contains(node) && learners.size() < RaftGroupMembers.MAX_LEARNER_COUNT)
+                .findFirst()
+                .map(members::withLearner);
+    }
+
+    private boolean couldCommit(Members next) {
+        return followers.haveMajority(next, 2 * Ticks.HEARTBEAT);
+    }
+
+    private void moveLeadership(Members members, Groups.Placement placement) {
+        if (--beatsBeforeNextHandover > 0) {
+            return;
+        }
+        int home = placement.home();
+        Optional<Integer> successor = Optional.empty();
+        if (members.voters().contains(home) && followers.goodBeats(home) >= BEATS_BEFORE_GOING_HOME) {
+            successor = Optional.of(home);
+        } else if (!placement.members().contains(host.self())
+                && members.voters().size() > placement.members().size()) {
+            List<Integer> staying = members.voters().stream()
+                    .filter(placement.members()::contains)
+                    .toList();
+            successor = followers.fittest(staying, member.group());
+        }
+        if (successor.isPresent() && host.takeHandover()) {
+            beatsBeforeNextHandover = BEATS_BEFORE_GOING_HOME;
+            handover.begin(successor.get());
+        }
+    }
+}

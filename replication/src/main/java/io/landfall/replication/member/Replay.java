@@ -1,0 +1,103 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.log.SharedLog;
+import io.microraft.model.log.LogEntry;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// Reads the shared log at start, and sorts its records by group.
+public final class Replay implements SharedLog.BlockReader {
+    private final Map<Integer, Found> groups = new TreeMap<>();
+
+    /// One group's records. The log is trimmed wherever a file ends, so they can begin with any kind.
+    static final class Found {
+        final LogIndex index = new LogIndex();
+        /// The entries after the base.
+        final Deque<LogEntry> entries = new ArrayDeque<>();
+
+        @Nullable
+        Standing standing;
+
+        @Nullable
+        Point base;
+
+        long committed;
+        private long basePosition;
+        /// Whether the index knows the real term and members at its origin.
+        private boolean anchored;
+
+        /// Whether nothing between the base and the last entry is missing.
+        boolean isWhole() {
+            return base != null && anchored && index.covers(base.index());
+        }
+
+        private void entry(LogEntry entry, Block block, int offset, int size) {
+            long previous = entry.getIndex() - 1;
+            if (!index.covers(previous)) {
+                index.reset(new Point(previous, 0, Members.founding(List.of())));
+                entries.clear();
+                anchored = false;
+            }
+            while (!entries.isEmpty() && entries.getLast().getIndex() > previous) {
+                entries.removeLast();
+            }
+            entries.addLast(entry);
+            index.add(entry, block, offset, size);
+        }
+
+        private void base(Point point, boolean reset, long position) {
+            base = point;
+            basePosition = position;
+            committed = reset ? point.index() : Math.max(committed, point.index());
+            if (reset || point.index() > index.last() || (!anchored && index.last() == 0)) {
+                index.reset(point);
+                entries.clear();
+                anchored = true;
+            } else if (!anchored && index.covers(point.index())) {
+                index.moveOrigin(point);
+                anchored = true;
+            }
+            while (!entries.isEmpty() && entries.getFirst().getIndex() <= point.index()) {
+                entries.removeFirst();
+            }
+        }
+    }
+
+    @Override
+    public void read(long position, ByteBuf in) {
+        Block block = Block.durableAt(position);
+        int start = in.readerIndex();
+        while (in.isReadable()) {
+            RecordKind kind = RecordKind.read(in);
+            Found found = groups.computeIfAbsent(Wire.readInt(in), _ -> new Found());
+            switch (kind) {
+                case ENTRY -> {
+                    long index = Wire.readLong(in);
+                    found.committed = Math.max(found.committed, index - Wire.readLong(in));
+                    int at = in.readerIndex();
+                    found.entry(Wire.readEntry(in, index), block, at - start, in.readerIndex() - at);
+                }
+                case STANDING -> found.standing = Standing.read(in);
+                case BASE, RESET -> found.base(Wire.readPoint(in), kind == RecordKind.RESET, position);
+            }
+        }
+    }
+
+    /// Where the last complete checkpoint was written, roughly.
+    public long checkpointPosition() {
+        return groups.values().stream()
+                .filter(Found::isWhole)
+                .mapToLong(found -> found.basePosition)
+                .min()
+                .orElse(0);
+    }
+
+    Map<Integer, Found> groups() {
+        return groups;
+    }
+}

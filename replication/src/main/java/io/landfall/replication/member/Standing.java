@@ -1,0 +1,70 @@
+package io.landfall.replication.member;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// What a member must remember besides its entries.
+///
+/// @param vote whom it voted for in its term, or [Peer#NOBODY]
+/// @param unconfirmed whether it may have forgotten votes or entries, and so takes no part in Raft
+/// @param floor a log at least as good as any that it has forgotten; it helps elect nobody whose log is below that
+/// @param removedBy a committed configuration without this member, once it has retired
+record Standing(
+        List<Integer> founders,
+        int term,
+        int vote,
+        boolean unconfirmed,
+        LogEnd floor,
+        @Nullable Members removedBy) {
+    static Standing blank(List<Integer> founders) {
+        return new Standing(founders, 0, Peer.NOBODY, true, LogEnd.EMPTY, null);
+    }
+
+    /// Whether the member has never been confirmed on this disk.
+    boolean isBlank() {
+        return term == 0 && vote == Peer.NOBODY;
+    }
+
+    Standing withVote(int newTerm, int newVote) {
+        return new Standing(founders, newTerm, newVote, unconfirmed, floor, removedBy);
+    }
+
+    Standing withFloor(LogEnd newFloor) {
+        return new Standing(founders, term, vote, unconfirmed, newFloor, removedBy);
+    }
+
+    /// It may have voted in any term up to the one given, so it takes that as spent, on itself.
+    Standing confirmed(int self, int highestTerm, LogEnd newFloor) {
+        return new Standing(founders, Math.max(term, highestTerm), self, false, newFloor, null);
+    }
+
+    Standing inDoubt() {
+        return new Standing(founders, term, vote, true, floor, null);
+    }
+
+    Standing retired(Members without) {
+        return new Standing(founders, term, vote, true, floor, without);
+    }
+
+    void write(ByteBuf out) {
+        Wire.writeNodes(out, founders);
+        Wire.writeInt(out, term);
+        Wire.writeInt(out, vote);
+        Wire.writeEnd(out.writeBoolean(unconfirmed), floor.term(), floor.index());
+        out.writeBoolean(removedBy != null);
+        if (removedBy != null) {
+            Wire.writeMembers(out, removedBy);
+        }
+    }
+
+    static Standing read(ByteBuf in) {
+        return new Standing(
+                Wire.readNodes(in),
+                Wire.readInt(in),
+                Wire.readInt(in),
+                in.readBoolean(),
+                Wire.readEnd(in),
+                in.readBoolean() ? Wire.readMembers(in) : null);
+    }
+}

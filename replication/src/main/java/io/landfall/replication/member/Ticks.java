@@ -1,0 +1,22 @@
+package io.landfall.replication.member;
+
+/// A member's timeouts, in ticks of its loop. Five ticks make a heartbeat, so a tick is 50 ms by default.
+///
+/// A loop that is stalled does not tick. So a member never blames others for time in which it was not listening.
+final class Ticks {
+    static final int HEARTBEAT = 5;
+    /// For this long after hearing from its leader, a follower helps nobody else to be elected.
+    static final int LOYALTY = 4 * HEARTBEAT;
+    /// A follower that hears nothing for this long looks for a new leader.
+    static final int LEADER_TIMEOUT = 5 * HEARTBEAT;
+    /// A leader that hears from no majority for this long steps down. Answers wait for disks, so it is patient.
+    static final int QUORUM_TIMEOUT = 10 * HEARTBEAT;
+    /// A follower that has not answered for this long is sent no more entries, only questions.
+    static final int SILENCE = 4 * HEARTBEAT;
+    /// A request for old entries or for a page of a copy is repeated after this long.
+    static final int RESEND = 4 * HEARTBEAT;
+    /// Both ends forget a copy that has not moved for this long.
+    static final int COPY_TIMEOUT = 120 * HEARTBEAT;
+
+    private Ticks() {}
+}

@@ -1,0 +1,131 @@
+package io.landfall.replication.member;
+
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
+import io.microraft.model.log.LogEntry;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The values that both messages and log records are made of. Numbers take seven bits a byte, lowest first.
+///
+/// Reading malformed bytes throws [IllegalArgumentException] or [IndexOutOfBoundsException].
+final class Wire {
+    static final byte[] EMPTY = new byte[0];
+
+    private Wire() {}
+
+    static void writeLong(ByteBuf out, long value) {
+        long rest = value;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            out.writeByte((int) (rest | 0x80));
+        }
+        out.writeByte((int) rest);
+    }
+
+    static long readLong(ByteBuf in) {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE - 1; shift += 7) {
+            byte next = in.readByte();
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw new IllegalArgumentException("A number is too long");
+    }
+
+    static void writeInt(ByteBuf out, int value) {
+        writeLong(out, Integer.toUnsignedLong(value));
+    }
+
+    static int readInt(ByteBuf in) {
+        return (int) readLong(in);
+    }
+
+    /// Reads how many things follow, each of at least a byte.
+    static int readCount(ByteBuf in) {
+        long count = readLong(in);
+        if (count > in.readableBytes()) {
+            throw new IllegalArgumentException(count + " things cannot fit in " + in.readableBytes() + " bytes");
+        }
+        return (int) count;
+    }
+
+    static void writeBytes(ByteBuf out, byte[] bytes) {
+        writeInt(out, bytes.length);
+        out.writeBytes(bytes);
+    }
+
+    static byte[] readBytes(ByteBuf in) {
+        byte[] bytes = new byte[readCount(in)];
+        in.readBytes(bytes);
+        return bytes;
+    }
+
+    static void writeNodes(ByteBuf out, List<Integer> nodes) {
+        writeInt(out, nodes.size());
+        nodes.forEach(node -> writeInt(out, node));
+    }
+
+    static List<Integer> readNodes(ByteBuf in) {
+        List<Integer> nodes = new ArrayList<>();
+        for (int left = readCount(in); left > 0; left--) {
+            nodes.add(readInt(in));
+        }
+        return List.copyOf(nodes);
+    }
+
+    static void writeMembers(ByteBuf out, Members members) {
+        writeLong(out, members.index());
+        writeNodes(out, members.all());
+        writeNodes(out, members.voters());
+    }
+
+    static Members readMembers(ByteBuf in) {
+        return new Members(readLong(in), readNodes(in), readNodes(in));
+    }
+
+    static void writePoint(ByteBuf out, Point point) {
+        writeLong(out, point.index());
+        writeInt(out, point.term());
+        writeMembers(out, point.members());
+    }
+
+    static Point readPoint(ByteBuf in) {
+        return new Point(readLong(in), readInt(in), readMembers(in));
+    }
+
+    static void writeEnd(ByteBuf out, int term, long index) {
+        writeInt(out, term);
+        writeLong(out, index);
+    }
+
+    static LogEnd readEnd(ByteBuf in) {
+        return new LogEnd(readInt(in), readLong(in));
+    }
+
+    /// Leaves out the index, which the reader knows from where the entry is.
+    static void writeEntry(ByteBuf out, LogEntry entry) {
+        writeInt(out, entry.getTerm());
+        if (entry.getOperation() instanceof byte[] bytes) {
+            writeBytes(out.writeBoolean(false), bytes);
+        } else {
+            UpdateRaftGroupMembersOp change = (UpdateRaftGroupMembersOp) entry.getOperation();
+            writeMembers(out.writeBoolean(true), Members.of(entry.getIndex(), change));
+        }
+    }
+
+    static LogEntry readEntry(ByteBuf in, long index) {
+        return Codec.MODELS
+                .createLogEntryBuilder()
+                .setIndex(index)
+                .setTerm(readInt(in))
+                .setOperation(in.readBoolean() ? readMembers(in).asChange() : readBytes(in))
+                .build();
+    }
+
+    /// What a state machine gets of an entry: nothing, if it is Raft's own.
+    static byte[] payload(LogEntry entry) {
+        return entry.getOperation() instanceof byte[] bytes ? bytes : EMPTY;
+    }
+}

@@ -1,0 +1,201 @@
+package io.landfall.simulator.groups;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.replication.Groups;
+import io.landfall.replication.RaftGroups;
+import io.landfall.replication.RaftSettings;
+import io.landfall.simulator.world.Machine;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/// Simulated nodes that run [RaftGroups] of [HashingMachine]s, and stand in for the directory that places them.
+final class Cluster {
+    static final List<Integer> FOUNDERS = List.of(0, 1, 2, 3, 4);
+
+    final World world;
+    final int groupCount;
+    boolean loaded = true;
+    Duration pageDelay = Duration.ZERO;
+
+    private final RaftSettings settings;
+    private final List<Machine> machines = new ArrayList<>();
+    private final Map<Integer, RaftGroups> nodes = new TreeMap<>();
+    private final Map<Integer, Truth> truths = new TreeMap<>();
+    private final Map<String, Long> pastCounters = new TreeMap<>();
+    private List<Integer> members = FOUNDERS;
+
+    Cluster(long seed, int groupCount, RaftSettings settings) {
+        this.groupCount = groupCount;
+        this.settings = settings;
+        world = new World(seed);
+    }
+
+    Cluster bootAll() {
+        members.forEach(this::boot);
+        return this;
+    }
+
+    Machine machine(int node) {
+        while (machines.size() <= node) {
+            machines.add(world.addMachine(machines.size()));
+        }
+        return machines.get(node);
+    }
+
+    int machineCount() {
+        return machines.size();
+    }
+
+    List<Integer> members() {
+        return members;
+    }
+
+    RaftGroups node(int node) {
+        return requireNonNull(nodes.get(node));
+    }
+
+    Truth truth(int group) {
+        return truths.computeIfAbsent(group, Truth::new);
+    }
+
+    /// The first group is busy, and each of the next few is much quieter than the one before.
+    long pauseNanos(int group) {
+        return Duration.ofMillis(30).toNanos() << (2 * Math.min(group, 3));
+    }
+
+    void boot(int node) {
+        RaftGroups groups = machine(node)
+                .boot(process -> RaftGroups.start(
+                        node,
+                        process.loops(),
+                        process.network(),
+                        process.log(),
+                        new HashingStore(process.store(), this, process),
+                        group -> new HashingMachine(
+                                group,
+                                this,
+                                process.store(),
+                                process.loops().get(group % process.loops().size())),
+                        settings,
+                        process.random()));
+        RaftGroups before = nodes.put(node, groups);
+        if (before != null) {
+            before.counters().forEach((name, count) -> pastCounters.merge(name, count, Long::sum));
+        }
+        machine(node).process().after(directoryDelay(), () -> {
+            place(groups);
+            groups.vouch();
+        });
+    }
+
+    /// Changes every group's placement. The nodes learn of it at different times.
+    void replace(int leaving, int joining) {
+        members = members.stream().map(node -> node == leaving ? joining : node).toList();
+        nodes.forEach((node, groups) -> {
+            if (machine(node).isUp()) {
+                machine(node).process().after(directoryDelay(), () -> place(groups));
+            }
+        });
+    }
+
+    private long directoryDelay() {
+        return world.nanosBetween(Duration.ofMillis(1), Duration.ofMillis(300));
+    }
+
+    private void place(RaftGroups groups) {
+        for (int group = 0; group < groupCount; group++) {
+            groups.place(group, new Groups.Placement(FOUNDERS, members, home(group)));
+        }
+    }
+
+    int home(int group) {
+        return members.get(group % members.size());
+    }
+
+    /// Empty if the node is down or paused.
+    List<Groups.Status> status(int node) {
+        if (!machine(node).isUp() || machine(node).process().isPaused()) {
+            return List.of();
+        }
+        var status = node(node).status();
+        return world.runUntil(status::isDone, Duration.ofSeconds(1)) ? status.resultNow() : List.of();
+    }
+
+    /// Whether the node has a member of every group, and each passes the test.
+    boolean all(int node, Predicate<Groups.Status> test) {
+        List<Groups.Status> status = status(node);
+        return status.size() == groupCount && status.stream().allMatch(test);
+    }
+
+    boolean isSettled() {
+        Set<Integer> voters = Set.copyOf(members);
+        return members.stream()
+                .allMatch(node -> all(
+                        node,
+                        member -> !member.catchingUp()
+                                && member.leader() == home(member.group())
+                                && Set.copyOf(member.voters()).equals(voters)));
+    }
+
+    /// Runs until the condition holds, or fails saying how the members stand.
+    void await(String what, Duration limit, BooleanSupplier condition) {
+        long deadline = world.nowNanos() + limit.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (world.nowNanos() > deadline) {
+                String state = IntStream.range(0, machines.size())
+                        .mapToObj(node -> "\nnode " + node + ": " + status(node))
+                        .collect(Collectors.joining());
+                throw new AssertionError("Not within " + limit + ": " + what + " on " + members + state);
+            }
+            world.runFor(Duration.ofMillis(50));
+        }
+    }
+
+    /// Waits until every group has acknowledged another write.
+    void awaitWrites(Duration limit) {
+        long[] before = IntStream.range(0, groupCount)
+                .mapToLong(group -> truth(group).last())
+                .toArray();
+        await(
+                "every group commits",
+                limit,
+                () -> IntStream.range(0, groupCount)
+                        .allMatch(group -> truth(group).acknowledged() > before[group]));
+    }
+
+    /// Every group must go where it was placed, take writes, and end with all members at the same entry.
+    void awaitConvergence() {
+        await("every group is settled", Duration.ofSeconds(90), this::isSettled);
+        awaitWrites(Duration.ofSeconds(60));
+        loaded = false;
+        await(
+                "all members have every entry",
+                Duration.ofSeconds(10),
+                () -> members.stream()
+                        .allMatch(node -> all(
+                                node,
+                                member -> member.appliedIndex()
+                                        == truth(member.group()).last())));
+        loaded = true;
+    }
+
+    Map<String, Long> counters() {
+        Map<String, Long> sums = new TreeMap<>(pastCounters);
+        nodes.values().forEach(node -> node.counters().forEach((name, count) -> sums.merge(name, count, Long::sum)));
+        return sums;
+    }
+
+    long count(String event) {
+        return requireNonNull(counters().get(event));
+    }
+}

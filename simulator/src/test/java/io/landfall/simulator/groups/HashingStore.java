@@ -1,0 +1,59 @@
+package io.landfall.simulator.groups;
+
+import io.landfall.replication.StateStore;
+import io.landfall.simulator.world.SimulatedProcess;
+import io.landfall.storage.Store;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/// The rows of [HashingMachine]s, as replication sees them.
+record HashingStore(Store store, Cluster cluster, SimulatedProcess process) implements StateStore {
+    @Override
+    public CompletableFuture<Void> flush() {
+        return store.flush();
+    }
+
+    @Override
+    public CompletableFuture<Export> export(int group) {
+        return store.export(group).thenApply(rows -> new Export() {
+            @Override
+            public long appliedIndex() {
+                byte[] head = rows.state(HashingMachine.HEAD);
+                return head == null ? 0 : ByteBuffer.wrap(head).getLong();
+            }
+
+            @Override
+            public CompletableFuture<byte[]> nextPage() {
+                CompletableFuture<Boolean> delay = new CompletableFuture<>();
+                process.after(cluster.pageDelay.toNanos(), () -> delay.complete(true));
+                return delay.thenCompose(_ -> rows.nextPage());
+            }
+
+            @Override
+            public void close() {
+                rows.close();
+            }
+        });
+    }
+
+    @Override
+    public Import startImport(int group) {
+        Store.Import rows = store.startImport(group);
+        return new Import() {
+            @Override
+            public CompletableFuture<Void> add(byte[] page) {
+                return rows.add(page);
+            }
+
+            @Override
+            public CompletableFuture<Void> finish() {
+                return rows.finish();
+            }
+
+            @Override
+            public void abandon() {
+                rows.abandon();
+            }
+        };
+    }
+}

@@ -1,0 +1,50 @@
+package io.landfall.simulator.groups;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/// What one group has committed, as its members' state machines report it. Any contradiction fails the run.
+final class Truth {
+    private final int group;
+    /// The hash of all entries up to each index.
+    private final List<Long> hashes = new ArrayList<>(List.of(0L));
+
+    private final Map<Integer, Object> leaders = new HashMap<>();
+    private long acknowledged;
+
+    Truth(int group) {
+        this.group = group;
+    }
+
+    void applied(long index, long hash) {
+        if (index == hashes.size()) {
+            hashes.add(hash);
+        }
+        check(index < hashes.size() && hashes.get((int) index) == hash, "members differ at entry " + index);
+    }
+
+    void leads(int term, Object leadership) {
+        check(leaders.putIfAbsent(term, leadership) == null, "two leaders in term " + term);
+    }
+
+    void acknowledged(long index) {
+        acknowledged = Math.max(acknowledged, index);
+    }
+
+    /// The last entry whose writer was told that it is committed.
+    long acknowledged() {
+        return acknowledged;
+    }
+
+    long last() {
+        return hashes.size() - 1;
+    }
+
+    void check(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new AssertionError("Group " + group + ": " + otherwise);
+        }
+    }
+}
