@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
         description = "Commits one transaction across many replicated collections, and says exactly what landed.",
         footer = "%nNew here? Try ./landfall demo. To run the tests: ./landfall test",
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             InitCommand.class,
