@@ -1,0 +1,42 @@
+#!/usr/bin/env bash
+# One benchmark run on a fresh local cluster, which is then deleted. The arguments go to `landfall bench`.
+#
+#   tools/measure.sh --rate 30000 --seconds 330 --warmup 30
+#
+# BASE_PORT picks the ports, and TMPDIR the disk. KILL_AT=S kills the node that leads the hottest collection S seconds
+# into the load, and starts it again DOWN_FOR seconds later (default 20).
+set -euo pipefail
+landfall=$(dirname "$0")/../landfall
+port=${BASE_PORT:-7400}
+dir=$(mktemp -d -t landfall-measure.XXXXXX)
+nodes=$(seq -s, -f '127.0.0.1:%g' "$port" $((port + 4)))
+
+pids() { python3 -c 'import json, sys; print(*(n["pid"] for n in json.load(sys.stdin)["nodes"]))' <"$dir/cluster.json"; }
+
+status() { curl -s "http://127.0.0.1:$port/v1/status$1" | python3 -c "import json, sys; s = json.load(sys.stdin); print($2)"; }
+
+clean_up() {
+  "$landfall" cluster down --dir "$dir" >/dev/null
+  grep -hE ' (WARN|ERROR) ' "$dir"/*.log | cut -c1-200 | head -5 >&2 || true
+  rm -rf "$dir" "/dev/shm/landfall-${cluster:-none}@"*
+}
+
+# The load has started once bookings outnumber the few hundred transactions that fill the collections.
+kill_hottest_leader() {
+  until (($(status '' 's["counters"].get("committed", 0)') > 2000)); do sleep 0.2; done
+  sleep "$KILL_AT"
+  victim=$(status '?groups=true' 'next(g.get("leader", 0) for g in s["groups"] if g["name"] == "capacity-000")')
+  kill -9 "$(pids | cut -d' ' -f$((victim + 1)))"
+  echo "Killed node $victim." >&2
+  sleep "${DOWN_FOR:-20}"
+  "$landfall" cluster start "$victim" --dir "$dir" >&2
+}
+
+trap clean_up EXIT
+"$landfall" cluster up --dir "$dir" --base-port "$port" >/dev/null
+cluster=$(status '' 's["cluster"]')
+if [[ -n ${KILL_AT:-} ]]; then kill_hottest_leader & fi
+"$landfall" bench --cluster "$nodes" "$@"
+wait
+peak=$(for pid in $(pids); do awk '/VmHWM/ {print int($2 / 1024)}' "/proc/$pid/status"; done | sort -n | tail -1)
+echo "The largest node's memory peaked at $peak MiB, and the five folders hold $(du -sm "$dir" | cut -f1) MiB."
