@@ -3,12 +3,15 @@ package io.landfall.client;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.PartOutcome;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.Reason;
 import io.landfall.api.Transaction;
 import io.landfall.api.Turn;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
@@ -41,6 +44,7 @@ final class Attempts {
     private final String name;
     private final Turn turn;
     private final Consumer<Attempts> function;
+    private final Set<PartOutcome> failedInserts = new HashSet<>();
     private long deadline;
     private int number = 1;
 
@@ -109,7 +113,7 @@ final class Attempts {
     private void onOutcome(Outcome outcome, ReadingDraft draft) {
         if (!(outcome instanceof Outcome.Lost loss)) {
             result.complete(outcome);
-        } else if (draft.insertedBlindly(loss)) {
+        } else if (wouldInsertAgain(loss, draft)) {
             number++;
             settle(new Outcome.Lost(loss.id(), loss.parts(), Reason.EXISTS, false, "", loss.message()));
         } else if (loss.retryable() && needsBackOff(loss, draft)) {
@@ -118,6 +122,15 @@ final class Attempts {
         } else {
             onKnown(loss, this::start);
         }
+    }
+
+    /**
+     * Whether a new attempt would only insert the same existing key. A function that read anything gets a second
+     * chance, because it may have made the key from a stale read, such as of the next free number.
+     */
+    private boolean wouldInsertAgain(Outcome.Lost loss, ReadingDraft draft) {
+        PartOutcome insert = draft.blindInsert(loss);
+        return insert != null && (!draft.readAnything() || !failedInserts.add(insert));
     }
 
     /** If the ID is taken, an earlier call with this name took it, and that attempt's outcome stands for this one. */

@@ -154,14 +154,18 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
         return refusal;
     }
 
-    /** Whether the loss was an insert of a key that the function never read, and so would only insert again. */
-    synchronized boolean insertedBlindly(Outcome.Lost loss) {
+    /** The part that lost because it inserted a key that exists, and that the function never read. */
+    synchronized @Nullable PartOutcome blindInsert(Outcome.Lost loss) {
         for (PartOutcome part : loss.parts()) {
             if (part.getReason() == Reason.EXISTS && !seen.containsKey(new Key(part.getCollection(), part.getKey()))) {
-                return true;
+                return part;
             }
         }
-        return false;
+        return null;
+    }
+
+    synchronized boolean readAnything() {
+        return !seen.isEmpty();
     }
 
     /** Whether the function read every key that it lost, so that it can wait its turn on them. */
@@ -171,7 +175,7 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
                 return false;
             }
         }
-        return !seen.isEmpty();
+        return readAnything();
     }
 
     /** The reads that took a turn. Each is returned once. */

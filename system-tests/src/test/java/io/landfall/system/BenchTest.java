@@ -1,0 +1,125 @@
+package io.landfall.system;
+
+import static io.landfall.system.TestCluster.unique;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.landfall.bench.BenchCommand;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/// The benchmark's counting and checking. Nothing here is timed.
+class BenchTest {
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster(5);
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--rate 200 --collections 15",
+                "--rate 200 --collections 15 --add --workload moving-hot --move-every 0.5",
+                "--rate 200 --collections 15 --workload hot-parts",
+                "--rate 200 --workload one-key-add",
+                "--clients 10 --workload one-key-rmw",
+                "--clients 5 --workload crossing --whole-collection"
+            })
+    void everyWorkloadChecksOutOnTopOfEarlierRuns(String options) {
+        JsonNode result = bench(options + " --seconds 1.5").succeeded().json();
+
+        assertThat(result.path("committed").asLong()).isPositive();
+        assertThat(Stream.of("wrong", "failed", "partial", "refused"))
+                .allMatch(count -> result.path(count).asLong(-1) == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --add"})
+    void aSellOutSellsExactlyTheStock(String how) {
+        JsonNode result = bench("--workload sell-out --stock 20 --rate 50 --seconds 1 --seed " + how.length() + how)
+                .succeeded()
+                .json();
+
+        assertThat(result.path("sale").path("sold").asLong()).isEqualTo(20);
+        assertThat(result.path("refused").asLong()).isPositive();
+    }
+
+    @Test
+    void replaysEveryOperationAndARepeatedIdHasNoSecondEffect(@TempDir Path dir) throws IOException {
+        String booking = """
+            {"stock": [{"op": "add", "key": "a", "delta": -2, "min": 0}, {"op": "rmw", "key": "r", "delta": 7}],
+             "orders": [{"op": "insert", "key": "o/1", "bytes": 200}, {"op": "check", "key": "shipper"}]}""".replace("\n", "");
+        Path trace = Files.writeString(dir.resolve("trace.jsonl"), """
+            {"trace": 1, "name": "all", "collections": ["orders", "stock"]}
+            {"load": "stock", "key": "a", "int": 5}
+            {"load": "orders", "key": "shipper", "bytes": 120}
+            {"load": "orders", "key": "quote", "bytes": 10}
+            {"at": 0, "id": "b-1", "parts": BOOKING}
+            {"at": 0, "id": "b-1", "parts": BOOKING}
+            {"at": 0, "id": "b-2", "parts": {"orders": [{"op": "put", "key": "p", "bytes": 3}, {"op": "delete", "key": "quote"}, {"op": "delete", "key": "never"}], "stock": [{"op": "check", "key": "none"}]}}
+            {"at": 0, "id": "b-3", "parts": {"stock": [{"op": "add", "key": "a", "delta": -9, "min": 0}]}}
+            {"at": 0, "id": "b-4", "parts": {"stock": [{"op": "rmw", "key": "a", "delta": 9, "max": 10}]}}
+            {"at": 0, "id": "b-5", "parts": {"orders": [{"op": "insert", "key": "shipper", "bytes": 1}]}}
+            {"at": 0, "id": "b-6", "parts": {"orders": [{"op": "add", "key": "shipper", "delta": 1}]}}
+            {"at": 0.5, "get": {"orders": ["o/1", "shipper", "quote"], "stock": ["a"]}}
+            {"at": 1, "id": "b-1", "parts": BOOKING}
+            """.replace("BOOKING", booking));
+
+        JsonNode first = bench("--trace " + trace).succeeded().json();
+        assertThat(Stream.of("offered", "committed", "refused", "repeated")
+                        .map(count -> first.path(count).asInt()))
+                .containsExactly(8, 2, 4, 2);
+        assertThat(first.path("reads").path("count").asInt()).isEqualTo(1);
+        assertThat(cluster.client().read("stock", "a").getInt()).isEqualTo(3);
+
+        assertThat(bench("--trace " + trace)
+                        .succeeded()
+                        .json()
+                        .path("committed")
+                        .asInt(-1))
+                .isZero();
+        assertThat(cluster.client().read("stock", "r").getInt()).isEqualTo(7);
+    }
+
+    @Test
+    void anEffectThatNoOutcomeReportedFailsTheRun() {
+        Runnable secondEffect = () -> cluster.client().transact(unique("rogue"), tx -> tx.add("one-key", "stock", -1));
+
+        Command.Result result = bench("--workload one-key-add --rate 100 --seconds 0.5", secondEffect);
+
+        assertThat(result.exit()).isEqualTo(1);
+        assertThat(result.json().path("wrong").asInt()).isEqualTo(1);
+        assertThat(result.json().path("problems").toString()).contains("rogue");
+    }
+
+    private static Command.Result bench(String options) {
+        return bench(options, () -> {});
+    }
+
+    private static Command.Result bench(String options, Runnable beforeTheCheck) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        PrintWriter progress = new PrintWriter(err) {
+            @Override
+            public void println(String line) {
+                super.println(line);
+                if (line.startsWith("Checking every answer")) {
+                    beforeTheCheck.run();
+                }
+            }
+        };
+        int exit = new CommandLine(new BenchCommand())
+                .setOut(new PrintWriter(out))
+                .setErr(progress)
+                .execute(("--json --cluster " + cluster.addresses() + " " + options).split(" "));
+        return new Command.Result(exit, out.toString(), err.toString());
+    }
+}
