@@ -33,7 +33,7 @@ The other two libraries were not audited. If a defect that loses data cannot be 
 | --- | --- | --- |
 | **1. An even number of voters commits on half** | Two histories | `Patch.FULL_MAJORITY` |
 | 2. A refused pre-vote never teaches the newer term | No leader in 120 s | `TransportGuards.deliver` |
-| 3. A state machine's exceptions are swallowed | A replica diverges | Rule: halt the node |
+| 3. A state machine's exceptions are swallowed | A replica diverges | `Patch.REPORT_FAILURES`, and the host halts the node |
 | 4. Learners count towards the leader's lease | Stale reads 60 s later | Rule: no lease reads |
 | 5. A follower with less log than it acknowledged is stuck | Holds 0 of 200 writes | `Patch.SEND_HINT`, `FOLLOW_HINT`, `ANSWER_OLD_SNAPSHOT` |
 | 6. A new leader steps back one entry a round trip | 10,012 ms to catch up, against 14 | The same hints |
@@ -52,7 +52,7 @@ so rarer ones are likely. That simulation has no real disk, socket or serializat
 
 ## How the guards ship
 
-We found no clean public hook for defects 1, 5 and 6. A fork would mean owning 17,000 lines to change nine methods.
+We found no clean public hook for defects 1, 5 and 6. A fork would mean owning 17,000 lines to change ten methods.
 Instead the build of [`guarded-raft`](../guarded-raft) checks the released jar's SHA-256, inlines our changes with
 Byte Buddy and puts the result in its own jar. `Guarded.require()` checks the classes that are really loaded.
 
@@ -72,3 +72,6 @@ Byte Buddy and puts the result in its own jar. `Guarded.require()` checks the cl
   2,000 seeds, so a lost disk means a new identity.
 - `ANSWER_OLD_SNAPSHOT` began as a precaution, since 60,000 seeds passed without it. A script then showed that guard 5
   needs it: after one late hint, the follower got no new entries for 60 s.
+- Guard 11 assumed that a removed replica never returns. In Landfall a founder can come back as a learner, and its
+  restart then tripped one of MicroRaft's assertions. Reading the host against the library found it; `RestoreGuard` now
+  covers it.

@@ -1,6 +1,7 @@
 package io.landfall.raft;
 
 import io.microraft.RaftEndpoint;
+import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /// Defect 11. MicroRaft stores whether a replica votes in a record of its own. A crash can leave that record at odds
 /// with the snapshot, and then the replica cannot restart. So a store need not keep the flag: it is derived here.
 public final class RestoreGuard {
+    private static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
+
     private RestoreGuard() {}
 
     /// The state to restart a replica from. MicroRaft itself replays any promotion that is in `entries`.
@@ -26,11 +29,24 @@ public final class RestoreGuard {
             @Nullable SnapshotEntry snapshot,
             List<LogEntry> entries) {
         RaftGroupMembersView members = snapshot == null ? initialMembers : snapshot.getGroupMembersView();
-        RaftEndpointPersistentState endpoint = new DefaultRaftModelFactory()
-                .createRaftEndpointPersistentStateBuilder()
+        boolean votes = members.getVotingMembers().contains(self);
+        RaftEndpointPersistentState endpoint = MODELS.createRaftEndpointPersistentStateBuilder()
                 .setLocalEndpoint(self)
-                .setVoting(members.getVotingMembers().contains(self))
+                .setVoting(votes)
                 .build();
-        return new RestoredRaftState(endpoint, initialMembers, term, snapshot, entries);
+        return new RestoredRaftState(
+                endpoint, votes ? initialMembers : withoutVote(self, initialMembers), term, snapshot, entries);
+    }
+
+    /// MicroRaft cannot demote a founder while it restores, so a founder that no longer votes poses as one that
+    /// never did. The snapshot's members replace the initial ones at once, so nothing else depends on this.
+    private static RaftGroupMembersView withoutVote(RaftEndpoint self, RaftGroupMembersView initialMembers) {
+        List<RaftEndpoint> voters = initialMembers.getVotingMembers().stream()
+                .filter(voter -> !voter.equals(self))
+                .toList();
+        return MODELS.createRaftGroupMembersViewBuilder()
+                .setMembers(initialMembers.getMembers())
+                .setVotingMembers(voters)
+                .build();
     }
 }

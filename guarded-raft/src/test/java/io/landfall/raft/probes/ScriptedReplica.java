@@ -1,5 +1,6 @@
 package io.landfall.raft.probes;
 
+import io.landfall.raft.FailureHandler;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.executor.RaftNodeExecutor;
@@ -13,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /// A replica of a [ScriptedGroup]. Its state is the list of the writes that it has applied.
-final class ScriptedReplica implements RaftNodeExecutor, Transport, StateMachine {
+final class ScriptedReplica implements RaftNodeExecutor, Transport, StateMachine, FailureHandler {
     private static final String NO_OP = "no-op";
 
     final RaftNode raft;
@@ -21,6 +22,8 @@ final class ScriptedReplica implements RaftNodeExecutor, Transport, StateMachine
     private final ScriptedGroup group;
     private List<Object> applied = new ArrayList<>();
     private boolean stopped;
+    private boolean diskBroken;
+    private boolean toldOfFailure;
 
     ScriptedReplica(ScriptedGroup group, RaftNode.RaftNodeBuilder builder) {
         this.group = group;
@@ -44,6 +47,20 @@ final class ScriptedReplica implements RaftNodeExecutor, Transport, StateMachine
 
     void stop() {
         stopped = true;
+    }
+
+    void breakDisk() {
+        diskBroken = true;
+    }
+
+    boolean wasToldOfFailure() {
+        return toldOfFailure;
+    }
+
+    @Override
+    public void failed(Throwable failure) {
+        toldOfFailure = true;
+        group.errors.add(failure);
     }
 
     @Override
@@ -96,6 +113,9 @@ final class ScriptedReplica implements RaftNodeExecutor, Transport, StateMachine
 
     @Override
     public void installSnapshot(long index, List<Object> chunks) {
+        if (diskBroken) {
+            throw new IllegalStateException("the disk is broken");
+        }
         applied = new ArrayList<>((List<?>) chunks.getFirst());
     }
 

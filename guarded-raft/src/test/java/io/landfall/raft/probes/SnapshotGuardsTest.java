@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.raft.Patch;
+import io.landfall.raft.RestoreGuard;
 import io.landfall.raft.harness.Build;
 import io.landfall.raft.harness.Flaw;
 import io.landfall.raft.harness.Host;
@@ -16,9 +17,13 @@ import io.microraft.RaftRole;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.log.SnapshotEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RestoredRaftState;
 import io.microraft.report.RaftNodeReport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +31,27 @@ import org.junit.jupiter.api.Test;
 
 /// Each test plays one script twice: without one guard, where the defect must show, and as shipped.
 class SnapshotGuardsTest {
+    private static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
     private static final Settings SETTINGS = Settings.DEFAULT.withSnapshotEvery(100);
+
+    /// Defect 3. Left to itself, such a follower would apply nothing more and acknowledge everything.
+    @Test
+    void theHostIsToldWhenASnapshotFailsToInstall() {
+        assertThat(Build.without(Patch.REPORT_FAILURES).run(SnapshotGuardsTest::isToldOfFailedInstall))
+                .isFalse();
+        assertThat(isToldOfFailedInstall()).isTrue();
+    }
+
+    private static boolean isToldOfFailedInstall() {
+        ScriptedGroup group = new ScriptedGroup(SETTINGS);
+        group.isolate(4);
+        group.writeMany(150);
+        group.replica(4).breakDisk();
+        group.heal();
+        group.run(10_000);
+        assertThat(group.errors).first().extracting(Throwable::getMessage).isEqualTo("the disk is broken");
+        return group.replica(4).wasToldOfFailure();
+    }
 
     /// Defect 10.
     @Test
@@ -55,47 +80,65 @@ class SnapshotGuardsTest {
     /// Defect 11.
     @Test
     void aReplicaRestartsAfterACrashBetweenItsSnapshotAndItsVotingFlag() {
-        assertThatThrownBy(() -> votesAfterRestart(Host.with(Flaw.STORED_VOTING_FLAG)))
+        assertThatThrownBy(() -> roleAfterTornWrite(Host.with(Flaw.STORED_VOTING_FLAG)))
                 .hasStackTraceContaining("RaftState.restore");
-        assertThat(votesAfterRestart(Host.SOUND)).isTrue();
+        assertThat(roleAfterTornWrite(Host.SOUND)).isEqualTo(RaftRole.FOLLOWER);
     }
 
     /// A learner lost power after storing a snapshot in which it votes, but before storing its voting flag.
-    private static boolean votesAfterRestart(Host host) {
-        RaftModelFactory models = new DefaultRaftModelFactory();
-        RaftGroupMembersView before = models.createRaftGroupMembersViewBuilder()
-                .setMembers(Peer.first(5))
-                .setVotingMembers(Peer.first(5))
-                .build();
-        RaftGroupMembersView after = models.createRaftGroupMembersViewBuilder()
-                .setLogIndex(5)
-                .setMembers(Peer.first(6))
-                .setVotingMembers(Peer.first(6))
-                .build();
+    private static RaftRole roleAfterTornWrite(Host host) {
         ModelDisk disk = new ModelDisk();
-        disk.persistAndFlushLocalEndpoint(models.createRaftEndpointPersistentStateBuilder()
+        disk.persistAndFlushLocalEndpoint(MODELS.createRaftEndpointPersistentStateBuilder()
                 .setLocalEndpoint(new Peer(5))
                 .setVoting(false)
                 .build());
-        disk.persistAndFlushInitialGroupMembers(before);
-        disk.persistSnapshotChunk(models.createSnapshotChunkBuilder()
+        disk.persistAndFlushInitialGroupMembers(members(0, 5, 5));
+        disk.persistSnapshotChunk(chunk(members(5, 6, 6)));
+        disk.syncUntil(disk.writtenRecords());
+        return roleAfterRestart(host.restore(disk.recover().orElseThrow()));
+    }
+
+    /// A founder can be removed, and come back as a learner.
+    @Test
+    void aFounderRestartsFromASnapshotInWhichItDoesNotVote() {
+        SnapshotEntry snapshot = MODELS.createSnapshotEntryBuilder()
+                .setTerm(1)
+                .setIndex(9)
+                .setGroupMembersView(members(5, 5, 4))
+                .setSnapshotChunks(List.of(chunk(members(5, 5, 4))))
+                .build();
+        RaftTermPersistentState term =
+                MODELS.createRaftTermPersistentStateBuilder().setTerm(1).build();
+        assertThat(roleAfterRestart(RestoreGuard.restore(new Peer(4), members(0, 5, 5), term, snapshot, List.of())))
+                .isEqualTo(RaftRole.LEARNER);
+    }
+
+    private static RaftRole roleAfterRestart(RestoredRaftState restored) {
+        int index = ((Peer) restored.getLocalEndpointPersistentState().getLocalEndpoint()).index();
+        ScriptedGroup group = new ScriptedGroup(SETTINGS);
+        group.isolate(index);
+        group.start(index, RaftNode.newBuilder().setStore(new ModelDisk()).setRestoredState(restored));
+        CompletableFuture<Ordered<RaftNodeReport>> report = group.raft(index).getReport();
+        assertThat(group.await(report)).isTrue();
+        return report.join().getResult().getRole();
+    }
+
+    private static RaftGroupMembersView members(long logIndex, int all, int voters) {
+        return MODELS.createRaftGroupMembersViewBuilder()
+                .setLogIndex(logIndex)
+                .setMembers(Peer.first(all))
+                .setVotingMembers(Peer.first(voters))
+                .build();
+    }
+
+    private static SnapshotChunk chunk(RaftGroupMembersView members) {
+        return MODELS.createSnapshotChunkBuilder()
                 .setTerm(1)
                 .setIndex(9)
                 .setOperation(List.of())
                 .setSnapshotChunkCount(1)
-                .setGroupMembersView(after)
-                .build());
-        disk.syncUntil(disk.writtenRecords());
-
-        ScriptedGroup group = new ScriptedGroup(SETTINGS);
-        group.isolate(5);
-        group.start(
-                5,
-                RaftNode.newBuilder()
-                        .setStore(disk)
-                        .setRestoredState(host.restore(disk.recover().orElseThrow())));
-        CompletableFuture<Ordered<RaftNodeReport>> report = group.raft(5).getReport();
-        return group.await(report) && report.join().getResult().getRole() == RaftRole.FOLLOWER;
+                .setGroupMembersView(members)
+                .build();
     }
 
     /// Defect 12.
