@@ -92,6 +92,13 @@ class CheckerTest {
                         "a revision that was lost",
                         s -> s.change("scan a", "{revision:3,", "{revision:4,")),
                 new Lie("right-reads", "a scan that ends early", s -> s.change("scan b", ", nextPageToken:'more'", "")),
+                new Lie(
+                        "right-reads",
+                        "a key on two pages",
+                        s -> s.change(
+                                "page 2",
+                                "entries:[",
+                                "entries:[{key:'bill', revision:2, int:5, transaction:'half'}, ")),
                 new Lie("right-reads", "an empty last page", s -> s.answer("page 2", "{scan:{revision:2}}")),
                 new Lie(
                         "right-reads",
