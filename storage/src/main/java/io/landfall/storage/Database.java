@@ -124,7 +124,8 @@ final class Database implements AutoCloseable {
         return call(open -> {
             List<byte @Nullable []> found = new ArrayList<>(keys.size());
             for (byte[] key : keys) {
-                found.add(open.get(family(table), key));
+                // A get that finds nothing is slow in Java. This asks only memory, and says yes when in doubt.
+                found.add(open.keyMayExist(family(table), key, null) ? open.get(family(table), key) : null);
             }
             return found;
         });

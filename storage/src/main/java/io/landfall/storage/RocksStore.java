@@ -25,7 +25,7 @@ public final class RocksStore implements Store {
     private final Database database;
     private final Generations generations;
     /// A group always writes in the same lane, which keeps its writes in order.
-    private final List<Lane> lanes = List.of(new Lane(), new Lane());
+    private final List<Lane> lanes = List.of(new Lane(), new Lane(), new Lane(), new Lane());
 
     private final ExecutorService lookups = threads("lookup", 2);
     private final ExecutorService slowReads = threads("read", 2);

@@ -74,6 +74,8 @@ public final class ApiServer implements AutoCloseable {
     /// Does not wait.
     @Override
     public void close() {
-        var _ = server.stop().thenRun(workers::shutdownGracefully);
+        var _ = server.stop().thenRun(() -> {
+            var _ = workers.shutdownGracefully();
+        });
     }
 }

@@ -1,0 +1,55 @@
+package io.landfall.server.gateway;
+
+import io.landfall.api.Call;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.model.Part;
+import io.landfall.server.Limits;
+import io.landfall.server.NodeSettings;
+import io.landfall.server.Refusal;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// The checks that a call passes before it reaches a loop, in a cluster with collections `a` and `b`.
+public final class RequestChecks {
+    private static final List<Integer> NODES = List.of(0, 1, 2, 3, 4);
+    private static final Requests REQUESTS = new Requests(NodeSettings.defaults(), () -> 1);
+    private static final Catalog CATALOG = Catalog.founded(
+                    IntStream.range(0, 5)
+                            .mapToObj(id -> new Catalog.Node(id, 0, "api" + id, "peer" + id, "", false))
+                            .toList(),
+                    1)
+            .with(List.of(new Catalog.Group(2, "a", NODES, NODES, 0), new Catalog.Group(3, "b", NODES, NODES, 0)));
+
+    private RequestChecks() {}
+
+    /// Whether the call is accepted. Throwing is a bug.
+    public static boolean accepts(Call call) {
+        try {
+            var _ = check(call);
+            return true;
+        } catch (Refusal | Names.UnknownCollection _) {
+            return false;
+        }
+    }
+
+    private static Object check(Call call) {
+        return switch (call.getRequestCase()) {
+            // A part that could not be read back would stop every member of its collection.
+            case SUBMIT ->
+                REQUESTS.submit(call.getSubmit(), CATALOG).bodies().stream()
+                        .map(Part::decode)
+                        .toList();
+            case READ -> REQUESTS.read(call.getRead());
+            case SCAN -> Requests.scan(call.getScan());
+            case CHANGES -> Requests.changes(call.getChanges());
+            case CREATE_COLLECTION ->
+                Names.collectionName(call.getCreateCollection().getName());
+            case LOOKUP -> Requests.millis("wait", call.getLookup().getWait(), Duration.ZERO, Limits.DEADLINE);
+            case RESOLVE -> Names.id(call.getResolve().getIdBytes());
+            case PARTIALS ->
+                Names.id(Responses.wrap(Names.fromToken(call.getPartials().getPageToken())));
+            case LIST_COLLECTIONS, REQUEST_NOT_SET -> call;
+        };
+    }
+}
