@@ -43,6 +43,7 @@ public final class Host {
     private final Set<Integer> excused = new HashSet<>();
     private final Slots feedSlots = new Slots(8);
     private final Slots copySlots = new Slots(4);
+    private boolean started;
     private boolean vouched;
     private long now;
     private long bytesSinceHeapMark;
@@ -66,6 +67,7 @@ public final class Host {
                 restore(group, found, current);
             }
         });
+        started = true;
         tick();
     }
 
@@ -137,10 +139,6 @@ public final class Host {
     }
 
     public void receive(int from, int group, ByteBuf in) {
-        Member member = byGroup.get(group);
-        if (member == null) {
-            return;
-        }
         Object message;
         long candidacy;
         try {
@@ -151,7 +149,13 @@ public final class Host {
             count(Event.MALFORMED_MESSAGES);
             return;
         }
-        if (message instanceof Note note) {
+        Member member = byGroup.get(group);
+        if (member == null) {
+            // A voter that is on its way out and has lost its disk is never placed, but a cold start waits for it.
+            if (started && message instanceof Note.Ask ask) {
+                send(from, Network.Channel.RAFT, group, Inquiry.blankAnswer(ask)::write);
+            }
+        } else if (message instanceof Note note) {
             member.receive(from, note);
         } else {
             member.receive((RaftMessage) message, candidacy);

@@ -53,6 +53,11 @@ final class Inquiry {
                 log.latestMembers());
     }
 
+    static Note.Answer blankAnswer(Note.Ask ask) {
+        Members unknown = Members.founding(List.of());
+        return new Note.Answer(ask.nonce(), ask.round(), 0, LogEnd.EMPTY, true, unknown, unknown);
+    }
+
     long nonce() {
         return nonce;
     }

@@ -39,7 +39,7 @@ final class Truth {
     }
 
     long last() {
-        return hashes.size() - 1;
+        return hashes.size() - 1L;
     }
 
     void check(boolean holds, String otherwise) {

@@ -1,0 +1,242 @@
+package io.landfall.simulator.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.landfall.replication.RaftSettings;
+import io.landfall.replication.log.SharedLog;
+import io.landfall.simulator.world.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/// One scripted story for each promise of [RaftGroups]. All times are simulated.
+class GroupsTest {
+    private static final Duration A_WHILE = Duration.ofSeconds(10);
+
+    @Test
+    void threeHundredNewGroupsAreLedFromHomeWithinTwoSeconds() {
+        Cluster cluster = new Cluster(1, 300, RaftSettings.defaults()).bootAll();
+        cluster.await("all are led from home", Duration.ofSeconds(2), cluster::isSettled);
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.count("elections_won")).isEqualTo(300);
+    }
+
+    @Test
+    void aKilledLeaderIsReplacedWithinHalfASecondAndLeadsAgainWhenItReturns() {
+        Cluster cluster = settled(40, RaftSettings.defaults());
+        cluster.machine(0).crash();
+        cluster.await("new leaders", Duration.ofMillis(500), () -> cluster.all(1, member -> member.leader() > 0));
+        cluster.boot(0);
+        cluster.awaitConvergence();
+        assertThat(cluster.count("rejoins")).isZero();
+    }
+
+    @Test
+    void aSilentLeaderIsReplacedWithinTwoSeconds() {
+        Cluster cluster = settled(40, RaftSettings.defaults());
+        cluster.world.wires().isolate(0);
+        cluster.await("new leaders", Duration.ofSeconds(2), () -> cluster.all(1, member -> member.leader() > 0));
+    }
+
+    @Test
+    void aMemberThatWasPausedDeposesNobody() {
+        Cluster cluster = settled(4, RaftSettings.defaults());
+        long elections = cluster.count("elections_won");
+        cluster.machine(4).process().pause();
+        cluster.world.runFor(A_WHILE);
+        cluster.machine(4).process().resume();
+        cluster.awaitConvergence();
+        assertThat(cluster.count("elections_won")).isEqualTo(elections);
+    }
+
+    @Test
+    void aNodeThatStepsDownLeadsNothing() {
+        Cluster cluster = settled(40, RaftSettings.defaults());
+        var done = cluster.node(0).stepDown();
+        cluster.await("the handover", Duration.ofMillis(200), done::isDone);
+        assertThat(cluster.status(0)).hasSize(40).noneMatch(member -> member.leader() == 0);
+    }
+
+    @Test
+    void aNodeThatWasDownForTwentySecondsNeedsNoCopy() {
+        Cluster cluster = settled(4, RaftSettings.defaults());
+        cluster.machine(4).crash();
+        cluster.world.runFor(Duration.ofSeconds(20));
+        cluster.boot(4);
+        cluster.awaitConvergence();
+        assertThat(cluster.count("catch_ups_by_log")).isPositive();
+        assertThat(cluster.count("catch_ups_by_copy")).isZero();
+    }
+
+    @Test
+    void aSlowCopyFinishesAtTheFirstTryWhileTheLogIsTrimmed() {
+        Cluster cluster = settled(1, RaftSettings.tiny());
+        cluster.machine(4).crash();
+        cluster.world.runFor(Duration.ofSeconds(60));
+        cluster.pageDelay = Duration.ofSeconds(10);
+        cluster.boot(4);
+        long checkpoints = cluster.count("checkpoints");
+        cluster.await("the copy", Duration.ofMinutes(10), () -> cluster.count("catch_ups_by_copy") > 0);
+        assertThat(cluster.count("checkpoints") - checkpoints).isGreaterThan(50);
+        cluster.awaitConvergence();
+        assertThat(cluster.count("catch_ups_by_copy")).isOne();
+        assertThat(cluster.count("copies_abandoned")).isZero();
+    }
+
+    @Test
+    void quietGroupsDoNotKeepTheLogFromBeingTrimmed() {
+        RaftSettings settings = RaftSettings.tiny();
+        Cluster cluster = settled(8, settings);
+        cluster.world.runFor(Duration.ofSeconds(100));
+        SharedLog log = cluster.machine(0).process().log();
+        assertThat(log.end()).isGreaterThan(8 * settings.keptLogBytes());
+        assertThat(log.end() - log.start()).isLessThan(2 * settings.keptLogBytes());
+    }
+
+    /// 0, 1 and 2 store entries, 2 forgets them, and then 2, 3 and 4 would be a majority without them.
+    @Test
+    void anOldDiskHelpsElectNobodyWhoLacksWhatItForgot() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.world.wires().isolate(3);
+        cluster.world.wires().isolate(4);
+        Machine.Image old = cluster.machine(2).copyDisk();
+        cluster.world.runFor(Duration.ofSeconds(1));
+        List.of(0, 1, 2).forEach(node -> cluster.machine(node).crash());
+        cluster.machine(2).restoreDisk(old);
+        cluster.boot(2);
+        cluster.world.wires().heal();
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(3).getFirst().leader()).isNegative();
+        assertThat(cluster.status(2).getFirst().waitingFor()).containsExactly(0, 1);
+
+        // Nor may an ordinary restart make it trust itself.
+        cluster.machine(2).crash();
+        cluster.boot(2);
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(3).getFirst().leader()).isNegative();
+
+        List.of(0, 1).forEach(cluster::boot);
+        cluster.awaitConvergence();
+    }
+
+    /// As above, but 2 is confirmed before the only holders of the entries go away.
+    @Test
+    void aConfirmedOldDiskVotesForNobodyBelowItsFloor() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.world.wires().isolate(3);
+        cluster.world.wires().isolate(4);
+        Machine.Image old = cluster.machine(2).copyDisk();
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.members().forEach(node -> cluster.machine(node).crash());
+        cluster.machine(2).restoreDisk(old);
+        cluster.world.wires().heal();
+        List.of(0, 1)
+                .forEach(holder ->
+                        List.of(3, 4).forEach(other -> cluster.world.wires().cutBothWays(holder, other)));
+        cluster.world.wires().cutBothWays(0, 1);
+        cluster.bootAll();
+        cluster.await(
+                "2 is confirmed",
+                A_WHILE,
+                () -> cluster.all(2, member -> member.waitingFor().isEmpty()));
+        List.of(0, 1).forEach(node -> cluster.machine(node).crash());
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(3).getFirst().leader()).isNegative();
+        assertThat(cluster.count("votes_barred_by_floor")).isPositive();
+
+        cluster.world.wires().heal();
+        cluster.boot(1);
+        cluster.awaitWrites(A_WHILE);
+    }
+
+    @Test
+    void anEmptyDiskRejoinsWhileAnotherNodeIsDown() {
+        Cluster cluster = settled(4, RaftSettings.tiny());
+        cluster.machine(3).crash();
+        cluster.machine(4).crash();
+        cluster.machine(4).wipeDisk();
+        cluster.boot(4);
+        cluster.await("the rejoin", A_WHILE, () -> cluster.all(4, member -> !member.catchingUp()));
+        cluster.machine(2).crash();
+        cluster.awaitWrites(A_WHILE);
+    }
+
+    @Test
+    void aColdStartWaitsForEveryMemberUntilTheOperatorSaysOtherwise() {
+        Cluster cluster = settled(4, RaftSettings.tiny());
+        cluster.members().forEach(node -> cluster.machine(node).losePower());
+        List<Integer> back = List.of(0, 1, 2, 3);
+        back.forEach(cluster::boot);
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(0))
+                .hasSize(4)
+                .allMatch(member -> member.waitingFor().equals(List.of(4)));
+        back.forEach(node -> cluster.node(node).proceedWithout(Set.of(4)));
+        cluster.awaitWrites(A_WHILE);
+    }
+
+    @Test
+    void threeEmptyDisksWaitForTheOperator() {
+        Cluster cluster = settled(4, RaftSettings.tiny());
+        cluster.loaded = false;
+        cluster.world.runFor(A_WHILE);
+        cluster.members().forEach(node -> cluster.machine(node).losePower());
+        List.of(0, 1, 2).forEach(node -> cluster.machine(node).wipeDisk());
+        cluster.loaded = true;
+        cluster.bootAll().world.runFor(A_WHILE);
+        assertThat(cluster.status(4))
+                .hasSize(4)
+                .allMatch(member -> member.waitingFor().equals(List.of(0, 1, 2)));
+        cluster.members().forEach(node -> cluster.node(node).proceedWithout(Set.of(0, 1, 2)));
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void aDeadNodeIsReplacedInEveryGroupAndNotAwaitedAtTheNextColdStart() {
+        Cluster cluster = settled(40, RaftSettings.tiny());
+        cluster.machine(2).losePower();
+        cluster.replace(2, 5);
+        cluster.boot(5);
+        cluster.awaitConvergence();
+        cluster.members().forEach(node -> cluster.machine(node).losePower());
+        cluster.machine(0).wipeDisk();
+        cluster.bootAll().awaitConvergence();
+    }
+
+    @Test
+    void aMemberThatWasMovedAwayStopsAndCanComeBack() {
+        Cluster cluster = settled(5, RaftSettings.tiny());
+        cluster.replace(2, 5);
+        cluster.boot(5);
+        cluster.awaitConvergence();
+        cluster.await("2 has stopped", A_WHILE, () -> cluster.status(2).isEmpty());
+        cluster.replace(5, 2);
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void aColdStartHearsFromALeavingVoterThatHasLostItsDisk() {
+        Cluster cluster = settled(4, RaftSettings.tiny());
+        cluster.members().forEach(node -> cluster.machine(node).losePower());
+        cluster.machine(2).wipeDisk();
+        cluster.replace(2, 5);
+        cluster.boot(2);
+        cluster.bootAll().awaitConvergence();
+    }
+
+    @Test
+    void aStateMachineThatThrowsStopsItsNode() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.truth(0).applied(cluster.truth(0).last() + 1, 42);
+        assertThatThrownBy(() -> cluster.world.runFor(A_WHILE)).rootCause().hasMessageContaining("members differ");
+    }
+
+    private static Cluster settled(int groups, RaftSettings settings) {
+        Cluster cluster = new Cluster(1, groups, settings).bootAll();
+        cluster.await("the cluster has formed", A_WHILE, cluster::isSettled);
+        cluster.awaitWrites(A_WHILE);
+        return cluster;
+    }
+}
