@@ -1,7 +1,9 @@
 package io.landfall.replication.member;
 
 import io.landfall.replication.Groups;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Decides whether a member may take part in its group, by an [Inquiry] whenever that is in doubt.
@@ -15,6 +17,9 @@ final class Admission {
     private final Member member;
     private final Host host;
     private final MemberLog log;
+    /// Whom the operator said not to wait for. That holds only until the group has a leader again.
+    private final Set<Integer> excused = new HashSet<>();
+
     private @Nullable Inquiry inquiry;
     private long nextInquiryAt;
 
@@ -22,6 +27,14 @@ final class Admission {
         this.member = member;
         host = member.host();
         log = member.log();
+    }
+
+    void excuse(Set<Integer> nodes) {
+        excused.addAll(nodes);
+    }
+
+    void endExcuses() {
+        excused.clear();
     }
 
     List<Integer> waitingFor() {
@@ -37,7 +50,7 @@ final class Admission {
             return;
         }
         if (inquiry == null && (unconfirmed || host.now() >= nextInquiryAt)) {
-            inquiry = new Inquiry(member);
+            inquiry = new Inquiry(member, excused);
         }
         if (inquiry != null) {
             inquiry.tick();

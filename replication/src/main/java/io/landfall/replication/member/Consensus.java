@@ -130,8 +130,14 @@ final class Consensus
             return;
         }
         if (message instanceof AppendEntriesRequest append) {
+            if (append.getTerm() >= state.term()) {
+                log.requireNoFork(append.getPreviousLogIndex(), append.getPreviousLogTerm());
+            }
             storage.leaderCommitted(append.getCommitIndex());
         } else if (leader != null && message instanceof AppendEntriesSuccessResponse ack) {
+            if (ack.getLastLogIndex() > log.index().last()) {
+                return;
+            }
             leader.feeder().acknowledged(ack);
         }
         TransportGuards.deliver(node, message);
@@ -150,8 +156,9 @@ final class Consensus
 
     /// Drops the committed entries up to the index from the heap.
     void compact(long index) {
-        if (index > state.log().snapshotIndex() && index <= state.lastApplied()) {
-            state.log().setSnapshot(log.index().pointAt(index).asSnapshot());
+        long through = Math.max(index, log.index().origin());
+        if (through > state.log().snapshotIndex() && through <= state.lastApplied()) {
+            state.log().setSnapshot(log.index().pointAt(through).asSnapshot());
         }
     }
 

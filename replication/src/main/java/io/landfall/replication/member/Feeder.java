@@ -20,10 +20,13 @@ import java.util.concurrent.CompletableFuture;
 /// back from the shared log. Only if those are trimmed is it offered a copy of the state.
 final class Feeder {
     private static final int MAX_BYTES = 1 << 20;
+    /// A follower that loses ground by this many times the kept log stops pinning it, or it would fill the disk.
+    private static final int MAX_GROUND_LOST = 4;
 
     /// One follower's catching up. It pins the shared log, and holds one of the loop's few slots while it runs.
     private static final class Feed {
         final Peer follower;
+        final long firstLagBytes;
         boolean running;
         boolean reading;
         /// The last entry that was sent and is not yet acknowledged, or 0.
@@ -31,8 +34,9 @@ final class Feeder {
 
         long sentAt;
 
-        Feed(Peer follower) {
+        Feed(Peer follower, long firstLagBytes) {
             this.follower = follower;
+            this.firstLagBytes = firstLagBytes;
         }
     }
 
@@ -64,7 +68,7 @@ final class Feeder {
         if (held < oldest) {
             member.send(follower.node(), new Note.CopyOffer(index.pointAt(oldest)));
         } else {
-            advance(feeds.computeIfAbsent(follower.node(), _ -> new Feed(follower)));
+            advance(feeds.computeIfAbsent(follower.node(), _ -> new Feed(follower, lagBytes(follower))));
         }
     }
 
@@ -95,6 +99,8 @@ final class Feeder {
     long pin() {
         return feeds.values().stream()
                 .filter(this::isNeeded)
+                .filter(feed -> lagBytes(feed.follower) - feed.firstLagBytes
+                        < MAX_GROUND_LOST * host.settings().keptLogBytes())
                 .mapToLong(feed -> index.positionAfter(heldBy(feed.follower)))
                 .min()
                 .orElse(Long.MAX_VALUE);
@@ -179,6 +185,10 @@ final class Feeder {
     /// The first entry after which all can still be read.
     private long oldest() {
         return Math.max(unreadableThrough, index.lastBelow(host.sharedLog().start()));
+    }
+
+    private long lagBytes(Peer follower) {
+        return Math.max(0, host.sharedLog().end() - index.positionAfter(heldBy(follower)));
     }
 
     private long heldBy(Peer follower) {

@@ -40,7 +40,9 @@ public final class Host {
     /// Groups of which the log holds too little to start from, but enough to show that they are not new.
     private final Set<Integer> halfForgotten = new HashSet<>();
 
+    /// For the groups that are yet to be placed before this disk is vouched for.
     private final Set<Integer> excused = new HashSet<>();
+
     private final Slots feedSlots = new Slots(8);
     private final Slots copySlots = new Slots(4);
     private boolean started;
@@ -92,7 +94,9 @@ public final class Host {
         Member member = byGroup.get(group);
         if (member != null) {
             member.place(placement);
-        } else if (placement.members().contains(self())) {
+        } else if (placement.members().contains(self())
+                || (!vouched && placement.founders().contains(self()))) {
+            // A founder that may have forgotten the group needs a record even if it has left, lest it come back as new.
             // A group that has moved is not new, whatever this node remembers.
             boolean isNew = vouched
                     && !halfForgotten.contains(group)
@@ -105,6 +109,7 @@ public final class Host {
 
     private Member add(int group, MemberLog log, Groups.@Nullable Placement placement) {
         Member member = new Member(group, this, log, placement);
+        member.admission().excuse(excused);
         byGroup.put(group, member);
         members.add(member);
         return member;
@@ -113,11 +118,15 @@ public final class Host {
     /// Takes groups placed from now on as new, and calls back once those placed so far are durable.
     public void vouch(Runnable durable) {
         vouched = true;
+        excused.clear();
         writer.whenDurable(durable);
     }
 
     public void excuse(Set<Integer> nodes) {
-        excused.addAll(nodes);
+        members.forEach(member -> member.admission().excuse(nodes));
+        if (!vouched) {
+            excused.addAll(nodes);
+        }
     }
 
     public void stepDown(Runnable done) {
@@ -239,10 +248,6 @@ public final class Host {
 
     long tickNanos() {
         return heartbeatNanos() / Ticks.HEARTBEAT;
-    }
-
-    boolean isExcused(int node) {
-        return excused.contains(node);
     }
 
     List<Member> members() {

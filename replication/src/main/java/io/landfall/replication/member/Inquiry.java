@@ -21,6 +21,7 @@ final class Inquiry {
 
     private final Member member;
     private final Host host;
+    private final Set<Integer> excused;
     private final long nonce;
     private final Map<Integer, LogEnd> bestLogs = new TreeMap<>();
     private final Set<Integer> blank = new TreeSet<>();
@@ -33,8 +34,9 @@ final class Inquiry {
     private int pauseTicks = 1;
     private long askAt;
 
-    Inquiry(Member member) {
+    Inquiry(Member member, Set<Integer> excused) {
         this.member = member;
+        this.excused = excused;
         host = member.host();
         nonce = host.random().nextLong();
         committed = member.log().committedMembers();
@@ -137,11 +139,12 @@ final class Inquiry {
     }
 
     private List<Integer> awaited() {
-        return voters().stream().filter(node -> !host.isExcused(node)).toList();
+        return voters().stream().filter(node -> !excused.contains(node)).toList();
     }
 
     private LogEnd bestLog() {
         return voters().stream()
+                .filter(node -> answered.contains(node) || !excused.contains(node))
                 .map(node -> bestLogs.getOrDefault(node, LogEnd.EMPTY))
                 .reduce(LogEnd.EMPTY, LogEnd::max);
     }

@@ -89,6 +89,9 @@ final class Member {
         }
         if (consensus != null) {
             consensus.tick();
+            if (consensus.knownLeader() != Peer.NOBODY) {
+                admission.endExcuses();
+            }
         }
         admission.tick(consensus == null ? 0 : consensus.elections().leaderlessTicks());
         sender.tick();
@@ -268,6 +271,10 @@ final class Member {
 
     MemberLog log() {
         return log;
+    }
+
+    Admission admission() {
+        return admission;
     }
 
     Machine machine() {

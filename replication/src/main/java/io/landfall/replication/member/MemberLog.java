@@ -72,6 +72,15 @@ final class MemberLog {
                 || (index.covers(point.index()) && index.termAt(point.index()) == point.term());
     }
 
+    /// Stops the node if the leader has another entry where this member has a committed one. MicroRaft would not look.
+    void requireNoFork(long entry, int leadersTerm) {
+        if (entry <= committed && index.covers(entry) && index.termAt(entry) != leadersTerm) {
+            throw new IllegalStateException(
+                    "Group " + group + " went on without this node's committed entry " + entry
+                            + ", as it can after an operator lets it proceed without this node. Empty this node's data folder.");
+        }
+    }
+
     void commit(long entry) {
         committed = entry;
     }

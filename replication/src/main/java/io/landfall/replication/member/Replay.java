@@ -38,7 +38,11 @@ public final class Replay implements SharedLog.BlockReader {
 
         private void entry(LogEntry entry, Block block, int offset, int size) {
             long previous = entry.getIndex() - 1;
-            if (!index.covers(previous)) {
+            if (!anchored && base != null && previous == base.index()) {
+                // A checkpoint wrote the entries after the base again.
+                index.reset(base);
+                anchored = true;
+            } else if (!index.covers(previous)) {
                 index.reset(new Point(previous, 0, Members.founding(List.of())));
                 entries.clear();
                 anchored = false;

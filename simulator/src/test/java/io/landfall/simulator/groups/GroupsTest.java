@@ -194,6 +194,34 @@ class GroupsTest {
     }
 
     @Test
+    void goingOnWithoutANodeExcusesItOnlyOnce() {
+        Cluster cluster = settled(1, RaftSettings.tiny());
+        cluster.members().forEach(node -> cluster.node(node).proceedWithout(Set.of(4)));
+        cluster.world.runFor(A_WHILE);
+        List.of(0, 1, 2, 4).forEach(node -> cluster.machine(node).losePower());
+        cluster.replace(3, 5);
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(3).getFirst().waitingFor()).contains(4);
+    }
+
+    /// 2 leaves, loses its disk, and is placed again before its removal was committed.
+    @Test
+    void aFounderThatLeftAndLostItsDiskDoesNotComeBackAsNew() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        List.of(3, 4).forEach(cluster.world.wires()::isolate);
+        cluster.world.runFor(Duration.ofSeconds(1));
+        List.of(0, 1, 2).forEach(node -> cluster.machine(node).crash());
+        cluster.machine(2).wipeDisk();
+        cluster.replace(2, 5);
+        cluster.boot(2);
+        cluster.world.wires().heal();
+        cluster.world.runFor(A_WHILE);
+        cluster.replace(5, 2);
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(3).getFirst().leader()).isNegative();
+    }
+
+    @Test
     void aDeadNodeIsReplacedInEveryGroupAndNotAwaitedAtTheNextColdStart() {
         Cluster cluster = settled(40, RaftSettings.tiny());
         cluster.machine(2).losePower();

@@ -1,0 +1,70 @@
+package io.landfall.replication.member;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.microraft.model.log.LogEntry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplayTest {
+    private static final int GROUP = 7;
+    private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
+
+    private final ByteBuf records = Unpooled.buffer();
+
+    @Test
+    void aLogTrimmedAmongEntriesThatACheckpointWroteAgainIsWhole() {
+        entries(1, 44, 45);
+        base(40);
+        entries(1, 41, 45);
+        Replay.Found found = replay();
+        assertThat(found.isWhole()).isTrue();
+        assertThat(found.entries).extracting(LogEntry::getIndex).containsExactly(41L, 42L, 43L, 44L, 45L);
+    }
+
+    @Test
+    void aLogThatLacksEntriesAfterItsBaseIsNotWhole() {
+        entries(1, 44, 45);
+        base(40);
+        assertThat(replay().isWhole()).isFalse();
+    }
+
+    @Test
+    void anEntryReplacesAllFromItsIndexOn() {
+        base(40);
+        entries(1, 41, 45);
+        entries(2, 43, 43);
+        Replay.Found found = replay();
+        assertThat(found.index.end()).isEqualTo(new LogEnd(2, 43));
+        assertThat(found.entries).extracting(LogEntry::getTerm).containsExactly(1, 1, 2);
+    }
+
+    private void entries(int term, long first, long last) {
+        for (long index = first; index <= last; index++) {
+            Wire.writeLong(RecordKind.ENTRY.begin(records, GROUP), index);
+            Wire.writeLong(records, index);
+            Wire.writeEntry(
+                    records,
+                    Codec.MODELS
+                            .createLogEntryBuilder()
+                            .setIndex(index)
+                            .setTerm(term)
+                            .setOperation(Wire.EMPTY)
+                            .build());
+        }
+    }
+
+    private void base(long index) {
+        Standing.blank(FOUNDERS).write(RecordKind.STANDING.begin(records, GROUP));
+        Wire.writePoint(RecordKind.BASE.begin(records, GROUP), new Point(index, 1, Members.founding(FOUNDERS)));
+    }
+
+    private Replay.Found replay() {
+        Replay replay = new Replay();
+        replay.read(0, records);
+        return requireNonNull(replay.groups().get(GROUP));
+    }
+}
