@@ -134,6 +134,7 @@ public final class CatalogCache {
 
     private void place(Catalog.Group group, Catalog.@Nullable Group before) {
         if (group.members().contains(self)
+                || group.founders().contains(self)
                 || (before != null && before.members().contains(self))) {
             requireNonNull(groups)
                     .place(group.id(), new Groups.Placement(group.founders(), group.members(), group.home()));
