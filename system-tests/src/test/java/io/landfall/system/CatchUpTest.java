@@ -59,7 +59,8 @@ class CatchUpTest {
             nodes.kill(0);
             nodes.kill(1);
             load.awaitMore(200);
-            assertThat(cluster.client().read(madeMeanwhile, "key").getRevision()).isZero();
+            assertThat(cluster.client().read(madeMeanwhile, "key").getRevision())
+                    .isZero();
             load.verify();
         }
     }

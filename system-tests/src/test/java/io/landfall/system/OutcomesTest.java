@@ -114,7 +114,7 @@ class OutcomesTest {
 
     @Test
     void ofANamesAttemptsAtMostOneLands() {
-        lose(id, new Draft().add(capacity, "lane", -2, 0));
+        lose(id, new Draft().expect(capacity, "lane", 7).put(capacity, "lane", 0));
         commit(id + "~2", new Draft().add(orders, "count", 1));
 
         Outcome.Lost third = lose(id + "~3", new Draft().add(orders, "count", 1));

@@ -86,6 +86,7 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
         }
         client.close();
         singleClients.values().forEach(Landfall::close);
+        singleClients.clear();
         nodes.destroy();
         Runtime.getRuntime().removeShutdownHook(cleanUp);
     }

@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 /// task, so that a simulation can crash between them. Every run starts a new segment, which cuts off a torn tail.
 public final class FileSharedLog implements SharedLog {
     private static final Logger LOG = LoggerFactory.getLogger(FileSharedLog.class);
-    private static final int SEGMENT_BYTES = 64 << 20;
+    private static final int MIN_SEGMENT_BYTES = 32 << 10;
+    private static final int MAX_SEGMENT_BYTES = 64 << 20;
     private static final int MAX_BATCH_BYTES = 8 << 20;
 
     /// Where the log's slow work runs.
@@ -71,10 +72,13 @@ public final class FileSharedLog implements SharedLog {
     private ByteBuffer batch = ByteBuffer.allocate(0);
 
     /// The log of a real node, in a folder of its own that is made if need be.
-    public static FileSharedLog open(Path folder, String cluster, int node) throws IOException {
+    ///
+    /// @param keptBytes about how much will be kept; it is trimmed by whole segments, so they must be smaller
+    public static FileSharedLog open(Path folder, String cluster, int node, long keptBytes) throws IOException {
         Disk disk = new RealDisk(folder);
         PositionNote note = SharedMemoryNote.open(cluster, node);
-        return new FileSharedLog(disk, note, new LogThreads(), new SecureRandom(), SEGMENT_BYTES);
+        int segmentBytes = Math.clamp(keptBytes / 16, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+        return new FileSharedLog(disk, note, new LogThreads(), new SecureRandom(), segmentBytes);
     }
 
     public FileSharedLog(Disk disk, PositionNote note, Workers workers, RandomGenerator salts, int segmentBytes) {

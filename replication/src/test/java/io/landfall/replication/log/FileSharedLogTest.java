@@ -48,7 +48,7 @@ class FileSharedLogTest {
             }
         }
         Map<Long, byte[]> replayed = new TreeMap<>();
-        try (SharedLog log = FileSharedLog.open(folder, cluster, 0)) {
+        try (SharedLog log = FileSharedLog.open(folder, cluster, 0, 1 << 30)) {
             log.replay((position, block) -> replayed.put(position, ByteBufUtil.getBytes(block)));
             assertThat(log.start()).isGreaterThan(100_000);
         }
@@ -67,7 +67,7 @@ class FileSharedLogTest {
     }
 
     private SharedLog.Condition openAndVouch(Path folder, int node) throws IOException {
-        try (SharedLog log = FileSharedLog.open(folder, cluster, node)) {
+        try (SharedLog log = FileSharedLog.open(folder, cluster, node, 1 << 30)) {
             SharedLog.Condition condition = log.replay((_, _) -> {});
             log.vouch();
             return condition;

@@ -143,7 +143,11 @@ final class NodeProcess implements Host {
             Platform platform = new Platform(
                     loops.loops(),
                     network,
-                    FileSharedLog.open(folder.log(), identity.cluster(), identity.node()),
+                    FileSharedLog.open(
+                            folder.log(),
+                            identity.cluster(),
+                            identity.node(),
+                            options.settings().raft().keptLogBytes()),
                     store,
                     () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                     new SecureRandom());
