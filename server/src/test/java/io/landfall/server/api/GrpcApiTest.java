@@ -26,8 +26,10 @@ import io.landfall.api.PartOutcome;
 import io.landfall.api.Transaction;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -99,6 +101,39 @@ class GrpcApiTest {
         }
         assertThat(tags.stream().sorted().toList())
                 .isEqualTo(LongStream.range(0, 40_000).boxed().toList());
+    }
+
+    /// The node stops reading calls, but must still hear that the client has room for answers again.
+    @Test
+    void aSessionThatWasHeldUpBothWaysGoesOn() throws Exception {
+        node.answer = Answer.newBuilder()
+                .setOutcome(Outcome.newBuilder().setMessage("x".repeat(100_000)))
+                .build();
+        var session = session();
+        Calls calls = Calls.newBuilder()
+                .addAllCalls(Collections.nCopies(10, Call.newBuilder().setSubmit(ofBytes(20_000)).build()))
+                .build();
+        int messages = 200;
+        int written = 0;
+        while (written < messages && tryWrite(session, calls)) {
+            written++;
+        }
+        System.err.println("WROTE " + written + " read " + node.calls.size());
+        for (int answered = 0; answered < messages * calls.getCallsCount(); ) {
+            if (answered == written * calls.getCallsCount()) {
+                session.write(calls);
+                written++;
+            }
+            answered += session.read().getAnswersCount();
+        }
+    }
+
+    private static boolean tryWrite(BlockingClientCall<Calls, Answers> session, Calls calls) throws Exception {
+        try {
+            return session.write(calls, 1, TimeUnit.SECONDS);
+        } catch (TimeoutException _) {
+            return false;
+        }
     }
 
     @Test

@@ -1,0 +1,230 @@
+package io.landfall.system;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.landfall.local.LocalCluster;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Damage is found and healed from peers, never served, and afterwards the node counts again.
+class DamagedDisksTest {
+    /// With so little log, the state is flushed early and the log alone cannot rebuild it.
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster(5, settings -> settings.withNodeOptions("--tiny-log"));
+
+    private static final int VICTIM = 2;
+    private static final String BOOKED = "2 pallets";
+
+    private final LocalCluster nodes = cluster.nodes();
+    private final Path data = nodes.data(VICTIM);
+
+    @Test
+    void aTornLogTailIsRepairedWithoutHelp() throws IOException {
+        try (Load load = new Load(cluster, 4)) {
+            nodes.kill(VICTIM);
+            Path tail = newestSegment();
+            byte[] torn = new byte[300];
+            Arrays.fill(torn, (byte) 0x5a);
+            try (var file = new RandomAccessFile(tail.toFile(), "rw")) {
+                file.seek(writtenLength(tail));
+                file.write(torn);
+            }
+
+            nodes.start(VICTIM);
+
+            assertThat(latestOutput()).doesNotContain("damaged");
+            verifyThatItCounts(load);
+        }
+    }
+
+    @Test
+    void aFlippedBitInTheLogIsHealed() throws IOException {
+        String marked = cluster.newCollection("marked");
+        try (Load load = new Load(cluster, 4)) {
+            String value = TestCluster.unique("marked");
+            var _ = cluster.client().transact(value + "-id", tx -> tx.put(marked, "key", value));
+            Await.until("its log has the value", () -> read(newestSegment()).contains(value));
+            load.awaitMore(500);
+            nodes.kill(VICTIM);
+            flipBit(newestSegment(), read(newestSegment()).indexOf(value));
+
+            nodes.start(VICTIM);
+
+            assertThat(latestOutput()).contains("damaged");
+            verifyThatItCounts(load);
+        }
+    }
+
+    @Test
+    void aFlippedBitInStoredRowsStopsTheNodeAndItsNextStartHealsIt() throws IOException {
+        try (Load load = new Load(cluster, 4)) {
+            load.awaitMore(500);
+            Await.until("bookings are flushed", () -> !tablesWithBookings().isEmpty());
+            nodes.kill(VICTIM);
+            // In all of them, since a kill can leave tables that are no longer in use.
+            for (Path table : tablesWithBookings()) {
+                flipBit(table, read(table).indexOf(BOOKED));
+            }
+
+            nodes.launch(VICTIM);
+            Await.until("it finds the damage", () -> latestOutput().contains("is damaged"));
+            if (!latestOutput().contains("Starting with an empty disk")) {
+                Await.until("it stops", () -> !nodes.isRunning(VICTIM));
+            }
+            nodes.start(VICTIM);
+
+            assertThat(data.resolve("set-aside/state")).isNotEmptyDirectory();
+            verifyThatItCounts(load);
+        }
+    }
+
+    @Test
+    void aStateThatVanishesFromBesideItsLogIsCopiedBack(@TempDir Path gone) throws IOException {
+        try (Load load = new Load(cluster, 4)) {
+            load.awaitMore(500);
+            nodes.kill(VICTIM);
+            for (Path file : files("state")) {
+                Files.move(file, gone.resolve(file.getFileName()));
+            }
+
+            nodes.start(VICTIM);
+
+            verifyThatItCounts(load);
+        }
+    }
+
+    @Test
+    void aDamagedIdentityIsLearnedFromPeers() throws IOException {
+        try (Load load = new Load(cluster, 4)) {
+            nodes.kill(VICTIM);
+            flipBit(data.resolve("identity"), 7);
+
+            nodes.start(VICTIM);
+
+            verifyThatItCounts(load);
+            assertThat(cluster.status(VICTIM).getSelf().getId()).isEqualTo(VICTIM);
+        }
+    }
+
+    @Test
+    void aFullDiskStopsTheNodeWithAClearMessageAndLosesNothing() throws Exception {
+        nodes.kill(VICTIM);
+        nodes.wipe(VICTIM);
+        Files.createDirectories(data);
+        assumeTrue(
+                succeeds("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", data.toString()),
+                "this user may not mount a small file system");
+        try (Load load = new Load(cluster, 4)) {
+            nodes.start(VICTIM);
+            cluster.awaitFullStrength();
+            Path ballast = data.resolve("ballast");
+
+            Await.until("it stops", () -> fill(ballast) && !nodes.isRunning(VICTIM));
+
+            assertThat(latestOutput()).containsIgnoringCase("free some space");
+            load.awaitMore(200);
+            Files.delete(ballast);
+            nodes.start(VICTIM);
+            verifyThatItCounts(load);
+        } finally {
+            nodes.kill(VICTIM);
+            assertThat(succeeds("umount", data.toString())).isTrue();
+        }
+    }
+
+    /// Leaves the victim as one of a bare majority, and checks its own copy too.
+    private void verifyThatItCounts(Load load) {
+        nodes.awaitServing(VICTIM);
+        cluster.awaitFullStrength();
+        nodes.kill(0);
+        nodes.kill(4);
+        load.awaitMore(200);
+        load.verify();
+    }
+
+    private String latestOutput() {
+        String output = read(Path.of(nodes.node(VICTIM).log()));
+        return output.substring(output.lastIndexOf("--- started"));
+    }
+
+    private List<Path> tablesWithBookings() {
+        return files("state").stream()
+                .filter(file -> file.toString().endsWith(".sst") && read(file).contains(BOOKED))
+                .toList();
+    }
+
+    private List<Path> files(String folder) {
+        try (Stream<Path> files = Files.list(data.resolve(folder))) {
+            return files.filter(Files::isRegularFile).sorted().toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /// The folder also holds spare files, which are no part of the log.
+    private Path newestSegment() {
+        return files("log").stream().filter(file -> file.toString().endsWith(".log")).toList().getLast();
+    }
+
+    /// Leaves out a long run of zeros at the end, which is space claimed in advance.
+    private static int writtenLength(Path file) {
+        String content = read(file);
+        int length = content.length();
+        while (length > 0 && content.charAt(length - 1) == 0) {
+            length--;
+        }
+        return Math.min(content.length(), length + 64);
+    }
+
+    /// One character for each byte. Empty if the running node has just deleted the file.
+    private static String read(Path file) {
+        try {
+            return Files.readString(file, ISO_8859_1);
+        } catch (IOException e) {
+            return "";
+        }
+    }
+
+    private static void flipBit(Path path, long at) throws IOException {
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(at);
+            int old = file.read();
+            file.seek(at);
+            file.write(old ^ 1);
+        }
+    }
+
+    /// Returns true once the disk is full.
+    private static boolean fill(Path ballast) {
+        try (OutputStream out = Files.newOutputStream(ballast, CREATE, APPEND)) {
+            byte[] block = new byte[64 << 10];
+            while (true) {
+                out.write(block);
+            }
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
+    private static boolean succeeds(String... command) throws InterruptedException {
+        try {
+            return new ProcessBuilder(command).start().waitFor() == 0;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}
