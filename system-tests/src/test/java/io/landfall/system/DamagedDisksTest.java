@@ -177,7 +177,10 @@ class DamagedDisksTest {
 
     /// The folder also holds spare files, which are no part of the log.
     private Path newestSegment() {
-        return files("log").stream().filter(file -> file.toString().endsWith(".log")).toList().getLast();
+        return files("log").stream()
+                .filter(file -> file.toString().endsWith(".log"))
+                .toList()
+                .getLast();
     }
 
     /// Leaves out a long run of zeros at the end, which is space claimed in advance.

@@ -111,14 +111,14 @@ class GrpcApiTest {
                 .build();
         var session = session();
         Calls calls = Calls.newBuilder()
-                .addAllCalls(Collections.nCopies(10, Call.newBuilder().setSubmit(ofBytes(20_000)).build()))
+                .addAllCalls(Collections.nCopies(
+                        10, Call.newBuilder().setSubmit(ofBytes(20_000)).build()))
                 .build();
         int messages = 200;
         int written = 0;
         while (written < messages && tryWrite(session, calls)) {
             written++;
         }
-        System.err.println("WROTE " + written + " read " + node.calls.size());
         for (int answered = 0; answered < messages * calls.getCallsCount(); ) {
             if (answered == written * calls.getCallsCount()) {
                 session.write(calls);
@@ -158,6 +158,10 @@ class GrpcApiTest {
     }
 
     private <T> T stub(Class<T> type) {
-        return GrpcClients.builder(node.url()).responseTimeoutMillis(0).build(type);
+        return GrpcClients.builder(node.url())
+                .responseTimeoutMillis(0)
+                .maxResponseLength(0)
+                .maxResponseMessageLength(4 << 20)
+                .build(type);
     }
 }
