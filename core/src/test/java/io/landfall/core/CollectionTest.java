@@ -37,7 +37,7 @@ class CollectionTest {
         rig.receive(new ToCollection.Read(List.of(KEY)));
         assertThat(rig.answers).isEmpty();
         rig.majority(true);
-        assertThat(standing(1)).isEqualTo(Standing.STAGED);
+        assertThat(standing(1)).isEqualTo(Standing.staged());
     }
 
     @Test
@@ -77,10 +77,10 @@ class CollectionTest {
         pend(2, add(-3));
         pend(3, add(-3));
         pend(4, add(-6));
-        assertThat(standing(3)).isEqualTo(Standing.ABSENT);
+        assertThat(standing(3)).isEqualTo(Standing.absent());
         assertThat(standing(4)).isEqualTo(new Standing.Refused(Reason.OUT_OF_BOUNDS, KEY));
         step(Verb.CANCEL, 2, 2);
-        assertThat(standing(3)).isEqualTo(Standing.STAGED);
+        assertThat(standing(3)).isEqualTo(Standing.staged());
     }
 
     @Test
@@ -95,9 +95,9 @@ class CollectionTest {
         pend(1, insert(5));
         pend(2, insert(6));
         rig.pass(HOLD_MILLIS - 100);
-        assertThat(standing(2)).isEqualTo(Standing.ABSENT);
+        assertThat(standing(2)).isEqualTo(Standing.absent());
         rig.pass(200);
-        assertThat(standing(2)).isEqualTo(Standing.STAGED);
+        assertThat(standing(2)).isEqualTo(Standing.staged());
         step(Verb.COMMIT, 1, 2);
         assertThat(standing(1).isFinal()).isFalse();
         step(Verb.COMMIT, 2, 2);
@@ -125,7 +125,7 @@ class CollectionTest {
             step(Verb.INQUIRE, 1, 2);
             rig.pass(HOLD_MILLIS / 2);
         }
-        assertThat(standing(2)).isEqualTo(Standing.STAGED);
+        assertThat(standing(2)).isEqualTo(Standing.staged());
     }
 
     @Test
@@ -133,10 +133,10 @@ class CollectionTest {
         pend(1, add(1));
         pend(2, new Part(0, List.of()));
         pend(3, add(1));
-        assertThat(standing(3)).isEqualTo(Standing.ABSENT);
+        assertThat(standing(3)).isEqualTo(Standing.absent());
         step(Verb.COMMIT, 1, 2);
         assertThat(standing(2)).isEqualTo(new Standing.Refused(Reason.STALE, Bytes.EMPTY));
-        assertThat(standing(3)).isEqualTo(Standing.STAGED);
+        assertThat(standing(3)).isEqualTo(Standing.staged());
     }
 
     @Test
@@ -201,7 +201,7 @@ class CollectionTest {
 
     /// As last answered.
     private Standing standing(int number) {
-        Standing last = Standing.ABSENT;
+        Standing last = Standing.absent();
         for (Message answer : rig.answers) {
             if (answer instanceof ToLedger.Stands stands && stands.ticket().equals(ticket(number))) {
                 last = stands.standing();

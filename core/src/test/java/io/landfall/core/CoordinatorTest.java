@@ -32,7 +32,7 @@ class CoordinatorTest {
     void commitWaitsForBeginToBeDurable() {
         rig.majority(false);
         submit(1, 7);
-        answerBoth(Standing.STAGED);
+        answerBoth(Standing.staged());
         assertThat(verbs(A)).isEmpty();
         rig.majority(true);
         assertThat(verbs(A)).containsExactly(Verb.COMMIT);
@@ -43,7 +43,7 @@ class CoordinatorTest {
         submit(1, 7);
         rig.majority(false);
         rig.pass(5_100);
-        answerBoth(Standing.STAGED);
+        answerBoth(Standing.staged());
         assertThat(verbs(A)).isEmpty();
         assertThat(rig.answers).isEmpty();
         rig.majority(true);
@@ -58,16 +58,16 @@ class CoordinatorTest {
         rig.receive(new ToLedger.Wound(TICKET));
         rig.pass(60_000);
         assertThat(verbs(A)).containsOnly(Verb.INQUIRE);
-        answerBoth(Standing.STAGED);
+        answerBoth(Standing.staged());
         assertThat(verbs(A)).endsWith(Verb.RESTAGE);
-        answerBoth(Standing.STAGED);
+        answerBoth(Standing.staged());
         assertThat(verbs(A)).endsWith(Verb.COMMIT);
     }
 
     @Test
     void aPartialWaitsForEveryPartAndIsKept() {
         submit(1, 7);
-        answerBoth(Standing.STAGED);
+        answerBoth(Standing.staged());
         answer(A, new Standing.Committed(4));
         rig.pass(30_000);
         assertThat(outcome().kind()).isEqualTo(Outcome.Kind.PENDING);
@@ -82,7 +82,7 @@ class CoordinatorTest {
     @Test
     void checksAloneCannotMakeAPartial() {
         submit(1, 7);
-        answerBoth(Standing.STAGED);
+        answerBoth(Standing.staged());
         answer(A, new Standing.Committed(0));
         answer(B, DROPPED);
         assertThat(outcome().kind()).isEqualTo(Outcome.Kind.LOST);
@@ -123,7 +123,7 @@ class CoordinatorTest {
     @Test
     void aWatermarkNeverCoversAnOpenTicket() {
         submit(1, 7);
-        answerBoth(Standing.STAGED);
+        answerBoth(Standing.staged());
         rig.receive(
                 new ToLedger.Overdue(new Ticket(1, 0, 3), A, new Header(new TransactionId(Bytes.of("x"), 1), 7, 1, 0)));
         rig.pass(3_000);

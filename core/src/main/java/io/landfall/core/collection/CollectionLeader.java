@@ -44,7 +44,7 @@ final class CollectionLeader implements Leader {
         this.host = host;
         this.rounds = rounds;
         Slot whole = new Slot(Bytes.EMPTY);
-        whole.cell = new Cell(replica.revision(), Bytes.EMPTY, Value.ABSENT);
+        whole.cell = new Cell(replica.revision(), Bytes.EMPTY, Value.absent());
         cache = new RowCache<>(host, rounds, Slot::new);
         parts = new Parts(host, rounds, cache, whole, replica);
         turns = new Turns(host, cache, whole);

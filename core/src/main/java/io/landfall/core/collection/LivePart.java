@@ -22,7 +22,7 @@ final class LivePart extends Waiter {
     /// The slots of its keys, which it keeps pinned.
     final List<Slot> slots;
 
-    Standing standing = Standing.ABSENT;
+    Standing standing = Standing.absent();
     /// Whether an earlier leader staged it.
     boolean inherited;
     /// While it waits: whether admitting it also commits it, when to stop waiting, and whom to tell.
@@ -56,7 +56,7 @@ final class LivePart extends Waiter {
             slots.add(slot);
             needs.add(new Need(this, slot, touch, Mode.of(touch)));
         }
-        Part.Touch wholeCheck = new Part.Touch(Bytes.EMPTY, part.revision(), Action.NONE);
+        Part.Touch wholeCheck = new Part.Touch(Bytes.EMPTY, part.revision(), Action.none());
         if (wholeCheck.checks()) {
             needs.add(new Need(this, whole, wholeCheck, writes ? Mode.EXCLUSIVE : Mode.CHECK));
         } else if (writes) {
@@ -75,7 +75,7 @@ final class LivePart extends Waiter {
 
     void reserve(long nowNanos) {
         needs.forEach(need -> need.slot.reserve(need));
-        standing = Standing.STAGED;
+        standing = Standing.staged();
         holdStartNanos = nowNanos;
         holdQuestion = Math.max(holdQuestion, question);
         lastContactNanos = nowNanos;
@@ -93,7 +93,7 @@ final class LivePart extends Waiter {
     void release() {
         if (isStaged()) {
             needs.forEach(need -> need.slot.release(need));
-            standing = Standing.REVOKED;
+            standing = Standing.revoked();
         }
     }
 }

@@ -49,7 +49,7 @@ final class Parts {
         replica.openParts().forEach((ticket, open) -> {
             LivePart part = add(ticket, open.header(), open.body());
             part.inherited = true;
-            part.standing = Standing.REVOKED;
+            part.standing = Standing.revoked();
             if (!open.revoked()) {
                 part.reserve(host.nanoTime());
             }
@@ -72,7 +72,7 @@ final class Parts {
     /// Where a part that is not live stands.
     Standing finished(Ticket ticket) {
         Receipt receipt = receipts(ticket).get(ticket);
-        return receipt == null ? Standing.ABSENT : receipt.standing;
+        return receipt == null ? Standing.absent() : receipt.standing;
     }
 
     boolean finishedUnderAnEarlierLeader(Ticket ticket) {
@@ -130,7 +130,7 @@ final class Parts {
         }
         decision.array(sums.toArray());
         if (part.writes) {
-            whole.cell = new Cell(revision, transaction, Value.ABSENT);
+            whole.cell = new Cell(revision, transaction, Value.absent());
         }
         finish(part, new Standing.Committed(revision));
     }

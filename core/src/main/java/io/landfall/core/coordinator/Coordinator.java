@@ -94,7 +94,7 @@ public final class Coordinator implements Leader {
     /// A name admits an attempt only while no other is open or has landed, so it lands at most once.
     private void loseToOtherAttempt(Address from, ToLedger.Submit submit, Entry entry, int other) {
         List<Outcome.Share> parts = submit.collections().stream()
-                .map(collection -> new Outcome.Share(collection, Standing.ABSENT))
+                .map(collection -> new Outcome.Share(collection, Standing.absent()))
                 .toList();
         Outcome loss = new Outcome(Outcome.Kind.LOST, Reason.OTHER_ATTEMPT, other, parts);
         host.mark(Mark.OTHER_ATTEMPT);

@@ -17,7 +17,7 @@ final class Leg {
     private final Host host;
     private final Contacts.Contact contact;
     private final Ticket ticket;
-    private Standing standing = Standing.ABSENT;
+    private Standing standing = Standing.absent();
     /// Null once answered.
     private @Nullable ToCollection request;
 

@@ -6,7 +6,7 @@ import io.landfall.core.wire.Encoder;
 
 /// A key's value, and the commit that last wrote it.
 public record Cell(long revision, Bytes transaction, Value value) {
-    public static final Cell ABSENT = new Cell(0, Bytes.EMPTY, Value.ABSENT);
+    public static final Cell ABSENT = new Cell(0, Bytes.EMPTY, Value.absent());
 
     public void write(Encoder out) {
         value.write(out.number(revision).bytes(transaction));

@@ -33,7 +33,7 @@ public record Outcome(Kind kind, Reason reason, int otherAttempt, List<Share> pa
             Standing cause = switch (part.standing) {
                 case Standing.Refused refused -> refused;
                 case Standing.Dropped dropped -> new Standing.Dropped(dropped.reason(), dropped.key(), new byte[0]);
-                default -> Standing.ABSENT;
+                default -> Standing.absent();
             };
             causes.add(new Share(part.collection, cause));
         }

@@ -7,13 +7,19 @@ import io.landfall.core.wire.Encoder;
 /// Where a part stands in its collection.
 public sealed interface Standing {
     /// Nothing has been heard of it. This is never an answer.
-    record Absent() implements Standing {}
+    record Absent() implements Standing {
+        private static final Absent ONE = new Absent();
+    }
 
     /// Its checks passed and its keys are reserved.
-    record Staged() implements Standing {}
+    record Staged() implements Standing {
+        private static final Staged ONE = new Staged();
+    }
 
     /// Its reservation is gone, but its actions are kept.
-    record Revoked() implements Standing {}
+    record Revoked() implements Standing {
+        private static final Revoked ONE = new Revoked();
+    }
 
     /// @param revision 0 if it had no actions
     record Committed(long revision) implements Standing {}
@@ -26,9 +32,17 @@ public sealed interface Standing {
     /// @param body kept for a partial outcome to give back; empty if the transaction is known to be lost
     record Dropped(Reason reason, Bytes key, byte[] body) implements Standing {}
 
-    Standing ABSENT = new Absent();
-    Standing STAGED = new Staged();
-    Standing REVOKED = new Revoked();
+    static Standing absent() {
+        return Absent.ONE;
+    }
+
+    static Standing staged() {
+        return Staged.ONE;
+    }
+
+    static Standing revoked() {
+        return Revoked.ONE;
+    }
 
     default boolean isFinal() {
         return this instanceof Committed || this instanceof Refused || this instanceof Dropped;
@@ -49,9 +63,9 @@ public sealed interface Standing {
 
     static Standing read(Decoder in) {
         return switch (in.integer()) {
-            case 0 -> ABSENT;
-            case 1 -> STAGED;
-            case 2 -> REVOKED;
+            case 0 -> absent();
+            case 1 -> staged();
+            case 2 -> revoked();
             case 3 -> new Committed(in.number());
             case 4 -> new Refused(in.choice(Reason.ALL), in.bytes());
             case 5 -> new Dropped(in.choice(Reason.ALL), in.bytes(), in.array());

@@ -6,7 +6,9 @@ import io.landfall.core.wire.Encoder;
 
 /// What a key holds.
 public sealed interface Value {
-    record Absent() implements Value {}
+    record Absent() implements Value {
+        private static final Absent ONE = new Absent();
+    }
 
     record Int(long number) implements Value {}
 
@@ -14,7 +16,9 @@ public sealed interface Value {
 
     record Binary(Bytes bytes) implements Value {}
 
-    Value ABSENT = new Absent();
+    static Value absent() {
+        return Absent.ONE;
+    }
 
     /// About how many bytes it takes.
     default int size() {
@@ -36,7 +40,7 @@ public sealed interface Value {
 
     static Value read(Decoder in) {
         return switch (in.integer()) {
-            case 0 -> ABSENT;
+            case 0 -> absent();
             case 1 -> new Int(in.signed());
             case 2 -> new Text(in.bytes());
             case 3 -> new Binary(in.bytes());

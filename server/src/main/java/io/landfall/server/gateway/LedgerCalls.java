@@ -37,7 +37,7 @@ final class LedgerCalls {
                         submit.header(), submit.collections(), submit.bodies(), submit.timeoutMillis(), wait),
                 exchange -> {
                     List<Outcome.Share> unknown = submit.collections().stream()
-                            .map(collection -> new Outcome.Share(collection, Standing.ABSENT))
+                            .map(collection -> new Outcome.Share(collection, Standing.absent()))
                             .toList();
                     respond(exchange, id, new ToGateway.Verdict(Outcome.pending(unknown), false));
                 });

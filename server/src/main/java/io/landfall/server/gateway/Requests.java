@@ -170,7 +170,7 @@ public final class Requests {
             }
             touches.put(
                     key,
-                    new Part.Touch(key, revision(check.getRevision()), known == null ? Action.NONE : known.action()));
+                    new Part.Touch(key, revision(check.getRevision()), known == null ? Action.none() : known.action()));
         }
         return new Part(
                 part.hasRevision() ? revision(part.getRevision()) : Part.UNCHECKED, List.copyOf(touches.values()));
@@ -179,7 +179,7 @@ public final class Requests {
     private static Part.Touch touch(io.landfall.api.Action action) {
         return switch (action.getKindCase()) {
             case PUT -> touch(action.getPut().getKeyBytes(), new Action.Put(value(action.getPut())));
-            case DELETE -> touch(action.getDelete().getKeyBytes(), new Action.Put(Value.ABSENT));
+            case DELETE -> touch(action.getDelete().getKeyBytes(), new Action.Put(Value.absent()));
             case ADD -> touch(action.getAdd().getKeyBytes(), add(action.getAdd()));
             case KIND_NOT_SET -> throw Refusal.invalid("an action must be a put, a delete or an add");
         };
