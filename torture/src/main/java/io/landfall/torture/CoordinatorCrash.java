@@ -1,10 +1,12 @@
 package io.landfall.torture;
 
 import static io.landfall.torture.Requests.add;
+import static io.landfall.torture.Requests.committed;
 import static io.landfall.torture.Requests.duration;
 import static io.landfall.torture.Requests.insert;
 import static io.landfall.torture.Requests.isFinal;
 import static io.landfall.torture.Requests.lookup;
+import static io.landfall.torture.Requests.part;
 import static io.landfall.torture.Requests.read;
 import static io.landfall.torture.Requests.submit;
 
@@ -59,6 +61,7 @@ final class CoordinatorCrash {
     private final String open;
     private final List<Transaction> stranded = new ArrayList<>();
     private final Map<String, Operation> outcomes = new ConcurrentHashMap<>();
+    private volatile boolean ledgerStalled;
 
     CoordinatorCrash(Run run, Nodes nodes, Variant variant) {
         this.run = run;
@@ -93,6 +96,7 @@ final class CoordinatorCrash {
                     Nodes.stall(Step.LEDGER_WRITE).toBuilder()
                             .mergeFrom(commits)
                             .build());
+            ledgerStalled = true;
             strand(coordinator, "never_begun", NEVER_BEGUN, this::booking);
             long held = nodes.cluster()
                     .status(coordinator)
@@ -156,24 +160,46 @@ final class CoordinatorCrash {
 
     /// One answer could catch a transaction of the other shard just before its commit, so it takes two.
     private boolean staysStaged(int coordinator, Transaction transaction, long endNanos) {
-        for (int seen = 0; seen < 2; ) {
+        for (int round = 0, seen = 0; seen < 2; round++) {
             Operation result = recorder.ask(coordinator, submit(transaction).setDeadlineMillis(500));
             if (isFinal(result) || recorder.nowNanos() > endNanos) {
                 return false;
             }
-            List<PartOutcome> parts = result.heard().getOutcome().getPartsList();
-            if (!parts.isEmpty()
-                    && parts.stream()
-                            .allMatch(part -> part.getState()
-                                    == (part.getCollection().equals(open)
-                                            ? PartOutcome.State.LANDED
-                                            : PartOutcome.State.STAGED))) {
+            if (saysStaged(result.heard().getOutcome())
+                    || (ledgerStalled && (seen > 0 || blocksARival(transaction, round)))) {
                 seen++;
             } else {
                 Crowd.sleepMillis(100);
             }
         }
         return true;
+    }
+
+    private boolean saysStaged(Outcome pending) {
+        return pending.getPartsCount() > 0
+                && pending.getPartsList().stream()
+                        .allMatch(part -> part.getState()
+                                == (part.getCollection().equals(open)
+                                        ? PartOutcome.State.LANDED
+                                        : PartOutcome.State.STAGED));
+    }
+
+    /// A ticket that is not bound tells nothing about itself. But only its reservation can hold up a check of its own
+    /// key. Half of these probes get stuck in the stalled shard themselves, so it tries a few.
+    private boolean blocksARival(Transaction transaction, int round) {
+        Part first = transaction.getParts(0);
+        for (int i = 0; i < 4; i++) {
+            Operation probe = recorder.ask(submit(Transaction.newBuilder()
+                            .setId(transaction.getId() + "-probe-" + round + "-" + i)
+                            .setTimeout(duration(Duration.ofMillis(200)))
+                            .addParts(part(first.getCollection()).addAllChecks(first.getChecksList()))
+                            .build())
+                    .setDeadlineMillis(600));
+            if (isFinal(probe)) {
+                return !committed(probe);
+            }
+        }
+        return false;
     }
 
     private void removeAndWatch(int coordinator) {
