@@ -15,3 +15,7 @@ and whatever the benchmark keeps must not cause pauses, since its own lateness c
 fingerprint holds its delta, so a lost update shows at the revision where it happened and not only in a total.
 
 **Cost.** The check reads the run's data twice, as changes and as keys. Nothing else may write to its collections.
+
+**Guessed wrong:** that primitive arrays would be enough to keep the default collector's pauses short. Replaying one
+trace at 2,000 a second on a machine with a load average of about 50, G1's pauses had a median of 33 ms and a maximum of
+64 ms. In a second replay of it ZGC's longest was 0.04 ms, so `./landfall bench` uses ZGC.

@@ -17,3 +17,6 @@ not enough, because its answer is the same whether this call or an earlier one s
 one may have gone on. It takes both, so a refusal by the function costs one lookup and one ledger write.
 
 **A pending submit is sent again, not looked up,** because it may never have reached the ledger.
+
+**An insert that finds its key taken is final only if the function would insert it again.** A function that read
+something may have made the key from a stale read, such as of the next free number, so it runs once more.

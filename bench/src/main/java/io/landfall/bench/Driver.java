@@ -110,6 +110,9 @@ final class Driver {
         inFlight.incrementAndGet();
         answer.thenApply(outcome -> fate(outcome, watch.answered(outcome), due)).whenComplete((result, error) -> {
             try {
+                if (error != null) {
+                    watch.rejected();
+                }
                 Fate fate = error == null ? result : fate(booking.id(), error);
                 tally.booking(booking, fate, watch.flight().attempts(), due, lag);
                 ended.accept(fate);

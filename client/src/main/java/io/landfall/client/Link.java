@@ -1,17 +1,17 @@
 package io.landfall.client;
 
-import static java.util.Objects.requireNonNull;
-
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
-import io.grpc.netty.shaded.io.netty.util.collection.LongObjectHashMap;
 import io.landfall.api.Answer;
 import io.landfall.api.Answers;
 import io.landfall.api.Call;
 import io.landfall.api.Calls;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -49,7 +49,9 @@ final class Link implements Session.Listener {
     private final Queue<Exchange> unsent = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean flushDue = new AtomicBoolean();
     private final Runnable flush = this::flush;
-    private final LongObjectHashMap<Exchange> unanswered = new LongObjectHashMap<>();
+    /** By tag. Not an open-addressed map, in which consecutive tags form one long run that each removal walks. */
+    private final Map<Long, Exchange> unanswered = new HashMap<>();
+
     private @Nullable Session session;
     private long lastTag;
     private long lastMessageAt = System.nanoTime();
@@ -191,13 +193,13 @@ final class Link implements Session.Listener {
 
     /** One pass for all deadlines, in place of a timer for each call. */
     private void sweep(long now) {
-        List<Long> overdue = new ArrayList<>();
-        for (var entry : unanswered.entries()) {
-            if (entry.value().isTryOverdue(now)) {
-                overdue.add(entry.key());
+        for (Iterator<Exchange> open = unanswered.values().iterator(); open.hasNext(); ) {
+            Exchange exchange = open.next();
+            if (exchange.isTryOverdue(now)) {
+                open.remove();
+                exchange.onNoAnswer(this, "did not answer");
             }
         }
-        overdue.forEach(tag -> requireNonNull(unanswered.remove(tag)).onNoAnswer(this, "did not answer"));
         openCalls = unanswered.size();
         for (Exchange oldest; (oldest = unsent.peek()) != null && oldest.isExpired(now); ) {
             unsent.remove().expire();

@@ -114,10 +114,19 @@ final class Answers implements Witness {
                 return false;
             }
             boolean repeated = outcome instanceof Outcome.Lost loss ? lost(loss) : landed(outcome);
+            forget();
+            return repeated;
+        }
+
+        @Override
+        public void rejected() {
+            forget();
+        }
+
+        private void forget() {
             if (idsMayRepeat) {
                 inFlight.remove(flight.booking().id(), this);
             }
-            return repeated;
         }
 
         private boolean landed(Outcome outcome) {

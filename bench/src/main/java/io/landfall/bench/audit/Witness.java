@@ -13,6 +13,9 @@ public interface Witness {
 
         /// Returns whether this repeats an answer already given for the ID, in this run or an earlier one.
         boolean answered(Outcome outcome);
+
+        /// It ended with an error, and so claims nothing.
+        default void rejected() {}
     }
 
     Watch watch(Booking booking);
