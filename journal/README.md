@@ -7,3 +7,9 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | --- | --- |
 | [The job and the target](job-and-target.md) | Whose traffic, which number, and what etcd and Ignite reach on it |
 | [The Raft library](raft-library.md) | Three libraries measured; MicroRaft's 14 defects and their guards |
+| [The shared log](shared-log.md) | One log, a few loops and the peer network for all groups |
+| [Storage](storage.md) | Every group's state in one RocksDB |
+| [The API and the process](api.md) | How a node is started and spoken to |
+| [The Java client](client.md) | Fail-over, resending and retrying |
+| [Checking a benchmark](benchmark-check.md) | How every answer of a load run is verified |
+| [Bugs](bugs.md) | What fault tests, models and simulations found: symptom, cause, fix and test |
