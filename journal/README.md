@@ -6,7 +6,9 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | Entry | Subject |
 | --- | --- |
 | [The job and the target](job-and-target.md) | Whose traffic, which number, and what etcd and Ignite reach on it |
+| [The commit protocol](protocol.md) | Why two rounds and holds; what the models check, and how far |
 | [The Raft library](raft-library.md) | Three libraries measured; MicroRaft's 14 defects and their guards |
+| [Old and empty disks](old-disks.md) | The rule for a member that may have forgotten, and its model |
 | [The shared log](shared-log.md) | One log, a few loops and the peer network for all groups |
 | [Storage](storage.md) | Every group's state in one RocksDB |
 | [The API and the process](api.md) | How a node is started and spoken to |

@@ -8,3 +8,32 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** Armeria takes `;b` for a path parameter, and drops it.
 - **Fix:** a URL with a bare `;` is a 400 that says to write `%3B`.
 - **Test:** `HttpApiTest.otherMistakesAreExplained`.
+
+## The first old-disk rule could lose an entry, elect two leaders, or stall
+
+- **Symptom:** with two members rolled back, a committed entry is lost or a term has two leaders. Found while modelling, before any code ran.
+- **Cause:** one round of questions; a vote that names only its term; a floor kept in memory; a floor that nobody can reach.
+- **Fix:** see [the model](old-disks.md#the-model).
+- **Test:** `BUG_ONE_ROUND`, `BUG_VOTE_NAMES_ONLY_THE_TERM` and `BUG_RESTART_FORGETS_FLOOR` in `spec/old-disks.pml`. The stall is not modelled.
+
+## A coordinator that heard no replies kept its keys for ever
+
+- **Symptom:** while a successor's replies are lost, its parts are never revoked. Found by reading the code against the rules.
+- **Cause:** each repeat of INQUIRE or RESTAGE renewed the hold.
+- **Fix:** only a new question renews it.
+- **Test:** `CollectionTest.aRepeatedQuestionDoesNotRenewTheHold`, and `BUG_REPEAT_RENEWS_HOLD` in `spec/holds.pml`.
+
+## An answer from an earlier term passed for a renewed hold
+
+- **Symptom:** a re-elected coordinator could commit with a revoked part, and make a partial. Found by the same reading.
+- **Cause:** questions were numbered from 1 in every term.
+- **Fix:** the number includes the term.
+- **Test:** `BUG_OLD_ANSWER_COUNTS` in `spec/holds.pml`.
+
+## Three more from that reading
+
+- **A transaction pending until the next election.** A successor that heard every part's final answer while it was still
+  loading the ID asked nothing, and so never went on. `Run.inquire` now advances at once.
+- **Unbounded memory while a leader's entries do not commit.** Transactions that timed out made room for new ones.
+  A leader now sheds and drops messages when its rounds are full.
+- **A turn that never ended.** Each read renewed it. A turn now ends soon after 2 s, however often it reads.

@@ -3,6 +3,10 @@
  * Each term's leader decides on its own view, which runs ahead of the log. A barrier commits that view, and is possible
  * only while the leader really leads. A deposed leader keeps deciding. Requests stay in the network until it heals.
  * Every ticket has two parts. No hold runs out here, so no outcome may be partial.
+ *
+ * Deep: -DTERMS=3
+ * Deep: -DIDS=3
+ * Deep: -DTICKETS=3
  */
 #ifndef TERMS
 #define TERMS 2

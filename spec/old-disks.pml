@@ -8,6 +8,9 @@
  * A campaign is one member's candidacy, and then its leadership. It puts one question at a time to the members: first
  * its election, then each entry. A member's support still counts after the member has forgotten giving it.
  * A log is named by its last entry. README.md explains why the steps that are left out can do no more harm.
+ *
+ * Deep: -DCAMPAIGNS=3
+ * Deep: -DTERMS=3 -DCAMPAIGNS=1
  */
 #ifndef TERMS
 #define TERMS 2

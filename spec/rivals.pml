@@ -2,6 +2,8 @@
  *
  * Any request may come at any time, and any hold may run out. A staged part commits without looking at the key again,
  * so admission alone must keep its check and its bounds true, in whatever order the staged parts commit.
+ *
+ * Deep: -DPARTS=5
  */
 #ifndef PARTS
 #define PARTS 3

@@ -1,0 +1,37 @@
+# Old and empty disks
+
+## The model
+
+[`spec/old-disks.pml`](../spec/old-disks.pml) has five members, two of which may be rolled back or wiped any number of
+times. It checks that a term has one leader and that no committed entry is lost.
+
+Working out the model showed four holes in the first version of the rule. Spin confirms the first three and their
+fixes. The fourth is about progress, which the model does not check.
+
+| Hole | Fix |
+| --- | --- |
+| One round of questions. C acknowledges an entry and is wiped. A answers C, and then stores the entry. The leader commits it, is wiped, and only then answers C. No answer shows the entry. | Ask everyone again once all have answered, and take the highest of both rounds. |
+| C's vote for X is delayed, and both are wiped. X stands for the same term again and counts that vote, while C votes for another. | A vote names the candidacy, not only the term. |
+| A member learns its floor, crashes, finds its disk current, and votes without the floor. | The floor, the spent term and "unconfirmed" are logged. |
+| The floor is an uncommitted entry on one disk, which is then lost. Nobody can ever be elected. | An answer gives a member's own log, never its floor. A member that stays without a leader asks again. |
+
+No search of the fixed rule found a violation. Each term has two entries; a campaign is a candidate or a leader.
+
+| Terms | Campaigns at once | All five may lose their note | Search | States |
+| --- | --- | --- | --- | --- |
+| 2 | 2 | no | exhaustive (the default) | 1,904,189 |
+| 2 | 3 | no | exhaustive | 4,883,166 |
+| 3 | 1 | no | exhaustive | 13,729,396 |
+| 3 | 2 | no | **unfinished** after 22 minutes | 61,205,077 |
+| 2 | 1 | yes | **unfinished** after 14 minutes | 44,750,386 |
+| 2 | 2 | yes | **unfinished** after 15 minutes | 64,561,186 |
+| 3 | 3 | yes | **sampled**: three bitstate searches in random order | 9.0 to 9.6 million each |
+
+So a restart of all five rests on partial searches, and on the argument that losing only the note restricts a member.
+The sampling (`-DBITSTATE -DP_RAND -DT_RAND`, `-w24`) is not blind: with the first hole planted, it found it.
+
+The default search catches all eight planted mistakes: the first three holes, asking only some of the others, voting
+while unconfirmed, no floor, not treating the term as voted in, and rejoining on an entry that is not fresh.
+
+A first model kept every old request and acknowledgement. In 40 s it caught none of its planted mistakes, so we
+[reduced it](../spec/README.md#how-old-diskspml-stays-small).
