@@ -154,7 +154,9 @@ final class Elections {
     }
 
     private boolean mayStand() {
-        return state.isVotingMember(state.localEndpoint()) && !member.log().isBelowFloor();
+        return state.isVotingMember(state.localEndpoint())
+                && !host.writer().isBacklogged()
+                && !member.log().isBelowFloor();
     }
 
     /// The order differs between groups, so that a lost node's groups spread over the others.

@@ -39,6 +39,7 @@ final class Leader implements Leadership {
     private boolean announced;
     private boolean ended;
     private long beatAtNanos;
+    private int backloggedTicks;
 
     // The state machine's one outstanding call.
     private @Nullable Runnable callback;
@@ -165,8 +166,10 @@ final class Leader implements Leadership {
     }
 
     private void beat() {
-        if (!followers.haveMajority(member.log().latestMembers(), Ticks.QUORUM_TIMEOUT)) {
-            host.count(Event.QUORUMS_LOST);
+        backloggedTicks = host.writer().isBacklogged() ? backloggedTicks + Ticks.HEARTBEAT : 0;
+        boolean stalled = backloggedTicks > Ticks.QUORUM_TIMEOUT;
+        if (stalled || !followers.haveMajority(member.log().latestMembers(), Ticks.QUORUM_TIMEOUT)) {
+            host.count(stalled ? Event.DISKS_STALLED : Event.QUORUMS_LOST);
             node.toFollower(term);
             return;
         }

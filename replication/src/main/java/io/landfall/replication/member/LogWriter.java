@@ -3,7 +3,7 @@ package io.landfall.replication.member;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.loop.Loop;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 
 /// Gathers what one loop's members write in a turn into one block of the shared log.
@@ -60,7 +60,7 @@ final class LogWriter {
         open = false;
         Block block = latest;
         int size = bytes.readableBytes();
-        ByteBuf sealed = ByteBufAllocator.DEFAULT.buffer(size).writeBytes(bytes);
+        ByteBuf sealed = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(bytes));
         bytes.clear();
         unsyncedBytes += size;
         log.append(

@@ -25,6 +25,7 @@ final class Cluster {
     final World world;
     final int groupCount;
     boolean loaded = true;
+    int extraEntryBytes;
     Duration pageDelay = Duration.ZERO;
 
     private final RaftSettings settings;

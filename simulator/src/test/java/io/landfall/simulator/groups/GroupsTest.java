@@ -51,6 +51,51 @@ class GroupsTest {
         assertThat(cluster.count("elections_won")).isEqualTo(elections);
     }
 
+    /// [HashingMachine] fails the run if a read misses an acknowledged write.
+    @Test
+    void aDeposedLeaderThatWakesUpConfirmsNoRead() {
+        Cluster cluster = settled(100, RaftSettings.defaults());
+        cluster.machine(0).process().pause();
+        cluster.world.wires().isolate(0);
+        cluster.awaitWrites(Duration.ofSeconds(30));
+        cluster.machine(0).process().resume();
+        cluster.await("it has stepped down", A_WHILE, () -> cluster.all(0, member -> member.leader() != 0));
+    }
+
+    @Test
+    void aWriteWaitsForThreeDisks() {
+        assertThat(writesWithStalledDisks(List.of(2, 3, 4)))
+                .as("followers wait for their disks")
+                .isZero();
+        assertThat(writesWithStalledDisks(List.of(0, 3, 4)))
+                .as("the leader waits for its own")
+                .isZero();
+        assertThat(writesWithStalledDisks(List.of(0, 4)))
+                .as("any three will do")
+                .isPositive();
+    }
+
+    private static long writesWithStalledDisks(List<Integer> stalled) {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.loaded = false;
+        cluster.world.runFor(Duration.ofSeconds(1));
+        stalled.forEach(node -> cluster.machine(node).slowDisk(1_000_000));
+        long before = cluster.truth(0).last();
+        cluster.loaded = true;
+        cluster.world.runFor(Duration.ofSeconds(1));
+        return cluster.truth(0).last() - before;
+    }
+
+    @Test
+    void aLeaderWhoseDiskHasStalledMakesWayBeforeItsMemoryFills() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.machine(0).slowDisk(Integer.MAX_VALUE);
+        cluster.extraEntryBytes = 4 << 20;
+        long before = cluster.truth(0).last();
+        cluster.await("another leader", A_WHILE, () -> cluster.all(1, member -> member.leader() > 0));
+        assertThat(cluster.truth(0).last() - before).isLessThan(25);
+    }
+
     @Test
     void aNodeThatStepsDownLeadsNothing() {
         Cluster cluster = settled(40, RaftSettings.defaults());

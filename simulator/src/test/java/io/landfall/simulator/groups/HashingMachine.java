@@ -114,7 +114,7 @@ final class HashingMachine implements StateMachine {
 
     private void write(Leadership term) {
         int padding = world.random().nextInt(world.chance(0.01) ? 8000 : 200);
-        byte[] entry = ByteBuffer.allocate(12 + padding)
+        byte[] entry = ByteBuffer.allocate(12 + padding + cluster.extraEntryBytes)
                 .putInt(term.term())
                 .putLong(world.random().nextLong())
                 .array();
