@@ -37,3 +37,17 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Unbounded memory while a leader's entries do not commit.** Transactions that timed out made room for new ones.
   A leader now sheds and drops messages when its rounds are full.
 - **A turn that never ended.** Each read renewed it. A turn now ends soon after 2 s, however often it reads.
+## Compacting the heap below the trimmed log stopped the node
+
+- **Symptom:** 32 of the first 300 seeds of `landfall simulate` ended in a NullPointerException in `LogIndex.termAt`.
+- **Cause:** the heap is compacted to the commit index of a few heartbeats ago, and a checkpoint had trimmed past that.
+- **Fix:** compact at least to the start of the log's index.
+- **Test:** `SimulationTest`, whose seeds trim a log of a few kilobytes.
+
+## A cold start took members that had missed a group's creation for wiped disks
+
+- **Symptom:** after two wiped disks and a power cut, a new collection waited for an operator for ever.
+- **Cause:** a cold start refuses to go on when most voters have lost everything. A third voter had been cut off while
+  the collection was created, so it knew nothing either.
+- **Fix:** a voter counts as having lost everything only if its whole disk was empty.
+- **Test:** `SimulationTest`.

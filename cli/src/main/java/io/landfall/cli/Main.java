@@ -4,6 +4,7 @@ import io.grpc.StatusRuntimeException;
 import io.landfall.bench.BenchCommand;
 import io.landfall.checker.CheckCommand;
 import io.landfall.server.process.NodeCommand;
+import io.landfall.simulator.SimulateCommand;
 import io.landfall.torture.TortureCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,6 +32,7 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             ReplaceCommand.class,
             ProceedWithoutCommand.class,
+            SimulateCommand.class,
             TortureCommand.class,
             CheckCommand.class,
         })

@@ -40,6 +40,9 @@ public final class Host {
     /// Groups of which the log holds too little to start from, but enough to show that they are not new.
     private final Set<Integer> halfForgotten = new HashSet<>();
 
+    /// Groups that were placed while the disk was empty and not yet vouched for.
+    private final Set<Integer> placedOnEmptyDisk = new HashSet<>();
+
     /// For the groups that are yet to be placed before this disk is vouched for.
     private final Set<Integer> excused = new HashSet<>();
 
@@ -47,6 +50,7 @@ public final class Host {
     private final Slots copySlots = new Slots(4);
     private boolean started;
     private boolean vouched;
+    private boolean startedEmpty;
     private long now;
     private long bytesSinceHeapMark;
     private long copyFreeAtNanos = Long.MIN_VALUE;
@@ -64,6 +68,7 @@ public final class Host {
     /// Starts the members that were found in the log.
     public void start(Replay replay, IntPredicate isMine, boolean current) {
         vouched = current;
+        startedEmpty = replay.isBlank();
         replay.groups().forEach((group, found) -> {
             if (isMine.test(group)) {
                 restore(group, found, current);
@@ -110,6 +115,9 @@ public final class Host {
     private Member add(int group, MemberLog log, Groups.@Nullable Placement placement) {
         Member member = new Member(group, this, log, placement);
         member.admission().excuse(excused);
+        if (isWiped(group)) {
+            placedOnEmptyDisk.add(group);
+        }
         byGroup.put(group, member);
         members.add(member);
         return member;
@@ -162,7 +170,7 @@ public final class Host {
         if (member == null) {
             // A voter that is on its way out and has lost its disk is never placed, but a cold start waits for it.
             if (started && message instanceof Note.Ask ask) {
-                send(from, Network.Channel.RAFT, group, Inquiry.blankAnswer(ask)::write);
+                send(from, Network.Channel.RAFT, group, Inquiry.blankAnswer(ask, isWiped(group))::write);
             }
         } else if (message instanceof Note note) {
             member.receive(from, note);
@@ -248,6 +256,11 @@ public final class Host {
 
     long tickNanos() {
         return heartbeatNanos() / Ticks.HEARTBEAT;
+    }
+
+    /// Whether knowing nothing of the group is due to an empty disk, rather than to having missed its creation.
+    boolean isWiped(int group) {
+        return (startedEmpty && !vouched) || placedOnEmptyDisk.contains(group);
     }
 
     List<Member> members() {

@@ -40,24 +40,25 @@ final class Inquiry {
         host = member.host();
         nonce = host.random().nextLong();
         committed = member.log().committedMembers();
-        record(host.self(), answer(member.log(), new Note.Ask(nonce, 0, false)));
+        record(host.self(), answer(member, new Note.Ask(nonce, 0, false)));
     }
 
-    static Note.Answer answer(MemberLog log, Note.Ask ask) {
+    static Note.Answer answer(Member member, Note.Ask ask) {
+        MemberLog log = member.log();
         Standing standing = log.standing();
         return new Note.Answer(
                 ask.nonce(),
                 ask.round(),
                 standing.term(),
                 log.index().end(),
-                standing.isBlank(),
+                standing.isBlank() && member.host().isWiped(member.group()),
                 log.committedMembers(),
                 log.latestMembers());
     }
 
-    static Note.Answer blankAnswer(Note.Ask ask) {
+    static Note.Answer blankAnswer(Note.Ask ask, boolean wiped) {
         Members unknown = Members.founding(List.of());
-        return new Note.Answer(ask.nonce(), ask.round(), 0, LogEnd.EMPTY, true, unknown, unknown);
+        return new Note.Answer(ask.nonce(), ask.round(), 0, LogEnd.EMPTY, wiped, unknown, unknown);
     }
 
     long nonce() {

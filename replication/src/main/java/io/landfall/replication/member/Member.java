@@ -117,7 +117,7 @@ final class Member {
     }
 
     private void answer(int asker, Note.Ask ask) {
-        Note.Answer answer = Inquiry.answer(log, ask);
+        Note.Answer answer = Inquiry.answer(this, ask);
         log.whenDurable(() -> send(asker, answer));
         if (ask.unconfirmed()) {
             asLeader(leader -> leader.rejoin(asker, ask.nonce()));

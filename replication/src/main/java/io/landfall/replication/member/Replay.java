@@ -101,6 +101,11 @@ public final class Replay implements SharedLog.BlockReader {
                 .orElse(0);
     }
 
+    /// Whether no member has ever been confirmed on this disk.
+    boolean isBlank() {
+        return groups.values().stream().allMatch(found -> found.standing == null || found.standing.isBlank());
+    }
+
     Map<Integer, Found> groups() {
         return groups;
     }

@@ -119,10 +119,13 @@ public final class Machine {
         diskSlowness = factor;
     }
 
-    /// The wall clock jumps at once. The monotonic clock runs at the new rate from the next boot.
+    /// The wall clock jumps, and the monotonic clock goes on at the new rate.
     public void skewClocks(long wallSkewMicros, double rate) {
         this.wallSkewMicros = wallSkewMicros;
         this.clockRate = rate;
+        if (process != null) {
+            process.setClockRate(rate);
+        }
     }
 
     private void stop() {

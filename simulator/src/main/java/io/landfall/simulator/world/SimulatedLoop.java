@@ -35,7 +35,18 @@ final class SimulatedLoop implements Loop {
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
-        process.after(process.trueNanos(delayNanos), () -> execute(task));
+        executeAt(nanoTime() + Math.min(delayNanos, 1L << 60), task);
+    }
+
+    /// Looks at the clock again when the time comes, since its rate may have changed.
+    private void executeAt(long dueNanos, Runnable task) {
+        process.after(process.trueNanos(dueNanos - nanoTime()), () -> {
+            if (nanoTime() < dueNanos) {
+                executeAt(dueNanos, task);
+            } else {
+                execute(task);
+            }
+        });
     }
 
     @Override

@@ -21,14 +21,16 @@ public final class SimulatedProcess {
 
     private final Machine machine;
     private final World world;
-    private final double clockRate;
-    private final long clockOriginNanos;
+    private double clockRate;
+    private long clockOriginNanos;
     private final List<SimulatedLoop> loops = new ArrayList<>();
     private final SimulatedNetwork network;
     private final SharedLog log;
     private final Store store;
 
     private final Queue<Runnable> heldByPause = new ArrayDeque<>();
+    private final List<Runnable> mourners = new ArrayList<>();
+    private long resumedNanos = -1;
     private boolean paused;
     private boolean ended;
 
@@ -77,6 +79,7 @@ public final class SimulatedProcess {
     }
 
     public void resume() {
+        resumedNanos = paused ? world.nowNanos() : resumedNanos;
         paused = false;
         while (!heldByPause.isEmpty()) {
             run(heldByPause.remove());
@@ -87,6 +90,18 @@ public final class SimulatedProcess {
         return paused;
     }
 
+    public boolean wasPausedSince(long trueNanos) {
+        return paused || resumedNanos >= trueNanos;
+    }
+
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    public void whenEnded(Runnable task) {
+        mourners.add(task);
+    }
+
     /// Runs the task within this process, after that much true time.
     public void after(long delayNanos, Runnable task) {
         world.after(delayNanos, () -> run(task));
@@ -94,6 +109,12 @@ public final class SimulatedProcess {
 
     SimulatedNetwork endpoint() {
         return network;
+    }
+
+    void setClockRate(double rate) {
+        long now = nanoTime();
+        clockRate = rate;
+        clockOriginNanos += now - nanoTime();
     }
 
     long nanoTime() {
@@ -116,6 +137,7 @@ public final class SimulatedProcess {
         heldByPause.clear();
         log.close();
         network.close();
+        mourners.forEach(Runnable::run);
     }
 
     private void run(Runnable task) {

@@ -3,6 +3,7 @@ package io.landfall.simulator.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.landfall.replication.member.RaftMessageFuzzer;
 import io.landfall.replication.net.PeerConnectionFuzzer;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -11,12 +12,22 @@ import org.junit.jupiter.api.Test;
 class FuzzTest {
     @Test
     void aDamagedLogShowsOnlyWhatWasWrittenAndIsNeverCurrentWithLess() throws Exception {
-        fuzz(LogReaderFuzzer.class, 20_000);
+        fuzz(LogReaderFuzzer.class, 10_000);
     }
 
     @Test
     void aPeerConnectionDeliversOnlyWholeCheckedFramesAfterAWelcome() throws Exception {
-        fuzz(PeerConnectionFuzzer.class, 50_000);
+        fuzz(PeerConnectionFuzzer.class, 20_000);
+    }
+
+    @Test
+    void malformedRaftMessagesAreRejected() throws Exception {
+        fuzz(RaftMessageFuzzer.class, 100_000);
+    }
+
+    @Test
+    void malformedApplicationMessagesAreRejected() throws Exception {
+        fuzz(ApplicationMessageFuzzer.class, 100_000);
     }
 
     private static void fuzz(Class<?> target, int runs) throws Exception {

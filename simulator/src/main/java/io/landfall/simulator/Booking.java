@@ -1,0 +1,191 @@
+package io.landfall.simulator;
+
+import com.google.protobuf.util.Durations;
+import io.landfall.api.Action;
+import io.landfall.api.Add;
+import io.landfall.api.Call;
+import io.landfall.api.Check;
+import io.landfall.api.Delete;
+import io.landfall.api.Outcome;
+import io.landfall.api.OutcomeRequest;
+import io.landfall.api.Part;
+import io.landfall.api.Put;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.ReadResponse;
+import io.landfall.api.Transaction;
+import io.landfall.api.Turn;
+import io.landfall.checker.Operation;
+import io.landfall.simulator.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// One name, from its reads to its outcome. Its client is as awkward as the API allows: it resends, asks, resolves,
+/// starts another attempt while one may be open, and walks away.
+final class Booking {
+    private static final int MAX_ATTEMPTS = 4;
+    private static final long EPOCH_MICROS = 1_798_761_600_000_000L;
+
+    private enum Shape {
+        READ_THEN_WRITE,
+        ADD,
+        WHOLE_COLLECTION,
+        CHECKS_ALONE,
+        BLIND_WRITE
+    }
+
+    private static final List<Shape> SHAPES = List.of(
+            Shape.READ_THEN_WRITE,
+            Shape.READ_THEN_WRITE,
+            Shape.READ_THEN_WRITE,
+            Shape.ADD,
+            Shape.ADD,
+            Shape.ADD,
+            Shape.WHOLE_COLLECTION,
+            Shape.CHECKS_ALONE,
+            Shape.BLIND_WRITE);
+
+    private final World world;
+    private final Plan plan;
+    private final Calls calls;
+    private final Workload workload;
+    private final String name;
+    private final long sinceMicros;
+    private final Runnable done;
+    private final List<String> collections;
+    private int attempts;
+
+    Booking(World world, Plan plan, Calls calls, Workload workload, String name, Runnable done) {
+        this.world = world;
+        this.plan = plan;
+        this.calls = calls;
+        this.workload = workload;
+        this.name = name;
+        this.sinceMicros = EPOCH_MICROS + world.nowNanos() / 1000;
+        this.done = done;
+        List<String> all = new ArrayList<>(workload.collections());
+        Collections.shuffle(all, world.random());
+        this.collections = all.subList(0, Math.min(all.size(), world.pick(List.of(1, 2, 2, 2, 3, 4))));
+    }
+
+    void attempt() {
+        if (workload.hasStopped() || ++attempts > MAX_ATTEMPTS) {
+            done.run();
+            return;
+        }
+        Transaction.Builder transaction = Transaction.newBuilder().setId(attempts == 1 ? name : name + "~" + attempts);
+        if (world.chance(plan.shortHolds())) {
+            transaction.setHold(Durations.fromMillis(world.pick(List.of(0, 0, 5, 50, 500))));
+        }
+        if (world.chance(0.6)) {
+            transaction.setTimeout(Durations.fromMillis(world.pick(List.of(20, 300, 1500))));
+        }
+        if (world.chance(0.5)) {
+            transaction.setSinceMicros(sinceMicros);
+        }
+        for (String collection : collections) {
+            draftPart(collection, transaction.getId(), part -> {
+                if (transaction.addParts(part).getPartsCount() == collections.size()) {
+                    submit(transaction.build());
+                }
+            });
+        }
+    }
+
+    private void draftPart(String collection, String id, Consumer<Part.Builder> drafted) {
+        Shape shape = world.pick(SHAPES);
+        Part.Builder part = Part.newBuilder().setCollection(collection);
+        String key = (shape == Shape.ADD ^ world.chance(0.1) ? "stock/" : "order/")
+                + world.random().nextInt(plan.keys());
+        if (shape != Shape.CHECKS_ALONE) {
+            part.addActions(shape == Shape.ADD ? add(key) : write(key, id));
+            if (world.chance(0.3)) {
+                part.addActions(write("own/" + name, id));
+            }
+        }
+        if (shape == Shape.ADD || shape == Shape.BLIND_WRITE) {
+            drafted.accept(part);
+            return;
+        }
+        boolean whole = shape == Shape.WHOLE_COLLECTION || (shape == Shape.CHECKS_ALONE && world.chance(0.3));
+        ReadRequest.Builder read =
+                ReadRequest.newBuilder().setCollection(collection).addKeys(key);
+        if (world.chance(attempts > 1 ? 0.7 : 0.1)) {
+            read.setTurn(
+                    Turn.newBuilder().setName(name).setSinceMicros(sinceMicros).setWhole(whole));
+        }
+        calls.send(Call.newBuilder().setRead(read), result -> {
+            // After a failed read it guesses that nothing is there.
+            ReadResponse seen = result.heard().getRead();
+            long revision = seen.getEntriesCount() == 0 ? 0 : seen.getEntries(0).getRevision();
+            drafted.accept(
+                    whole
+                            ? part.setRevision(seen.getRevision())
+                            : part.addChecks(Check.newBuilder().setKey(key).setRevision(revision)));
+        });
+    }
+
+    private Action add(String key) {
+        Add.Builder add = Add.newBuilder().setKey(key).setDelta(world.pick(List.of(-3, -1, -1, 1, 2, 4)));
+        if (world.chance(0.7)) {
+            add.setMin(world.pick(List.of(0, 0, -2)));
+        }
+        if (world.chance(0.3)) {
+            add.setMax(world.pick(List.of(6, 12)));
+        }
+        return Action.newBuilder().setAdd(add).build();
+    }
+
+    private Action write(String key, String id) {
+        Put.Builder put = Put.newBuilder().setKey(key);
+        if (world.chance(0.1)) {
+            return Action.newBuilder()
+                    .setDelete(Delete.newBuilder().setKey(key))
+                    .build();
+        }
+        return Action.newBuilder()
+                .setPut(key.startsWith("stock/") ? put.setInt(world.random().nextInt(8)) : put.setText(id))
+                .build();
+    }
+
+    private void submit(Transaction transaction) {
+        if (workload.hasStopped()) {
+            done.run();
+            return;
+        }
+        workload.remember(transaction);
+        calls.send(Call.newBuilder().setSubmit(transaction), result -> heard(transaction, result));
+        if (world.chance(0.15)) {
+            world.after(world.random().nextLong(10_000_000), () -> workload.meddleWith(transaction));
+        }
+    }
+
+    private void heard(Transaction transaction, Operation result) {
+        Outcome outcome = result.heard().getOutcome();
+        switch (outcome.getOutcome()) {
+            case COMMITTED, PARTIAL -> {
+                if (world.chance(0.03)) {
+                    attempt(); // as if the application had crashed before it heard
+                } else {
+                    done.run();
+                }
+            }
+            case LOST -> world.after(0, outcome.getRetryable() && world.chance(0.8) ? this::attempt : done);
+            default -> world.after(world.random().nextLong(100_000_000), () -> inDoubt(transaction));
+        }
+    }
+
+    private void inDoubt(Transaction transaction) {
+        OutcomeRequest.Builder request = OutcomeRequest.newBuilder()
+                .setId(transaction.getId())
+                .setWait(Durations.fromMillis(world.pick(List.of(0, 300))));
+        switch (workload.hasStopped() ? -1 : world.random().nextInt(8)) {
+            case 0, 1, 2 -> submit(transaction);
+            case 3 -> calls.send(Call.newBuilder().setLookup(request), result -> heard(transaction, result));
+            case 4 -> calls.send(Call.newBuilder().setResolve(request), result -> heard(transaction, result));
+            case 5 -> attempt();
+            default -> done.run();
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.landfall.simulator;
+
+import io.landfall.api.GroupStatus;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.NodeStatus;
+import io.landfall.server.Identity;
+import io.landfall.simulator.world.Machine;
+import io.landfall.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/// The hosts of one simulated cluster.
+final class Cluster {
+    private final World world;
+    private final Plan plan;
+    private final List<NodeInfo> founders;
+    /// By node ID, the retired too.
+    private final List<Host> everyHost = new ArrayList<>();
+
+    private final List<Host> members = new ArrayList<>();
+
+    Cluster(World world, Plan plan) {
+        this.world = world;
+        this.plan = plan;
+        this.founders = IntStream.range(0, plan.nodes()).mapToObj(Host::info).toList();
+        founders.forEach(_ -> add());
+    }
+
+    /// Adds a host with the next ID and an empty disk, switched off.
+    Host add() {
+        int id = everyHost.size();
+        Machine machine = world.addMachine(id).configure(world.random().nextInt(1, 4), plan.segmentBytes());
+        Host host = new Host(machine, new Identity("simulated", id, founders, plan.ledgerShards()), plan.settings());
+        everyHost.add(host);
+        members.add(host);
+        return host;
+    }
+
+    /// The host will never start again.
+    void retire(Host host) {
+        members.remove(host);
+    }
+
+    int nextId() {
+        return everyHost.size();
+    }
+
+    Host host(int id) {
+        return everyHost.get(id);
+    }
+
+    List<Host> members() {
+        return List.copyOf(members);
+    }
+
+    List<Host> running() {
+        return members.stream().filter(Host::isUp).toList();
+    }
+
+    /// Every member serves, has caught up, and has only members as voters.
+    boolean isWhole() {
+        return members.size() == plan.nodes()
+                && members.stream()
+                        .map(Host::status)
+                        .allMatch(status -> status.getState() == NodeStatus.State.SERVING
+                                && status.getGroupsCatchingUp() == 0
+                                && status.getGroupsMoving() == 0
+                                && status.getGroupsList().stream().allMatch(this::hasFiveMembers));
+    }
+
+    private boolean hasFiveMembers(GroupStatus group) {
+        return group.getVotersCount() == 5
+                && group.getVotersList().stream().map(this::host).allMatch(members::contains);
+    }
+
+    /// No transaction is open, and no part is staged or revoked.
+    boolean isQuiet() {
+        return isWhole()
+                && members.stream()
+                        .map(Host::status)
+                        .allMatch(status -> status.getOpenTransactions() == 0 && status.getOpenParts() == 0);
+    }
+
+    void addCountsTo(Map<String, Long> counts) {
+        everyHost.forEach(host -> host.addCountsTo(counts));
+    }
+
+    @Override
+    public String toString() {
+        return members.stream().map(Cluster::describe).collect(Collectors.joining("\n"));
+    }
+
+    private static String describe(Host host) {
+        NodeStatus status = host.status();
+        String groups = status.getGroupsList().stream()
+                .map(group -> "%n    %-12s term %d, leader %s, applied %d, voters %s%s%s"
+                        .formatted(
+                                group.getName(),
+                                group.getTerm(),
+                                group.hasLeader() ? group.getLeader() : "none",
+                                group.getAppliedIndex(),
+                                group.getVotersList(),
+                                group.getCatchingUp() ? ", catching up" : "",
+                                group.getWaitingForCount() > 0 ? ", waiting for " + group.getWaitingForList() : ""))
+                .collect(Collectors.joining());
+        return "  node %d: %s, %d open transactions, %d open parts%s"
+                .formatted(host.id(), status.getState(), status.getOpenTransactions(), status.getOpenParts(), groups);
+    }
+}

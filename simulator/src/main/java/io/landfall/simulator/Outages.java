@@ -1,0 +1,145 @@
+package io.landfall.simulator;
+
+import io.landfall.api.ReplaceRequest;
+import io.landfall.simulator.Host.Trust;
+import io.landfall.simulator.world.Machine;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+
+/// Takes nodes down and brings them back, within what the design promises to survive with no operator.
+final class Outages {
+    /// The design's *r*.
+    private static final int MAX_BAD_DISKS = 2;
+
+    /// While a node is dead for good, a cold start would wait for it, so only one other may be unconfirmed.
+    private static final int MAX_UNCONFIRMED_BESIDE_THE_DEAD = 1;
+
+    private static final long RETRY_NANOS = 500_000_000;
+
+    private final World world;
+    private final Cluster cluster;
+    private final Diary diary;
+    private final Map<Integer, List<Machine.Image>> oldDisks = new TreeMap<>();
+    private boolean replacing;
+
+    Outages(World world, Cluster cluster, Diary diary) {
+        this.world = world;
+        this.cluster = cluster;
+        this.diary = diary;
+    }
+
+    void crash(List<Host> hosts) {
+        for (Host host : hosts) {
+            host.machine.crash();
+            restartLater(host);
+        }
+    }
+
+    void failDisk(Host host) {
+        if (host.isUp()) {
+            host.machine.disk().failAfter(world.random().nextInt(12));
+            host.machine.process().whenEnded(() -> restartLater(host));
+        }
+    }
+
+    boolean cutPower(List<Host> hosts) {
+        if (!mayDistrust(hosts)) {
+            return false;
+        }
+        for (Host host : hosts) {
+            host.machine.losePower();
+            host.distrust(Trust.UNCONFIRMED);
+            restartLater(host);
+        }
+        return true;
+    }
+
+    boolean spoilDisk(Host host, Fault fault) {
+        List<Machine.Image> images = oldDisks.computeIfAbsent(host.id(), _ -> new ArrayList<>());
+        if (fault == Fault.OLD_DISK) {
+            copyDisks();
+        }
+        boolean tooMany = count(other -> other.id() != host.id() && other.trust() == Trust.BAD) >= MAX_BAD_DISKS;
+        if (tooMany || !mayDistrust(List.of(host))) {
+            return false;
+        }
+        if (world.chance(0.3)) {
+            host.machine.losePower();
+        } else {
+            host.machine.crash();
+        }
+        switch (fault) {
+            case OLD_DISK -> host.machine.restoreDisk(world.pick(images));
+            case EMPTY_DISK -> host.machine.wipeDisk();
+            default -> host.machine.disk().flipBit();
+        }
+        host.distrust(Trust.BAD);
+        restartLater(host);
+        return true;
+    }
+
+    /// Keeps a copy of each member's disk, to go back to later.
+    void copyDisks() {
+        for (Host host : cluster.members()) {
+            oldDisks.computeIfAbsent(host.id(), _ -> new ArrayList<>()).add(host.machine.copyDisk());
+        }
+    }
+
+    boolean replace(Host dead) {
+        if (isReplacing() || count(other -> other.id() != dead.id() && other.trust() != Trust.GOOD) > 0) {
+            return false;
+        }
+        replacing = true;
+        dead.machine.losePower();
+        cluster.retire(dead);
+        askToReplace(dead, new AtomicBoolean());
+        return true;
+    }
+
+    private void askToReplace(Host dead, AtomicBoolean answered) {
+        if (answered.get()) {
+            return;
+        }
+        if (!cluster.running().isEmpty()) {
+            ReplaceRequest request = ReplaceRequest.newBuilder()
+                    .setDead(dead.id())
+                    .setReplacement(Host.info(cluster.nextId()))
+                    .build();
+            var _ = world.pick(cluster.running()).front().replace(request).thenRun(() -> {
+                if (!answered.getAndSet(true)) {
+                    restartLater(cluster.add());
+                }
+            });
+        }
+        world.after(RETRY_NANOS, () -> askToReplace(dead, answered));
+    }
+
+    private boolean isReplacing() {
+        replacing &= !cluster.isWhole();
+        return replacing;
+    }
+
+    private boolean mayDistrust(List<Host> hosts) {
+        return !isReplacing()
+                || count(host -> hosts.contains(host) || host.trust() != Trust.GOOD) <= MAX_UNCONFIRMED_BESIDE_THE_DEAD;
+    }
+
+    private long count(Predicate<Host> which) {
+        return cluster.members().stream().filter(which).count();
+    }
+
+    private void restartLater(Host host) {
+        world.after(world.nanosBetween(Duration.ofMillis(20), Duration.ofSeconds(6)), () -> {
+            if (!host.isUp() && cluster.members().contains(host)) {
+                diary.note("start node " + host.id());
+                host.start();
+            }
+        });
+    }
+}

@@ -1,0 +1,76 @@
+package io.landfall.simulator;
+
+import io.landfall.core.group.Settings;
+import io.landfall.replication.RaftSettings;
+import io.landfall.server.NodeSettings;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// What one seed does. Each picks its own few kinds of fault, because some bugs need one kind many times over, and
+/// others hide when a harsher fault is present.
+///
+/// @param keys how many keys of each sort a collection has; fewer make more rivals
+/// @param shortHolds the share of transactions whose hold is zero or short
+/// @param faultGap the longest time between two faults
+record Plan(
+        int nodes,
+        int ledgerShards,
+        List<String> collections,
+        int keys,
+        int clients,
+        double shortHolds,
+        List<Fault> faults,
+        Duration faultGap,
+        Duration length,
+        int segmentBytes,
+        NodeSettings settings) {
+
+    static Plan draw(World world) {
+        var random = world.random();
+        double share = world.pick(List.of(0.15, 0.4, 1.0));
+        return new Plan(
+                world.chance(0.1) ? 7 : 5,
+                random.nextInt(1, 4),
+                IntStream.range(0, random.nextInt(2, 5)).mapToObj(i -> "c" + i).toList(),
+                random.nextInt(1, 5),
+                random.nextInt(2, 7),
+                world.pick(List.of(0.0, 0.3, 0.8)),
+                Arrays.stream(Fault.values()).filter(_ -> world.chance(share)).toList(),
+                Duration.ofMillis(world.pick(List.of(500, 1500, 4000))),
+                Duration.ofSeconds(world.pick(List.of(5, 8, 8, 20))),
+                world.pick(List.of(2 << 10, 16 << 10)),
+                drawSettings(world));
+    }
+
+    /// So little log that even a short run trims it, and members catch up from disk and by copy.
+    private static NodeSettings drawSettings(World world) {
+        NodeSettings usual = NodeSettings.defaults();
+        Settings protocol = usual.protocol();
+        int checkpointBytes = world.pick(List.of(2 << 10, 8 << 10, 1 << 20));
+        return new NodeSettings(
+                new Settings(
+                        protocol.pace(),
+                        protocol.fullRound(),
+                        protocol.turn(),
+                        protocol.patience(),
+                        world.chance(0.2) ? world.pick(List.of(Settings.Rivalry.values())) : protocol.rivalry()),
+                new RaftSettings(
+                        usual.raft().heartbeat(),
+                        world.pick(List.of(8 << 10, 1 << 20)),
+                        world.pick(List.of(16, 2048)),
+                        checkpointBytes,
+                        (long) checkpointBytes * world.pick(List.of(1, 4)),
+                        world.pick(List.of(32 << 10, 4 << 20))),
+                usual.maxTimeout(),
+                usual.maxHold());
+    }
+
+    @Override
+    public String toString() {
+        return "%d nodes, %d shards, %d collections, %d clients, %d s of %s"
+                .formatted(nodes, ledgerShards, collections.size(), clients, length.toSeconds(), faults);
+    }
+}

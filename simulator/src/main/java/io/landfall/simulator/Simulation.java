@@ -1,0 +1,182 @@
+package io.landfall.simulator;
+
+import io.landfall.api.Call;
+import io.landfall.api.Outcome;
+import io.landfall.api.Put;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.Transaction;
+import io.landfall.checker.Census;
+import io.landfall.checker.Checker;
+import io.landfall.checker.Conditions;
+import io.landfall.checker.History;
+import io.landfall.checker.Report;
+import io.landfall.simulator.world.World;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// One seed: forms a cluster of production nodes, books through faults, heals, and has the history judged.
+public final class Simulation {
+    /// In simulated time, for each thing that a healthy cluster must do.
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private static final Duration GLANCE = Duration.ofMillis(100);
+
+    /// Longer than any message straggles, or any node goes on with a call.
+    private static final Duration AFTERMATH = Duration.ofSeconds(5);
+
+    /// @param trace equal for two runs only if they did the same things at the same times
+    /// @param counts how often each fault was injected, and each notable path was reached
+    public record Result(
+            long seed,
+            long trace,
+            Map<String, Long> counts,
+            History history,
+            @Nullable Throwable failure) {
+        public String replayCommand() {
+            return "./landfall simulate --seed " + seed + " --verbose";
+        }
+    }
+
+    private final World world;
+    private final Plan plan;
+    private final Diary diary;
+    private final Cluster cluster;
+    private final Calls calls;
+    private final Workload workload;
+
+    private Simulation(long seed, @Nullable PrintStream narration) {
+        world = new World(seed);
+        plan = Plan.draw(world);
+        boolean skewed = plan.faults().contains(Fault.CLOCK_SKEW);
+        Conditions conditions = skewed ? Conditions.ANY_FAULTS_AND_SKEWED_CLOCKS : Conditions.ANY_FAULTS;
+        diary = new Diary(world, History.builder(conditions), narration);
+        cluster = new Cluster(world, plan);
+        calls = new Calls(world, cluster, diary);
+        workload = new Workload(world, plan, calls);
+    }
+
+    /// @param narration where to tell of every call and fault, if anywhere
+    public static Result run(long seed, @Nullable PrintStream narration) {
+        Simulation simulation = new Simulation(seed, narration);
+        Throwable failure = null;
+        try {
+            simulation.play();
+        } catch (RuntimeException | Error e) {
+            failure = e;
+            simulation.diary.note("failed, with\n" + simulation.cluster);
+        }
+        Diary diary = simulation.diary;
+        simulation.cluster.addCountsTo(diary.counts);
+        simulation.cluster.members().forEach(host -> host.machine.losePower());
+        return new Result(seed, simulation.world.trace(), diary.counts, diary.history.build(), failure);
+    }
+
+    private void play() {
+        diary.note(plan.toString());
+        cluster.members().forEach(Host::start);
+        plan.collections().subList(1, plan.collections().size()).forEach(workload::create);
+        await(
+                "the cluster forms",
+                () -> cluster.isWhole() && !workload.collections().isEmpty());
+
+        Nemesis nemesis = new Nemesis(world, plan, cluster, workload, diary);
+        workload.start();
+        nemesis.start();
+        world.after(
+                world.random().nextLong(plan.length().toNanos() / 2),
+                () -> workload.create(plan.collections().getFirst()));
+        world.runFor(plan.length());
+
+        diary.note("heal");
+        workload.stop();
+        nemesis.heal();
+        await("every call ends", calls::allEnded);
+        await(
+                "every collection is made",
+                () -> workload.collections().size() == plan.collections().size());
+        world.runFor(AFTERMATH);
+        // Before the census, whose questions could finish what must finish by itself.
+        await("everything finishes by itself", cluster::isQuiet);
+        commitEverywhere();
+
+        diary.history.healed(world.nowNanos());
+        takeCensus();
+        judge();
+    }
+
+    /// A check of the whole collection conflicts with any reservation that has been left behind.
+    private void commitEverywhere() {
+        List<String> committed = new ArrayList<>();
+        plan.collections().forEach(collection -> commitAlone(collection, 1, committed));
+        await(
+                "every collection takes a write",
+                () -> committed.size() == plan.collections().size());
+    }
+
+    private void commitAlone(String collection, int attempt, List<String> committed) {
+        var read = ReadRequest.newBuilder().setCollection(collection).addKeys("last");
+        calls.send(patiently().setRead(read), seen -> {
+            Transaction.Builder last = Transaction.newBuilder().setId("last-" + collection + "-" + attempt);
+            last.addPartsBuilder()
+                    .setCollection(collection)
+                    .setRevision(seen.heard().getRead().getRevision())
+                    .addActionsBuilder()
+                    .setPut(Put.newBuilder().setKey("last").setText(last.getId()));
+            calls.send(patiently().setSubmit(last), result -> {
+                if (result.heard().getOutcome().getOutcome() == Outcome.Kind.COMMITTED) {
+                    committed.add(collection);
+                } else if (attempt < 3) { // a leader may just be moving home
+                    commitAlone(collection, attempt + 1, committed);
+                }
+            });
+        });
+    }
+
+    private static Call.Builder patiently() {
+        return Call.newBuilder().setDeadlineMillis(10_000);
+    }
+
+    private void takeCensus() {
+        Census census = new Census(diary.history.build());
+        census.start().forEach(question -> ask(census, question));
+        for (int stage = 0; stage < 4 && !world.runUntil(census::done, PATIENCE); stage++) {
+            census.stopWaiting();
+        }
+    }
+
+    private void ask(Census census, Census.Question question) {
+        Host host = question.node() == Census.ANY_NODE ? world.pick(cluster.members()) : cluster.host(question.node());
+        world.after(
+                question.repeated() ? GLANCE.toNanos() : 0,
+                () -> calls.send(
+                        host,
+                        question.call().toBuilder(),
+                        result -> census.answered(question, result).forEach(next -> ask(census, next))));
+    }
+
+    private void judge() {
+        Report report = Checker.check(diary.history.build());
+        report.figures().forEach((name, count) -> diary.counts.put("history_" + name, count));
+        if (cluster.members().stream().anyMatch(Host::discardedAGoodLog)) {
+            throw new AssertionError("a node discarded a log although its disk was never bad");
+        }
+        if (!report.passed()) {
+            throw new AssertionError(new Report(report.broken(), Map.of()).toString());
+        }
+    }
+
+    private void await(String what, BooleanSupplier condition) {
+        long deadline = world.nowNanos() + PATIENCE.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (world.nowNanos() > deadline) {
+                throw new AssertionError("waited in vain until " + what);
+            }
+            world.runFor(GLANCE);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.landfall.simulator;
+
+import io.landfall.api.Call;
+import io.landfall.api.ChangesRequest;
+import io.landfall.api.CreateCollectionRequest;
+import io.landfall.api.OutcomeRequest;
+import io.landfall.api.PartialsRequest;
+import io.landfall.api.Put;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.ScanRequest;
+import io.landfall.api.Transaction;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The clients. They book in bursts, so that a cheap run still has rivals, and they read and meddle in between.
+final class Workload {
+    private final World world;
+    private final Plan plan;
+    private final Calls calls;
+    private final List<String> collections = new ArrayList<>();
+    private final List<Transaction> submitted = new ArrayList<>();
+    private int names;
+    private int booking;
+    private boolean stopped;
+
+    Workload(World world, Plan plan, Calls calls) {
+        this.world = world;
+        this.plan = plan;
+        this.calls = calls;
+    }
+
+    /// Keeps asking until the collection is there.
+    void create(String collection) {
+        var request = CreateCollectionRequest.newBuilder().setName(collection);
+        calls.send(Call.newBuilder().setCreateCollection(request), result -> {
+            if (result.heard().hasCollection()) {
+                collections.add(collection);
+            } else {
+                world.after(100_000_000, () -> create(collection));
+            }
+        });
+    }
+
+    List<String> collections() {
+        return collections;
+    }
+
+    void start() {
+        if (!stopped) {
+            burst();
+            world.after(world.nanosBetween(Duration.ofMillis(50), Duration.ofSeconds(2)), this::start);
+        }
+    }
+
+    /// Starts a few bookings and reads within the next few milliseconds.
+    void burst() {
+        for (int i = world.random().nextInt(1, plan.clients() + 1); i > 0; i--) {
+            world.after(world.random().nextLong(15_000_000), this::book);
+        }
+        world.after(world.random().nextLong(50_000_000), this::look);
+    }
+
+    /// No new call starts after this, except to create collections.
+    void stop() {
+        stopped = true;
+    }
+
+    boolean hasStopped() {
+        return stopped;
+    }
+
+    void remember(Transaction transaction) {
+        submitted.add(transaction);
+    }
+
+    /// Does what a second, confused copy of the application might.
+    void meddleWith(Transaction transaction) {
+        if (stopped) {
+            return;
+        }
+        OutcomeRequest.Builder id = OutcomeRequest.newBuilder().setId(transaction.getId());
+        Call.Builder call = Call.newBuilder();
+        switch (world.random().nextInt(6)) {
+            case 0, 1 -> call.setSubmit(transaction);
+            case 2, 3 -> call.setLookup(id);
+            case 4 -> call.setResolve(id);
+            default -> {
+                Transaction.Builder other = transaction.toBuilder();
+                other.getPartsBuilder(0)
+                        .addActionsBuilder()
+                        .setPut(Put.newBuilder().setKey("other").setText(transaction.getId()));
+                call.setSubmit(other);
+            }
+        }
+        calls.send(call, _ -> {});
+    }
+
+    private void book() {
+        if (!stopped && booking < 3 * plan.clients()) {
+            booking++;
+            new Booking(world, plan, calls, this, "b" + names++, () -> booking--).attempt();
+        }
+    }
+
+    private void look() {
+        if (stopped) {
+            return;
+        }
+        String collection = world.pick(collections);
+        Call.Builder call = Call.newBuilder();
+        switch (world.random().nextInt(8)) {
+            case 0 ->
+                call.setScan(ScanRequest.newBuilder().setCollection(collection).setLimit(5));
+            case 1 ->
+                call.setChanges(ChangesRequest.newBuilder()
+                        .setCollection(collection)
+                        .setAfter(world.random().nextInt(names / 4 + 1))
+                        .setLimit(10)
+                        .setLocal(world.chance(0.5)));
+            case 2 -> call.setPartials(PartialsRequest.getDefaultInstance());
+            default ->
+                call.setRead(ReadRequest.newBuilder()
+                        .setCollection(collection)
+                        .addKeys("order/0")
+                        .addKeys("stock/0"));
+        }
+        calls.send(call, _ -> {});
+        if (!submitted.isEmpty() && world.chance(0.3)) {
+            meddleWith(world.pick(submitted));
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.landfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final List<String> RARE_PATHS = List.of(
+            "partial",
+            "committed_after_revocation",
+            "cancelled_by_successor",
+            "orphan_lost",
+            "hidden_pend",
+            "hidden_commit",
+            "hidden_outcome",
+            "ignored_below_watermark",
+            "catch_ups_by_log",
+            "catch_ups_by_copy",
+            "rejoins",
+            "votes_barred_by_floor",
+            "membership_changes");
+
+    @Test
+    void everyPromiseIsKeptThroughEveryFault() {
+        Campaign campaign = new Campaign(System.err);
+        campaign.run(0, 300, Math.min(8, Runtime.getRuntime().availableProcessors()));
+
+        assertThat(campaign.failedSeeds())
+                .as("replay with ./landfall simulate --verbose --seed")
+                .isEmpty();
+        RARE_PATHS.forEach(path -> assertReached(campaign, path));
+        for (Fault fault : Fault.values()) {
+            assertReached(campaign, "fault_" + fault.name().toLowerCase(Locale.ROOT));
+        }
+    }
+
+    @Test
+    void aSeedRunsTheSameWayEachTime() {
+        for (long seed = 0; seed < 12; seed++) {
+            Simulation.Result first = Simulation.run(seed, null);
+            Simulation.Result second = Simulation.run(seed, null);
+            assertThat(second.trace()).as("seed %d", seed).isEqualTo(first.trace());
+            assertThat(second.history()).isEqualTo(first.history());
+            assertThat(first.trace())
+                    .isNotEqualTo(Simulation.run(seed + 100, null).trace());
+        }
+    }
+
+    private static void assertReached(Campaign campaign, String path) {
+        assertThat(campaign.paths())
+                .hasEntrySatisfying(
+                        path, reached -> assertThat(reached.times()).as(path).isPositive());
+    }
+}
