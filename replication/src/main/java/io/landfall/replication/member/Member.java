@@ -249,6 +249,10 @@ final class Member {
         return consensus == null ? null : consensus.leader();
     }
 
+    boolean leads() {
+        return leader() != null;
+    }
+
     boolean isRunning() {
         return consensus != null;
     }
