@@ -51,3 +51,19 @@ Each was found by a test, a fuzzer, a model or a simulation.
   the collection was created, so it knew nothing either.
 - **Fix:** a voter counts as having lost everything only if its whole disk was empty.
 - **Test:** `SimulationTest`.
+
+## A new leader could not send the copy that it needed in order to commit
+
+- **Symptom:** after power cuts and two wiped disks, a ledger shard had a leader but never committed again.
+- **Cause:** three of its members needed a copy. The leader's saved state was ahead of the commit index in its log, so
+  it refused to send one until it had committed more, which took a third member.
+- **Fix:** a leader holds every committed entry, so it may send any state that its log covers.
+- **Test:** `landfall simulate`, 1 seed in 2,000.
+
+## A leader that was slow to start gave turns to readers who had long gone
+
+- **Symptom:** a healed, idle collection refused a transaction as busy three times running.
+- **Cause:** a slow disk kept its new leader from starting for over ten seconds. It kept every request meanwhile, and
+  then gave each abandoned read its turn of 200 ms.
+- **Fix:** requests that have waited more than a second are dropped; anyone who still cares has asked again.
+- **Test:** `landfall simulate`, 1 seed in 2,000.

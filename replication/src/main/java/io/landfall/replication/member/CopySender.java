@@ -78,7 +78,9 @@ final class CopySender {
             long at = opened.appliedIndex();
             // A state can be ahead of its log, which then cannot say what the term and the members are there.
             // A leader's can: it holds every committed entry, and may need this copy before it can commit again.
-            if (ended || (at > log.committed() && !member.leads()) || !log.index().covers(at)) {
+            if (ended
+                    || (at > log.committed() && !member.leads())
+                    || !log.index().covers(at)) {
                 busy = false;
                 end();
             } else {

@@ -16,14 +16,19 @@ import org.jspecify.annotations.Nullable;
 /// One member of one group: applies its log to a [Replica], and runs a [Term] whenever it leads.
 final class Member implements StateMachine {
     private static final int MAX_EARLY_LETTERS = 20_000;
+    /// Senders ask again sooner than this, so an older letter is a copy, or is from someone who has given up.
+    private static final long MAX_EARLY_NANOS = MILLISECONDS.toNanos(1000);
+
     private static final long STALL_POLL_NANOS = MILLISECONDS.toNanos(10);
+
+    private record Early(Post.Letter letter, long nanos) {}
 
     private final int group;
     private final Post post;
     private final Host host;
     private final Replica replica;
     /// What arrived between winning an election and being ready to lead.
-    private final List<Post.Letter> early = new ArrayList<>();
+    private final List<Early> early = new ArrayList<>();
 
     private int leader = -1;
     private @Nullable TermLog log;
@@ -46,7 +51,7 @@ final class Member implements StateMachine {
         } else if (leader != post.self()) {
             post.redirect(letter, group, leader);
         } else if (early.size() < MAX_EARLY_LETTERS) {
-            early.add(letter);
+            early.add(new Early(letter, host.nanoTime()));
         }
     }
 
@@ -108,7 +113,11 @@ final class Member implements StateMachine {
     }
 
     private void receiveEarly() {
-        List<Post.Letter> letters = List.copyOf(early);
+        long now = host.nanoTime();
+        List<Post.Letter> letters = early.stream()
+                .filter(each -> now - each.nanos < MAX_EARLY_NANOS)
+                .map(Early::letter)
+                .toList();
         early.clear();
         letters.forEach(this::receive);
     }
