@@ -65,5 +65,6 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Symptom:** a healed, idle collection refused a transaction as busy three times running.
 - **Cause:** a slow disk kept its new leader from starting for over ten seconds. It kept every request meanwhile, and
   then gave each abandoned read its turn of 200 ms.
-- **Fix:** requests that have waited more than a second are dropped; anyone who still cares has asked again.
-- **Test:** `landfall simulate`, 1 seed in 2,000.
+- **Fix:** requests that have waited more than a second are dropped; anyone who still cares has asked again. Another
+  seed got there through one slow lookup, so a turn that nobody has asked for in three seconds now ends at once.
+- **Test:** `landfall simulate`, 1 seed in 2,000, and then 1 in 6,000.

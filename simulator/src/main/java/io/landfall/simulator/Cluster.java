@@ -39,7 +39,7 @@ final class Cluster {
         return host;
     }
 
-    /// The host will never start again.
+    /// The host is left as it is, and will never start again.
     void retire(Host host) {
         members.remove(host);
     }
@@ -82,6 +82,10 @@ final class Cluster {
                 && members.stream()
                         .map(Host::status)
                         .allMatch(status -> status.getOpenTransactions() == 0 && status.getOpenParts() == 0);
+    }
+
+    void switchOff() {
+        everyHost.forEach(host -> host.machine.losePower());
     }
 
     void addCountsTo(Map<String, Long> counts) {

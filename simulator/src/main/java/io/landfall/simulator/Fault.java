@@ -11,8 +11,10 @@ enum Fault {
     OLD_DISK,
     EMPTY_DISK,
     FLIPPED_BIT,
+    /// Bits flip under a running node, which may meet them as it feeds old entries to another.
+    ROT,
     SLOW_DISK,
-    /// A node dies for good, and an empty one takes its place.
+    /// An empty node takes the place of one that is dead for good, or only thought to be.
     REPLACE,
     PAUSE,
     CLOCK_SKEW,

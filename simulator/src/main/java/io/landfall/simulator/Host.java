@@ -35,6 +35,7 @@ final class Host {
     private @Nullable Front front;
     private NodeStatus status = NodeStatus.getDefaultInstance();
     private boolean everBad;
+    private boolean rotten;
     private Trust trust = Trust.UNCONFIRMED;
 
     Host(Machine machine, Identity identity, NodeSettings settings) {
@@ -80,12 +81,19 @@ final class Host {
                         process::wallMicros,
                         process.random()),
                 settings));
+        rotten = false;
         poll(machine.process());
     }
 
     void distrust(Trust now) {
         everBad |= now == Trust.BAD;
         trust = now.compareTo(trust) < 0 ? now : trust;
+    }
+
+    /// The running node does not know, so the disk stays bad at least until its next start.
+    void rot() {
+        distrust(Trust.BAD);
+        rotten = true;
     }
 
     /// Only a bad disk may cost a member its log. Otherwise a crash would use up the failures that a group survives.
@@ -115,7 +123,7 @@ final class Host {
             status = seen;
             boolean confirmed =
                     seen.getState() == NodeStatus.State.SERVING || seen.getState() == NodeStatus.State.WAITING;
-            if (confirmed && seen.getGroupsCatchingUp() == 0) {
+            if (confirmed && !rotten && seen.getGroupsCatchingUp() == 0) {
                 trust = Trust.GOOD;
             }
             process.after(POLL_NANOS, () -> poll(process));

@@ -75,6 +75,9 @@ final class Nemesis {
             case OLD_DISK, EMPTY_DISK, FLIPPED_BIT -> {
                 return outages.spoilDisk(host, fault);
             }
+            case ROT -> {
+                return outages.rot(host);
+            }
             case REPLACE -> {
                 return outages.replace(host);
             }

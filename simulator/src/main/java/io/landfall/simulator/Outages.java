@@ -65,8 +65,7 @@ final class Outages {
         if (fault == Fault.OLD_DISK) {
             copyDisks();
         }
-        boolean tooMany = count(other -> other.id() != host.id() && other.trust() == Trust.BAD) >= MAX_BAD_DISKS;
-        if (tooMany || !mayDistrust(List.of(host))) {
+        if (!maySpoil(host)) {
             return false;
         }
         if (world.chance(0.3)) {
@@ -84,6 +83,17 @@ final class Outages {
         return true;
     }
 
+    boolean rot(Host host) {
+        if (!host.isUp() || !maySpoil(host)) {
+            return false;
+        }
+        for (int flips = 0; flips < 8; flips++) {
+            host.machine.disk().flipBit();
+        }
+        host.rot();
+        return true;
+    }
+
     /// Keeps a copy of each member's disk, to go back to later.
     void copyDisks() {
         for (Host host : cluster.members()) {
@@ -96,7 +106,11 @@ final class Outages {
             return false;
         }
         replacing = true;
-        dead.machine.losePower();
+        if (world.chance(0.6)) {
+            dead.machine.losePower();
+        } else if (world.chance(0.5)) {
+            world.wires().isolate(dead.id()); // until the links next heal
+        }
         cluster.retire(dead);
         askToReplace(dead, new AtomicBoolean());
         return true;
@@ -123,6 +137,11 @@ final class Outages {
     private boolean isReplacing() {
         replacing &= !cluster.isWhole();
         return replacing;
+    }
+
+    private boolean maySpoil(Host host) {
+        return count(other -> other.id() != host.id() && other.trust() == Trust.BAD) < MAX_BAD_DISKS
+                && mayDistrust(List.of(host));
     }
 
     private boolean mayDistrust(List<Host> hosts) {

@@ -72,7 +72,7 @@ public final class Simulation {
         }
         Diary diary = simulation.diary;
         simulation.cluster.addCountsTo(diary.counts);
-        simulation.cluster.members().forEach(host -> host.machine.losePower());
+        simulation.cluster.switchOff();
         return new Result(seed, simulation.world.trace(), diary.counts, diary.history.build(), failure);
     }
 

@@ -95,6 +95,10 @@ final class Admission {
     }
 
     private void consider(Turn turn) {
+        if (turns.isAbandoned(turn)) {
+            turns.end(turn.name);
+            return;
+        }
         boolean free = true;
         for (Slot slot : turn.slots) {
             if (!turns.take(turn, slot)) {

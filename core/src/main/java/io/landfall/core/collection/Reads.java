@@ -55,7 +55,8 @@ final class Reads {
             return;
         }
         List<Slot> slots = pin(request.read());
-        cache.whenLoaded(slots, () -> admission.enqueue(turns.join(request, () -> answer(from, slots))));
+        long askedNanos = host.nanoTime();
+        cache.whenLoaded(slots, () -> admission.enqueue(turns.join(request, askedNanos, () -> answer(from, slots))));
     }
 
     void endTurn(Address from, ToCollection.EndTurn request) {

@@ -16,6 +16,7 @@ final class Turn extends Waiter {
     final long lastChanceNanos;
 
     boolean whole;
+    long lastAskedNanos;
     long expiresNanos;
 
     Turn(Bytes name, long sinceMicros, long lastChanceNanos) {

@@ -16,6 +16,9 @@ final class Turns {
     /// After this a read is answered anyway, and takes its chance.
     private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(2);
 
+    /// A reader that is still waiting asks again well within this.
+    private static final long ABANDONED_NANOS = SECONDS.toNanos(3);
+
     private final Host host;
     private final RowCache<Slot> cache;
     private final Slot whole;
@@ -30,7 +33,7 @@ final class Turns {
     }
 
     /// Adds a read, whose slots are loaded, to its transaction's turn.
-    Turn join(ToCollection.TakeTurn request, Runnable read) {
+    Turn join(ToCollection.TakeTurn request, long askedNanos, Runnable read) {
         Turn turn = byName.computeIfAbsent(
                 request.name(), name -> new Turn(name, request.sinceMicros(), host.nanoTime() + LONGEST_WAIT_NANOS));
         request.read().keys().forEach(key -> turn.slots.add(cache.pin(key)));
@@ -38,6 +41,7 @@ final class Turns {
             turn.whole = true;
             turn.slots.add(whole);
         }
+        turn.lastAskedNanos = turn.reads.isEmpty() ? askedNanos : Math.max(turn.lastAskedNanos, askedNanos);
         turn.reads.add(read);
         return turn;
     }
@@ -48,6 +52,11 @@ final class Turns {
             slot.turn = turn;
         }
         return turn.equals(slot.turn);
+    }
+
+    /// As after a stalled disk. Rivals should not then give way to a reader that has gone.
+    boolean isAbandoned(Turn turn) {
+        return host.nanoTime() - turn.lastAskedNanos >= ABANDONED_NANOS;
     }
 
     boolean hasWaitedEnough(Turn turn) {
