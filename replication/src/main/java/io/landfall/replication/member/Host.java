@@ -84,7 +84,8 @@ public final class Host {
             halfForgotten.add(group);
         } else if (found.base == null || !found.isWhole()) {
             count(Event.LOGS_DISCARDED);
-            add(group, new MemberLog(group, writer, standing.inDoubt()), null).start(List.of());
+            add(group, new MemberLog(group, writer, standing.withoutLog()), null)
+                    .start(List.of());
         } else {
             MemberLog log = new MemberLog(group, writer, standing, found.index, found.base, found.committed);
             if (!current && !standing.unconfirmed()) {

@@ -115,8 +115,7 @@ final class Inquiry {
         List<Integer> silent =
                 awaited().stream().filter(node -> !answered.contains(node)).toList();
         List<Integer> lost = awaited().stream().filter(blank::contains).toList();
-        boolean tooManyLost =
-                lost.size() > committed.voters().size() / 2 && bestLog().index() > 0;
+        boolean tooManyLost = lost.size() > committed.voters().size() / 2 && highestTerm > 0;
         return silent.isEmpty() && tooManyLost ? lost : silent;
     }
 

@@ -53,7 +53,8 @@ final class Member {
         if (machine.appliedIndex() < log.base().index()) {
             // The state is older than the log says, so they were not copied at the same moment.
             host.count(Event.LOGS_DISCARDED);
-            log.reset(log.standing().inDoubt(), Point.beginning(log.standing().founders()));
+            log.reset(
+                    log.standing().withoutLog(), Point.beginning(log.standing().founders()));
         } else {
             replayed.stream()
                     .filter(entry -> entry.getIndex() <= log.committed())

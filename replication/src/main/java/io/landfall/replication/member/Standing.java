@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param vote whom it voted for in its term, or [Peer#NOBODY]
 /// @param unconfirmed whether it may have forgotten votes or entries, and so takes no part in Raft
+/// @param discarded whether its log proved unusable and was thrown away since it was last confirmed
 /// @param floor a log at least as good as any that it has forgotten; it helps elect nobody whose log is below that
 /// @param removedBy a committed configuration without this member, once it has retired
 record Standing(
@@ -15,10 +16,11 @@ record Standing(
         int term,
         int vote,
         boolean unconfirmed,
+        boolean discarded,
         LogEnd floor,
         @Nullable Members removedBy) {
     static Standing blank(List<Integer> founders) {
-        return new Standing(founders, 0, Peer.NOBODY, true, LogEnd.EMPTY, null);
+        return new Standing(founders, 0, Peer.NOBODY, true, false, LogEnd.EMPTY, null);
     }
 
     /// Whether the member has never been confirmed on this disk.
@@ -27,31 +29,35 @@ record Standing(
     }
 
     Standing withVote(int newTerm, int newVote) {
-        return new Standing(founders, newTerm, newVote, unconfirmed, floor, removedBy);
+        return new Standing(founders, newTerm, newVote, unconfirmed, discarded, floor, removedBy);
     }
 
     Standing withFloor(LogEnd newFloor) {
-        return new Standing(founders, term, vote, unconfirmed, newFloor, removedBy);
+        return new Standing(founders, term, vote, unconfirmed, discarded, newFloor, removedBy);
     }
 
     /// It may have voted in any term up to the one given, so it takes that as spent, on itself.
     Standing confirmed(int self, int highestTerm, LogEnd newFloor) {
-        return new Standing(founders, Math.max(term, highestTerm), self, false, newFloor, null);
+        return new Standing(founders, Math.max(term, highestTerm), self, false, false, newFloor, null);
     }
 
     Standing inDoubt() {
-        return new Standing(founders, term, vote, true, floor, null);
+        return new Standing(founders, term, vote, true, discarded, floor, null);
+    }
+
+    Standing withoutLog() {
+        return new Standing(founders, term, vote, true, true, floor, removedBy);
     }
 
     Standing retired(Members without) {
-        return new Standing(founders, term, vote, true, floor, without);
+        return new Standing(founders, term, vote, true, discarded, floor, without);
     }
 
     void write(ByteBuf out) {
         Wire.writeNodes(out, founders);
         Wire.writeInt(out, term);
         Wire.writeInt(out, vote);
-        Wire.writeEnd(out.writeBoolean(unconfirmed), floor.term(), floor.index());
+        Wire.writeEnd(out.writeBoolean(unconfirmed).writeBoolean(discarded), floor.term(), floor.index());
         out.writeBoolean(removedBy != null);
         if (removedBy != null) {
             Wire.writeMembers(out, removedBy);
@@ -63,6 +69,7 @@ record Standing(
                 Wire.readNodes(in),
                 Wire.readInt(in),
                 Wire.readInt(in),
+                in.readBoolean(),
                 in.readBoolean(),
                 Wire.readEnd(in),
                 in.readBoolean() ? Wire.readMembers(in) : null);

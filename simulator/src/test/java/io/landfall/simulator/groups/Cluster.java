@@ -25,6 +25,7 @@ final class Cluster {
     final World world;
     final int groupCount;
     boolean loaded = true;
+    boolean flushesAreLost;
     int extraEntryBytes;
     Duration pageDelay = Duration.ZERO;
 

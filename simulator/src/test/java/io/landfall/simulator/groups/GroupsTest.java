@@ -239,6 +239,16 @@ class GroupsTest {
     }
 
     @Test
+    void statesOlderThanTheirLogsOnEveryNodeWaitForTheOperator() {
+        Cluster cluster = settled(1, RaftSettings.tiny());
+        cluster.flushesAreLost = true;
+        cluster.world.runFor(Duration.ofSeconds(30));
+        cluster.members().forEach(node -> cluster.machine(node).losePower());
+        cluster.bootAll().world.runFor(A_WHILE);
+        assertThat(cluster.status(0).getFirst().waitingFor()).hasSizeGreaterThan(2);
+    }
+
+    @Test
     void goingOnWithoutANodeExcusesItOnlyOnce() {
         Cluster cluster = settled(1, RaftSettings.tiny());
         cluster.members().forEach(node -> cluster.node(node).proceedWithout(Set.of(4)));

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 record HashingStore(Store store, Cluster cluster, SimulatedProcess process) implements StateStore {
     @Override
     public CompletableFuture<Void> flush() {
-        return store.flush();
+        return cluster.flushesAreLost ? CompletableFuture.allOf() : store.flush();
     }
 
     @Override

@@ -1,0 +1,95 @@
+package io.landfall.replication.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.RaftMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MessagesTest {
+    private static final Peer SENDER = new Peer(3);
+    private static final Members MEMBERS = new Members(9, List.of(0, 1, 2, 300), List.of(0, 1, 2));
+    private static final Point POINT = new Point(1L << 40, 77, MEMBERS);
+
+    @Test
+    void messagesSurviveTheWire() {
+        samples().forEach(bytes -> assertThat(readAndWrite(bytes)).isEqualTo(bytes));
+    }
+
+    /// The host drops a message that throws one of these two. Anything else would stop the node.
+    @Test
+    void damagedMessagesAreOnlyEverMalformed() {
+        Random random = new Random(1);
+        List<byte[]> samples = samples();
+        int malformed = 0;
+        for (int trial = 0; trial < 200_000; trial++) {
+            byte[] sample = samples.get(random.nextInt(samples.size()));
+            byte[] damaged = Arrays.copyOf(sample, 1 + random.nextInt(sample.length + 8));
+            for (int changes = random.nextInt(6); changes > 0; changes--) {
+                damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+            }
+            try {
+                readAndWrite(damaged);
+            } catch (IllegalArgumentException | IndexOutOfBoundsException expected) {
+                malformed++;
+            }
+        }
+        assertThat(malformed).isBetween(1, 199_999);
+    }
+
+    private static byte[] readAndWrite(byte[] bytes) {
+        ByteBuf in = Unpooled.wrappedBuffer(bytes);
+        return bytes[0] >= Note.FIRST_KIND
+                ? written(Note.read(in)::write)
+                : written(out -> Codec.write(out, Codec.read(in, 5, SENDER)));
+    }
+
+    private static List<byte[]> samples() {
+        RaftMessage append = Codec.MODELS
+                .createAppendEntriesRequestBuilder()
+                .setGroupId(5)
+                .setSender(SENDER)
+                .setTerm(77)
+                .setPreviousLogTerm(76)
+                .setPreviousLogIndex(7)
+                .setCommitIndex(6)
+                .setQuerySequenceNumber(1000)
+                .setFlowControlSequenceNumber(Long.MAX_VALUE)
+                .setLogEntries(List.of(entry(8, new byte[] {1, 2, 3}), entry(9, MEMBERS.asChange())))
+                .build();
+        return Stream.<Consumer<ByteBuf>>of(
+                        out -> Codec.write(out, append),
+                        new Note.Ask(-5, 1, true)::write,
+                        new Note.Answer(-5, 1, 77, new LogEnd(76, 9), false, MEMBERS, MEMBERS.without(1))::write,
+                        new Note.Confirmed(-5, new LogEnd(77, 10))::write,
+                        new Note.CopyOffer(POINT)::write,
+                        new Note.PageRequest(-6, 2)::write,
+                        new Note.Page(-6, 2, POINT, new byte[] {4, 5})::write,
+                        new Note.CopyGone(-6)::write)
+                .map(MessagesTest::written)
+                .toList();
+    }
+
+    private static LogEntry entry(long index, Object operation) {
+        return Codec.MODELS
+                .createLogEntryBuilder()
+                .setIndex(index)
+                .setTerm(77)
+                .setOperation(operation)
+                .build();
+    }
+
+    private static byte[] written(Consumer<ByteBuf> writer) {
+        ByteBuf out = Unpooled.buffer();
+        writer.accept(out);
+        return ByteBufUtil.getBytes(out);
+    }
+}
