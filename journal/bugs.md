@@ -68,3 +68,35 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Fix:** requests that have waited more than a second are dropped; anyone who still cares has asked again. Another
   seed got there through one slow lookup, so a turn that nobody has asked for in three seconds now ends at once.
 - **Test:** `landfall simulate`, 1 seed in 2,000, and then 1 in 6,000.
+- **Fix:** requests that have waited more than a second are dropped; anyone who still cares has asked again.
+- **Test:** `landfall simulate`, 1 seed in 2,000.
+
+## A cold start waited for ever for a node that was up
+
+- **Symptom:** in 9 of the first 1,000 seeds of `GroupFaultsTest`, no group elected a leader after healing.
+- **Cause:** a voter was being moved away and lost its disk. It was never placed again, so it never answered.
+- **Fix:** a node with no member of a group answers that it knows nothing.
+- **Test:** `GroupsTest.aColdStartHearsFromALeavingVoterThatHasLostItsDisk`.
+
+## A founder that had left could not start from a copy
+
+- **Symptom:** seed 0 of `GroupFaultsTest` failed an assertion in MicroRaft.
+- **Cause:** MicroRaft cannot restore a founder from a snapshot in which it does not vote.
+- **Fix:** it is given the snapshot's members as the founders.
+- **Test:** that seed.
+
+## A group's whole log was discarded at an ordinary restart
+
+- **Symptom:** found by review, and reproduced with a handmade log.
+- **Cause:** a checkpoint writes a stuck group's uncommitted entries again. If the log was trimmed among the first
+  copies, replay took the second copies for a log with no beginning.
+- **Fix:** entries that follow the base are joined to it.
+- **Test:** `ReplayTest.aLogTrimmedAmongEntriesThatACheckpointWroteAgainIsWhole`.
+
+## A founder with an empty disk could come back as new
+
+- **Symptom:** found by review. It could have helped elect a leader that lacked committed entries.
+- **Cause:** it was placed elsewhere when its disk was vouched for, so nothing marked it as unconfirmed. Placed again
+  before its removal was committed, it took the group for a new one.
+- **Fix:** until its disk is vouched for, a node records every group that it founded.
+- **Test:** `GroupsTest.aFounderThatLeftAndLostItsDiskDoesNotComeBackAsNew`.
