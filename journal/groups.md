@@ -43,7 +43,7 @@ within 0.5 s, and a silent one within 2 s (`GroupsTest`).
 `GroupFaultsTest` runs four groups through 40 faults a seed: crashes, power cuts on one node and on all, pauses,
 partitions, lost, repeated and late messages, slow and failing disks, up to two old, empty or damaged disks, and moves.
 
-RESULT
+Its figures are below.
 
 To see that it can fail, we planted mistakes and ran 300 seeds on each:
 

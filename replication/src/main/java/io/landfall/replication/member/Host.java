@@ -261,7 +261,7 @@ public final class Host {
 
     /// Whether knowing nothing of the group is due to an empty disk, rather than to having missed its creation.
     boolean isWiped(int group) {
-        return (startedEmpty && !vouched) || placedOnEmptyDisk.contains(group);
+        return (startedEmpty && !vouched) || placedOnEmptyDisk.contains(group) || halfForgotten.contains(group);
     }
 
     List<Member> members() {

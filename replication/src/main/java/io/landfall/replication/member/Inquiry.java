@@ -51,7 +51,7 @@ final class Inquiry {
                 ask.round(),
                 standing.term(),
                 log.index().end(),
-                standing.isBlank() && member.host().isWiped(member.group()),
+                standing.discarded() || (standing.isBlank() && member.host().isWiped(member.group())),
                 log.committedMembers(),
                 log.latestMembers());
     }

@@ -10,7 +10,7 @@ sealed interface Note {
     /// @param unconfirmed whether the asker also wants a leader to commit an entry for it
     record Ask(long nonce, int round, boolean unconfirmed) implements Note {}
 
-    /// @param blank whether the member knows nothing at all because its disk was empty
+    /// @param blank whether the member has lost its whole log, to an empty disk or to damage
     record Answer(long nonce, int round, int term, LogEnd end, boolean blank, Members committed, Members latest)
             implements Note {}
 
