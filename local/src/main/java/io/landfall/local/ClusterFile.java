@@ -13,7 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /// `cluster.json`. Several commands may use one cluster at once, so it is read afresh and changed under a lock.
 final class ClusterFile {
@@ -36,6 +38,10 @@ final class ClusterFile {
 
         Content asFormed() {
             return new Content(nodes, cluster, true, settings);
+        }
+
+        List<LocalNode> members() {
+            return nodes.stream().filter(node -> !node.retired()).toList();
         }
 
         LocalNode node(int index) {
@@ -67,7 +73,26 @@ final class ClusterFile {
         }
     }
 
-    void write(Content content) {
+    /// Describes a new cluster.
+    void create(Settings settings) {
+        List<LocalNode> nodes = IntStream.range(0, settings.nodes())
+                .mapToObj(index -> describe(index, settings))
+                .toList();
+        write(new Content(nodes, UUID.randomUUID().toString(), false, settings));
+    }
+
+    /// A node that has yet to run.
+    LocalNode describe(int index, Settings settings) {
+        String api = "127.0.0.1:" + (settings.basePort() + index);
+        String peer = "127.0.0.1:" + (settings.basePort() + Settings.PEER_OFFSET + index);
+        return new LocalNode(index, 0, api, peer, data(index).toString(), data(index) + ".log", index, false);
+    }
+
+    Path data(int index) {
+        return path.resolveSibling("node-" + index);
+    }
+
+    private void write(Content content) {
         try {
             Path next = path.resolveSibling(".cluster.json.new");
             JSON.writerWithDefaultPrettyPrinter().writeValue(next.toFile(), content);

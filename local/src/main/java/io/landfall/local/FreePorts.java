@@ -43,7 +43,7 @@ public final class FreePorts {
         for (String address : List.of(node.api(), node.peer())) {
             int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
             // A node that was killed a moment ago may still be closing its sockets.
-            if (!Poll.until(Duration.ofSeconds(2), () -> isFree(port))) {
+            if (!Poll.until(Duration.ofSeconds(5), () -> isFree(port))) {
                 throw new ClusterException("node " + node.index() + " cannot start: port " + port
                         + " is in use; stop what listens there, or give a new cluster another --base-port");
             }

@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 /// pid in `cluster.json` may belong to any process by now.
 final class NodeProcesses {
     private static final String STARTED = "--- started ";
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
+    private static final Duration KILL_LIMIT = Duration.ofMinutes(3);
 
     private final Map<Long, Process> children = new ConcurrentHashMap<>();
     private final Path dir;
@@ -88,8 +90,48 @@ final class NodeProcesses {
                         .isPresent());
     }
 
+    /// Fails with the node's last words if it has stopped.
+    void requireRunning(LocalNode node) {
+        if (find(node).isEmpty()) {
+            throw new ClusterException(
+                    "node " + node.index() + " stopped: " + lastWords(node) + " (see " + node.log() + ")");
+        }
+    }
+
+    /// Asks them to stop, and kills those that do not.
+    void stop(List<LocalNode> nodes) {
+        List<ProcessHandle> running = running(nodes);
+        running.forEach(ProcessHandle::destroy);
+        running.forEach(process -> signal(process, "CONT"));
+        if (!running.stream().allMatch(process -> awaitExit(process, STOP_LIMIT))) {
+            killAll(running);
+        }
+    }
+
+    /// Kills them all at once, and returns when they are gone.
+    void kill(List<LocalNode> nodes) {
+        killAll(running(nodes));
+    }
+
+    private void killAll(List<ProcessHandle> running) {
+        running.forEach(ProcessHandle::destroyForcibly);
+        for (ProcessHandle process : running) {
+            if (!awaitExit(process, KILL_LIMIT)) {
+                throw new ClusterException("process " + process.pid() + " survived kill -9; its disk may be stuck");
+            }
+        }
+    }
+
+    private List<ProcessHandle> running(List<LocalNode> nodes) {
+        return nodes.stream().flatMap(node -> find(node).stream()).toList();
+    }
+
     /// @param signal a name such as STOP
-    static void signal(ProcessHandle process, String signal) {
+    void signal(LocalNode node, String signal) {
+        find(node).ifPresent(process -> signal(process, signal));
+    }
+
+    private static void signal(ProcessHandle process, String signal) {
         try {
             new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + process.pid())
                     .redirectError(Redirect.DISCARD)
@@ -102,7 +144,7 @@ final class NodeProcesses {
     }
 
     /// Waits until the process has let go of its ports and files.
-    boolean awaitExit(ProcessHandle process, Duration limit) {
+    private boolean awaitExit(ProcessHandle process, Duration limit) {
         return Poll.until(limit, () -> {
             Process child = children.get(process.pid());
             return child != null ? !child.isAlive() : !process.isAlive() || isZombie(process);
@@ -110,7 +152,7 @@ final class NodeProcesses {
     }
 
     /// Why the node's latest process ended, as far as its log tells.
-    static String lastWords(LocalNode node) {
+    private static String lastWords(LocalNode node) {
         try {
             String log = new String(Files.readAllBytes(Path.of(node.log())), UTF_8);
             List<String> lines = log.substring(Math.max(0, log.lastIndexOf(STARTED)))

@@ -1,6 +1,8 @@
 package io.landfall.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Duration;
 import io.landfall.api.Faults;
@@ -13,6 +15,7 @@ import io.landfall.local.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -32,6 +36,9 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 /// When a test fails, the nodes' logs are kept in `target/node-logs`.
 @SuppressWarnings("NullAway.Init")
 final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
+    private static final Pattern BUG =
+            Pattern.compile("^(Caused by: )?java\\.lang\\.\\w+(Exception|Error)|This is a bug|A fatal error");
+
     private final int size;
     private final UnaryOperator<Settings> adjust;
     private final Map<Integer, Landfall> singleClients = new ConcurrentHashMap<>();
@@ -81,7 +88,8 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
 
     @Override
     public void afterAll(ExtensionContext context) throws IOException {
-        if (context.getExecutionException().isPresent()) {
+        List<String> bugs = bugsInLogs();
+        if (context.getExecutionException().isPresent() || !bugs.isEmpty()) {
             keepLogs(context.getRequiredTestClass().getSimpleName());
         }
         client.close();
@@ -89,6 +97,21 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
         singleClients.clear();
         nodes.destroy();
         Runtime.getRuntime().removeShutdownHook(cleanUp);
+        assertThat(bugs).as("what the nodes threw").isEmpty();
+    }
+
+    /// The cluster would hide a node that a bug has stopped, and so would healing it between tests.
+    private List<String> bugsInLogs() throws IOException {
+        List<String> bugs = new ArrayList<>();
+        for (LocalNode node : nodes.nodes()) {
+            Path log = Path.of(node.log());
+            if (Files.exists(log)) {
+                Files.readAllLines(log, ISO_8859_1).stream()
+                        .filter(BUG.asPredicate())
+                        .forEach(bugs::add);
+            }
+        }
+        return bugs;
     }
 
     private void keepLogs(String name) throws IOException {
