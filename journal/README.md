@@ -14,4 +14,5 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [The API and the process](api.md) | How a node is started and spoken to |
 | [The Java client](client.md) | Fail-over, resending and retrying |
 | [Checking a benchmark](benchmark-check.md) | How every answer of a load run is verified |
+| [The launcher and the local cluster](local-cluster.md) | When to build, whose pid, and tests on real processes |
 | [Bugs](bugs.md) | What fault tests, models and simulations found: symptom, cause, fix and test |

@@ -100,3 +100,11 @@ Each was found by a test, a fuzzer, a model or a simulation.
   before its removal was committed, it took the group for a new one.
 - **Fix:** until its disk is vouched for, a node records every group that it founded.
 - **Test:** `GroupsTest.aFounderThatLeftAndLostItsDiskDoesNotComeBackAsNew`.
+
+## A small `--kept-log` trimmed nothing
+
+- **Symptom:** a member that had missed 5,000 bookings caught up by log, although its peers were told to keep 128 KiB.
+  So no test on real processes had reached the copy path.
+- **Cause:** the log is trimmed by whole segments, and a real node's were always 64 MiB.
+- **Fix:** a segment is a sixteenth of what is kept, from 32 KiB to 64 MiB.
+- **Test:** `CatchUpTest.itCopiesTheState`.
