@@ -24,14 +24,20 @@ final class Nodes {
     private final LocalCluster cluster;
     private final Findings staysUp;
     private final Set<Integer> killed = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> dead = ConcurrentHashMap.newKeySet();
     private final Set<Integer> paused = ConcurrentHashMap.newKeySet();
+    /// A node for each harm to its disk that it has not stopped for.
+    private final List<Integer> excuses = new ArrayList<>();
     /// By whoever injected them, so that faults can overlap.
     private final Map<Object, Map<Integer, Faults>> injected = new ConcurrentHashMap<>();
+
+    /// Keeps an older set of faults from overtaking a newer one.
+    private final Object pushing = new Object();
 
     Nodes(Run run, LocalCluster cluster) {
         this.run = run;
         this.cluster = cluster;
-        staysUp = run.promise("stays-up", "No node stops unless it is killed.");
+        staysUp = run.promise("stays-up", "No node stops unless it is killed, or finds its disk damaged.");
     }
 
     static Faults stall(Faults.Stall.Step step, List<String> collections) {
@@ -50,7 +56,7 @@ final class Nodes {
     }
 
     List<Integer> all() {
-        return cluster.members();
+        return cluster.members().stream().filter(node -> !dead.contains(node)).toList();
     }
 
     List<Integer> shuffled(RandomGenerator random) {
@@ -68,6 +74,13 @@ final class Nodes {
         } else {
             Crowd.forEach(nodes, cluster::kill);
         }
+    }
+
+    /// The node stays down until it is replaced.
+    void killForGood(int node) {
+        dead.add(node);
+        kill(List.of(node));
+        killed.remove(node);
     }
 
     /// Starts whichever nodes are down, and returns when they answer.
@@ -122,14 +135,29 @@ final class Nodes {
     }
 
     /// Ends every fault.
-    void heal() {
+    synchronized void heal() {
         injected.clear();
         resume();
         restart();
         var _ = run.await(() -> push(all(), false) || all().stream().anyMatch(node -> !cluster.isRunning(node)));
     }
 
-    void noticeExits() {
+    /// Kills the node, spoils its disk and starts it. It may then stop once, saying that the disk is damaged.
+    synchronized void damage(int node, Runnable harm) {
+        kill(List.of(node));
+        harm.run();
+        excuses.add(node);
+        restart();
+    }
+
+    /// Does what docs/operating.md asks of whatever runs a node: starts it again when damage has stopped it.
+    synchronized void supervise() {
+        if (excuses.stream().anyMatch(node -> !cluster.isRunning(node))) {
+            restart();
+        }
+    }
+
+    synchronized void noticeExits() {
         for (int node : all()) {
             if (!killed.contains(node)) {
                 String lastWords = "";
@@ -139,31 +167,37 @@ final class Nodes {
                     lastWords = String.valueOf(e.getMessage());
                     killed.add(node);
                 }
-                staysUp.require(lastWords.isEmpty(), "%s", lastWords);
+                boolean excused = lastWords.contains(" is damaged ") && excuses.remove(Integer.valueOf(node));
+                if (excused) {
+                    run.count("stopped_by_damage", 1);
+                }
+                staysUp.require(lastWords.isEmpty() || excused, "%s", lastWords);
             }
         }
     }
 
     /// Returns whether all took their faults. One that is down or paused gets them when it is back.
-    private synchronized boolean push(List<Integer> nodes, boolean stepDown) {
-        var missed = new CopyOnWriteArrayList<Integer>();
-        Crowd.forEach(
-                nodes.stream()
-                        .filter(node -> !killed.contains(node) && !paused.contains(node))
-                        .toList(),
-                node -> {
-                    var faults = Faults.newBuilder().setStepDown(stepDown);
-                    injected.values()
-                            .forEach(
-                                    byNode -> faults.mergeFrom(byNode.getOrDefault(node, Faults.getDefaultInstance())));
-                    try {
-                        var _ = cluster.admin(node)
-                                .withDeadlineAfter(FAULTS_DEADLINE_SECONDS, TimeUnit.SECONDS)
-                                .setFaults(faults.build());
-                    } catch (StatusRuntimeException _) {
-                        missed.add(node);
-                    }
-                });
-        return missed.isEmpty();
+    private boolean push(List<Integer> nodes, boolean stepDown) {
+        synchronized (pushing) {
+            var missed = new CopyOnWriteArrayList<Integer>();
+            Crowd.forEach(
+                    nodes.stream()
+                            .filter(node -> !killed.contains(node) && !paused.contains(node))
+                            .toList(),
+                    node -> {
+                        var faults = Faults.newBuilder().setStepDown(stepDown);
+                        injected.values()
+                                .forEach(byNode ->
+                                        faults.mergeFrom(byNode.getOrDefault(node, Faults.getDefaultInstance())));
+                        try {
+                            var _ = cluster.admin(node)
+                                    .withDeadlineAfter(FAULTS_DEADLINE_SECONDS, TimeUnit.SECONDS)
+                                    .setFaults(faults.build());
+                        } catch (StatusRuntimeException _) {
+                            missed.add(node);
+                        }
+                    });
+            return missed.isEmpty();
+        }
     }
 }

@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,14 +23,17 @@ final class Recorder {
     private final long originNanos = System.nanoTime();
     private final AtomicLong tags = new AtomicLong();
     private final History.Builder history;
-    private final Map<Integer, Line> lines = new TreeMap<>();
-    private final List<Integer> nodes;
+    private final Map<Integer, Line> lines = new ConcurrentHashMap<>();
+    private volatile List<Integer> nodes = List.of();
+
+    Recorder(Conditions conditions) {
+        history = History.builder(conditions);
+    }
 
     /// @param addresses by node ID
-    Recorder(Map<Integer, String> addresses, Conditions conditions) {
-        history = History.builder(conditions);
-        addresses.forEach((node, address) -> lines.put(node, new Line(node, address)));
-        nodes = List.copyOf(lines.keySet());
+    void connectTo(Map<Integer, String> addresses) {
+        addresses.forEach((node, address) -> lines.putIfAbsent(node, new Line(node, address)));
+        nodes = List.copyOf(addresses.keySet());
     }
 
     long nowNanos() {

@@ -23,7 +23,7 @@ final class Run implements AutoCloseable {
     private final Plan plan;
     private final Consumer<String> progress;
     private final SplittableRandom random;
-    private final Watch watch;
+    private final Watch watch = new Watch();
     private final Recorder recorder;
     private final List<String> collections = new ArrayList<>();
     private final List<Findings> findings = new ArrayList<>();
@@ -33,13 +33,18 @@ final class Run implements AutoCloseable {
         this.plan = plan;
         this.progress = progress;
         random = new SplittableRandom(plan.seed());
-        watch = new Watch(addresses);
+        recorder = new Recorder(conditions);
+        connectTo(addresses);
+    }
+
+    /// Says which nodes are the cluster from now on.
+    void connectTo(List<String> addresses) {
+        watch.follow(addresses);
         Map<Integer, String> byId = watch.addressesById();
         if (byId.size() < addresses.size()) {
-            throw new ClusterException(
-                    "only " + byId.values() + " answer as members; every node must serve at the start");
+            throw new ClusterException("of " + addresses + ", only " + byId.values() + " answer as members");
         }
-        recorder = new Recorder(byId, conditions);
+        recorder.connectTo(byId);
     }
 
     /// Begins every collection's name and every ID, so that runs can share a cluster.

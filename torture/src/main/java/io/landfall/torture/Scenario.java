@@ -1,7 +1,10 @@
 package io.landfall.torture;
 
 import io.landfall.checker.Conditions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 /// What is done to a local cluster.
 
@@ -10,6 +13,9 @@ public enum Scenario {
     MIXED,
     /// Kills alone, which must make no partial at the default hold.
     CRASHES,
+    /// Spoiled files, together with the network's faults.
+    DAMAGED_DISKS,
+    REPLACEMENTS,
     COORDINATOR_CRASH,
     SUCCESSOR_DIES,
     COORDINATOR_PAUSED,
@@ -29,13 +35,17 @@ public enum Scenario {
     int ledgerShards() {
         return switch (this) {
             case COORDINATOR_CRASH, SUCCESSOR_DIES, COORDINATOR_PAUSED -> CoordinatorCrash.LEDGER_SHARDS;
-            case MIXED, CRASHES, DISGUISED_SUCCESSES -> 0;
+            default -> 0;
         };
     }
 
     void play(Run run, Nodes nodes) {
+        Function<RandomGenerator, List<Nemesis.Fault>> network = random -> new NetworkFaults(run, nodes, random).all();
         switch (this) {
-            case MIXED, CRASHES -> dealFaults(run, nodes);
+            case MIXED -> deal(run, random -> new ProcessFaults(run, nodes, random).all(), network);
+            case CRASHES -> deal(run, random -> new ProcessFaults(run, nodes, random).crashes());
+            case DAMAGED_DISKS -> deal(run, random -> new DiskDamage(run, nodes, random).all(), network);
+            case REPLACEMENTS -> deal(run, random -> new Replacements(run, nodes, random).all());
             case COORDINATOR_CRASH -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.KILLED).play();
             case SUCCESSOR_DIES -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.SUCCESSOR_DIES).play();
             case COORDINATOR_PAUSED -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.PAUSED).play();
@@ -43,17 +53,17 @@ public enum Scenario {
         }
     }
 
-    private void dealFaults(Run run, Nodes nodes) {
-        RandomGenerator forProcesses = run.splitRandom();
-        RandomGenerator forNetwork = run.splitRandom();
-        var processes = new ProcessFaults(run, nodes, forProcesses);
-        try (var _ = Traffic.start(run.plan().rate(), run.splitRandom(), new MixedClients(run));
-                var nemeses = new Crowd()) {
+    /// Each deck is dealt on its own, so that its faults overlap with those of the others.
+    @SafeVarargs
+    private static void deal(Run run, Function<RandomGenerator, List<Nemesis.Fault>>... decks) {
+        var nemeses = new ArrayList<Runnable>();
+        for (var deck : decks) {
+            RandomGenerator random = run.splitRandom();
+            nemeses.add(() -> Nemesis.deal(run, deck.apply(random), random));
+        }
+        try (var _ = Traffic.start(run.plan().rate(), run.splitRandom(), new MixedClients(run))) {
             Crowd.sleepMillis(2000);
-            nemeses.start(() -> Nemesis.deal(run, this == MIXED ? processes.all() : processes.crashes(), forProcesses));
-            if (this == MIXED) {
-                nemeses.start(() -> Nemesis.deal(run, new NetworkFaults(run, nodes, forNetwork).all(), forNetwork));
-            }
+            Crowd.forEach(nemeses, Runnable::run);
         }
     }
 }

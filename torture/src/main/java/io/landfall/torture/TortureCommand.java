@@ -46,7 +46,7 @@ public final class TortureCommand implements Callable<Integer> {
     @Option(
             names = "--seconds",
             defaultValue = "60",
-            description = "Of mixed, crashes and --cluster. Default: ${DEFAULT-VALUE}.")
+            description = "Of load and faults, where a scenario has no end of its own. Default: ${DEFAULT-VALUE}.")
     private int seconds;
 
     @Option(

@@ -11,10 +11,10 @@ import java.util.stream.Collectors;
 /// What the nodes say about themselves. Only the progress of a run depends on it, and the judging of answers never.
 final class Watch implements AutoCloseable {
     private final Admins admins = new Admins();
-    private final List<String> addresses;
+    private volatile List<String> addresses = List.of();
 
-    Watch(List<String> addresses) {
-        this.addresses = addresses;
+    void follow(List<String> members) {
+        addresses = members;
     }
 
     /// Of the nodes that answer.
