@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.landfall.local.LocalCluster;
+import io.landfall.local.Settings;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -53,6 +54,7 @@ class DamagedDisksTest {
 
     @Test
     void aFlippedBitInTheLogIsHealed() throws IOException {
+        keepTheVictimsLogInOneSegment();
         String marked = cluster.newCollection("marked");
         try (Load load = new Load(cluster, 4)) {
             String value = TestCluster.unique("marked");
@@ -173,6 +175,15 @@ class DamagedDisksTest {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /// Until its next start. A tiny log would soon trim the record that the test means to damage.
+    private void keepTheVictimsLogInOneSegment() {
+        Settings usual = nodes.settings();
+        nodes.setSettings(usual.withNodeOptions("--kept-log", "1024"));
+        nodes.kill(VICTIM);
+        nodes.up();
+        nodes.setSettings(usual);
     }
 
     /// The folder also holds spare files, which are no part of the log.

@@ -28,7 +28,8 @@ class LauncherTest {
         }
         // The real JDK may be anywhere, so the script is left one way to find it: the javac on the path.
         Path path = Files.createDirectory(temp.resolve("path"));
-        Files.createSymbolicLink(path.resolve("javac"), Path.of(System.getProperty("java.home"), "bin", "javac"));
+        Path javac = Files.createSymbolicLink(
+                path.resolve("javac"), Path.of(System.getProperty("java.home"), "bin", "javac"));
         failing(old.resolve("bin/javac"));
         Map<String, String> environment = Map.of(
                 "JAVA_HOME", old.toString(), "PATH", path + ":" + old.resolve("bin") + ":" + System.getenv("PATH"));
@@ -42,6 +43,7 @@ class LauncherTest {
         assertThat(stale.error()).contains("the build failed");
         assertThat(stale.err()).contains("this is not mvn");
         assertThat(stale.out()).isEmpty();
+        Files.delete(javac);
     }
 
     private static void failing(Path tool) throws IOException {

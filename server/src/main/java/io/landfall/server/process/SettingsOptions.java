@@ -4,6 +4,7 @@ import io.landfall.core.group.Settings;
 import io.landfall.replication.RaftSettings;
 import io.landfall.server.NodeSettings;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /// [NodeSettings] as options of `landfall node`. The hidden ones are for experiments and tests.
@@ -32,8 +33,9 @@ final class SettingsOptions {
     @Option(
             names = "--kept-log",
             paramLabel = "MIB",
-            description = "Log kept on disk for members that fall behind (${DEFAULT-VALUE} MiB).")
-    long keptLogMiB = USUAL.raft().keptLogBytes() >> MIB_SHIFT;
+            description = "Log kept on disk for members that fall behind (1024 MiB).")
+    @Nullable
+    Long keptLogMiB;
 
     @Option(
             names = "--copy-rate",
@@ -72,7 +74,7 @@ final class SettingsOptions {
                 sizes.heapLogBytes(),
                 sizes.heapLogEntries(),
                 sizes.checkpointBytes(),
-                tinyLog ? sizes.keptLogBytes() : within("--kept-log", keptLogMiB, 1, 1 << 20) << MIB_SHIFT,
+                keptLogMiB == null ? sizes.keptLogBytes() : within("--kept-log", keptLogMiB, 1, 1 << 20) << MIB_SHIFT,
                 within("--copy-rate", copyMiBPerSecond, 1, 1 << 20) << MIB_SHIFT);
         return new NodeSettings(
                 protocol,
