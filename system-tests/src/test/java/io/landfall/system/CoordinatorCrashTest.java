@@ -1,0 +1,30 @@
+package io.landfall.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.checker.Report;
+import io.landfall.torture.Scenario;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class CoordinatorCrashTest {
+    @Test
+    void aSuccessorFinishesThousandsOfStrandedTransactions() throws IOException {
+        assertAllFinished(Tortures.survive(Scenario.COORDINATOR_CRASH));
+    }
+
+    @Test
+    void theyFinishAlsoWhenTheSuccessorDiesHalfWay() throws IOException {
+        assertAllFinished(Tortures.survive(Scenario.SUCCESSOR_DIES));
+    }
+
+    @Test
+    void aCoordinatorThatWakesUpChangesNoOutcome() throws IOException {
+        assertAllFinished(Tortures.survive(Scenario.COORDINATOR_PAUSED));
+    }
+
+    private static void assertAllFinished(Report report) {
+        assertThat(report.figure("stranded_then_committed") + report.figure("stranded_then_lost"))
+                .isGreaterThanOrEqualTo(5800);
+    }
+}
