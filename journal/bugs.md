@@ -108,3 +108,11 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** the log is trimmed by whole segments, and a real node's were always 64 MiB.
 - **Fix:** a segment is a sixteenth of what is kept, from 32 KiB to 64 MiB.
 - **Test:** `CatchUpTest.itCopiesTheState`.
+
+## A copy left its receiver in an old term
+
+- **Symptom:** found by review. The receiver could have acknowledged a deposed leader's entries that it did not hold,
+  or stopped itself for a fork that was none.
+- **Cause:** a copy can hold entries of a later leader than the receiver has heard of, and it carried no term.
+- **Fix:** the receiver takes on the sender's term.
+- **Test:** `GroupsTest.aCopyBringsItsSendersTerm`.

@@ -43,7 +43,10 @@ within 0.5 s, and a silent one within 2 s (`GroupsTest`).
 `GroupFaultsTest` runs four groups through 40 faults a seed: crashes, power cuts on one node and on all, pauses,
 partitions, lost, repeated and late messages, slow and failing disks, up to two old, empty or damaged disks, and moves.
 
-Its figures are below.
+None of 20,000 seeds failed. They included 436,164 elections, 1,173,127 catch-ups from the log, 56,440 copies, 175,602
+rejoins, 81,917 membership changes and 744,138 checkpoints. Some paths are rare: 186 copies were abandoned, 174 floors
+were lowered, and 4 blocks could not be read. The seeds are not everything: review found three bugs that they missed
+(see [the bugs](bugs.md)).
 
 To see that it can fail, we planted mistakes and ran 300 seeds on each:
 

@@ -21,7 +21,8 @@ final class CopyReceiver {
         return copy != null || flushing;
     }
 
-    void offered(int source, Point oldest) {
+    void offered(int source, Note.CopyOffer offer) {
+        Point oldest = offer.oldest();
         if (copy != null && copy.source != source && copy.idleTicks() > 2 * Ticks.RESEND) {
             abandon();
         }
@@ -29,7 +30,7 @@ final class CopyReceiver {
             return;
         }
         if (member.machine().appliedIndex() >= oldest.index()) {
-            useOwnState(oldest);
+            useOwnState(oldest, offer.term());
         } else if (host.copySlots().take()) {
             copy = new Copy(source);
             copy.ask();
@@ -72,7 +73,7 @@ final class CopyReceiver {
     }
 
     /// The state is ahead of the log, as after damage to the log, so it only has to be made durable.
-    private void useOwnState(Point point) {
+    private void useOwnState(Point point, int term) {
         flushing = true;
         int resets = member.log().resets();
         member.machine()
@@ -80,7 +81,7 @@ final class CopyReceiver {
                     flushing = false;
                     if (needs(point) && member.log().resets() == resets) {
                         host.count(Event.CATCH_UPS_BY_OWN_STATE);
-                        member.skipTo(point);
+                        member.skipTo(point, term);
                     }
                 }));
     }
@@ -119,7 +120,7 @@ final class CopyReceiver {
             } else if (page.bytes().length == 0) {
                 copy = null;
                 host.count(Event.CATCH_UPS_BY_COPY);
-                member.install(pages, point, host.copySlots()::release);
+                member.install(pages, point, page.term(), host.copySlots()::release);
             } else {
                 adding = true;
                 host.await(pages.add(page.bytes()), _ -> added());

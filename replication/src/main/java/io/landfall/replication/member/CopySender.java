@@ -107,7 +107,8 @@ final class CopySender {
                     from.nextPage(),
                     bytes -> host.throttleCopy(bytes.length, () -> {
                         busy = false;
-                        latest = new Note.Page(id, number, point, bytes);
+                        latest = new Note.Page(
+                                id, number, member.log().standing().term(), point, bytes);
                         if (ended || bytes.length == 0) {
                             closeExport();
                         }

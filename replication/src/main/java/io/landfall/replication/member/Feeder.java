@@ -66,7 +66,7 @@ final class Feeder {
             return;
         }
         if (held < oldest) {
-            member.send(follower.node(), new Note.CopyOffer(index.pointAt(oldest)));
+            member.send(follower.node(), new Note.CopyOffer(state.term(), index.pointAt(oldest)));
         } else {
             advance(feeds.computeIfAbsent(follower.node(), _ -> new Feed(follower, lagBytes(follower))));
         }

@@ -110,7 +110,7 @@ final class Member {
             case Note.Ask ask -> answer(from, ask);
             case Note.Answer answer -> admission.answered(from, answer);
             case Note.Confirmed confirmed -> admission.confirmed(confirmed);
-            case Note.CopyOffer offer -> receiver.offered(from, offer.oldest());
+            case Note.CopyOffer offer -> receiver.offered(from, offer);
             case Note.PageRequest request -> sender.requested(from, request);
             case Note.Page page -> receiver.received(page);
             case Note.CopyGone gone -> receiver.gone(gone.copy());
@@ -183,20 +183,24 @@ final class Member {
     }
 
     /// Goes on from a point that the durable state has reached, and the log has not.
-    void skipTo(Point point) {
+    ///
+    /// It takes on the term of whoever named the point. Otherwise it might tell a deposed leader that it holds that
+    /// leader's entries up to there, when it holds a later leader's.
+    void skipTo(Point point, int term) {
         stopConsensus();
-        log.reset(log.standing(), point);
+        Standing standing = log.standing();
+        log.reset(term > standing.term() ? standing.withVote(term, Peer.NOBODY) : standing, point);
         startConsensus();
     }
 
     /// Goes on from a copy of the state. A crash half-way leaves the state ahead of the log, which does no harm.
-    void install(StateStore.Import copy, Point point, Runnable installed) {
+    void install(StateStore.Import copy, Point point, int term, Runnable installed) {
         stopConsensus();
         replacingState = true;
         machine.replaceState(copy, () -> {
             replacingState = false;
             machine.open();
-            skipTo(point);
+            skipTo(point, term);
             installed.run();
         });
     }

@@ -18,12 +18,12 @@ sealed interface Note {
     record Confirmed(long nonce, LogEnd entry) implements Note {}
 
     /// The leader has no entries up to this point, so a member that lacks them needs a copy.
-    record CopyOffer(Point oldest) implements Note {}
+    record CopyOffer(int term, Point oldest) implements Note {}
 
     record PageRequest(long copy, int number) implements Note {}
 
-    /// A page of the state as of the point. The last one is empty.
-    record Page(long copy, int number, Point point, byte[] bytes) implements Note {}
+    /// A page of the state as of the point. The last one is empty. The term is the sender's.
+    record Page(long copy, int number, int term, Point point, byte[] bytes) implements Note {}
 
     record CopyGone(long copy) implements Note {}
 
@@ -46,12 +46,17 @@ sealed interface Note {
             }
             case Confirmed(long nonce, LogEnd entry) ->
                 Wire.writeEnd(out.writeByte(FIRST_KIND + 2).writeLong(nonce), entry.term(), entry.index());
-            case CopyOffer(Point oldest) -> Wire.writePoint(out.writeByte(FIRST_KIND + 3), oldest);
+            case CopyOffer(int term, Point oldest) ->
+                Wire.writePoint(out.writeByte(FIRST_KIND + 3).writeInt(term), oldest);
             case PageRequest(long copy, int number) ->
                 out.writeByte(FIRST_KIND + 4).writeLong(copy).writeInt(number);
             case Page page -> {
                 Wire.writePoint(
-                        out.writeByte(FIRST_KIND + 5).writeLong(page.copy).writeInt(page.number), page.point);
+                        out.writeByte(FIRST_KIND + 5)
+                                .writeLong(page.copy)
+                                .writeInt(page.number)
+                                .writeInt(page.term),
+                        page.point);
                 Wire.writeBytes(out, page.bytes);
             }
             case CopyGone(long copy) -> out.writeByte(FIRST_KIND + 6).writeLong(copy);
@@ -72,9 +77,9 @@ sealed interface Note {
                         Wire.readMembers(in),
                         Wire.readMembers(in));
             case 2 -> new Confirmed(in.readLong(), Wire.readEnd(in));
-            case 3 -> new CopyOffer(Wire.readPoint(in));
+            case 3 -> new CopyOffer(in.readInt(), Wire.readPoint(in));
             case 4 -> new PageRequest(in.readLong(), in.readInt());
-            case 5 -> new Page(in.readLong(), in.readInt(), Wire.readPoint(in), Wire.readBytes(in));
+            case 5 -> new Page(in.readLong(), in.readInt(), in.readInt(), Wire.readPoint(in), Wire.readBytes(in));
             case 6 -> new CopyGone(in.readLong());
             default -> throw new IllegalArgumentException("Unknown kind of message: " + kind);
         };

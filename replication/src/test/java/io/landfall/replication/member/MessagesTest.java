@@ -70,9 +70,9 @@ class MessagesTest {
                         new Note.Ask(-5, 1, true)::write,
                         new Note.Answer(-5, 1, 77, new LogEnd(76, 9), false, MEMBERS, MEMBERS.without(1))::write,
                         new Note.Confirmed(-5, new LogEnd(77, 10))::write,
-                        new Note.CopyOffer(POINT)::write,
+                        new Note.CopyOffer(78, POINT)::write,
                         new Note.PageRequest(-6, 2)::write,
-                        new Note.Page(-6, 2, POINT, new byte[] {4, 5})::write,
+                        new Note.Page(-6, 2, 78, POINT, new byte[] {4, 5})::write,
                         new Note.CopyGone(-6)::write)
                 .map(MessagesTest::written)
                 .toList();

@@ -3,6 +3,7 @@ package io.landfall.simulator.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.landfall.replication.Groups;
 import io.landfall.replication.RaftSettings;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.simulator.world.Machine;
@@ -128,6 +129,24 @@ class GroupsTest {
         cluster.awaitConvergence();
         assertThat(cluster.count("catch_ups_by_copy")).isOne();
         assertThat(cluster.count("copies_abandoned")).isZero();
+    }
+
+    /// The copy's source is deposed while it is asked, and the receiver hears of the new leader only through the copy.
+    @Test
+    void aCopyBringsItsSendersTerm() {
+        Cluster cluster = settled(1, RaftSettings.tiny());
+        cluster.machine(4).crash();
+        cluster.world.runFor(Duration.ofSeconds(60));
+        cluster.pageDelay = Duration.ofSeconds(2);
+        List.of(1, 2, 3).forEach(node -> cluster.world.wires().cutBothWays(node, 4));
+        cluster.boot(4);
+        cluster.await("the copy begins", A_WHILE, () -> cluster.all(4, Groups.Status::catchingUp));
+        cluster.replace(0, 5);
+        cluster.world.wires().cutBothWays(5, 4);
+        var _ = cluster.node(0).stepDown();
+        cluster.await("the copy", Duration.ofMinutes(2), () -> cluster.count("catch_ups_by_copy") > 0);
+        cluster.world.runFor(Duration.ofMillis(100));
+        assertThat(cluster.status(4).getFirst().term()).isGreaterThan(1);
     }
 
     @Test
