@@ -116,3 +116,10 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** a copy can hold entries of a later leader than the receiver has heard of, and it carried no term.
 - **Fix:** the receiver takes on the sender's term.
 - **Test:** `GroupsTest.aCopyBringsItsSendersTerm`.
+## A resend was blocked by its own orphan
+
+- **Symptom:** a lone transaction on an idle cluster was lost as busy, under wait-die. Under wound-wait it would wait a second.
+- **Cause:** its ledger shard changed leader before BEGIN was durable. The resend got a new ticket, and found its keys
+  reserved by the old ticket's part, which asks the ledger about itself only after a second.
+- **Fix:** a part that is blocked by an earlier ticket of its own name waits, and has the ledger asked at once.
+- **Test:** `landfall simulate`, 1 seed in 10,000.

@@ -167,6 +167,17 @@ class CollectionTest {
         assertThat(rig.sent).singleElement().extracting(Rig.Sent::message).isInstanceOf(ToLedger.Overdue.class);
     }
 
+    @Test
+    void aReaderThatLeftDuringAStallKeepsNobodyWaiting() {
+        rig.majority(false);
+        rig.receive(new ToCollection.Read(List.of(KEY)));
+        rig.receive(new ToCollection.TakeTurn(new ToCollection.Read(List.of(KEY)), Bytes.of("gone"), 0, false));
+        rig.pass(4_000);
+        rig.majority(true);
+        pend(1, insert(5));
+        assertThat(standing(1)).isEqualTo(Standing.staged());
+    }
+
     private static Part put(long value) {
         return part(Part.UNCHECKED, new Action.Put(new Value.Int(value)));
     }

@@ -26,5 +26,7 @@ enum Fault {
     PARTITION,
     ONE_WAY_CUTS,
     SLOW_LINKS,
-    FALSE_DISCONNECT
+    FALSE_DISCONNECT,
+    /// The others replace a node's leaders at once, while it is cut off and still believes that it leads.
+    DEPOSE
 }

@@ -97,6 +97,15 @@ final class Workload {
         calls.send(call, _ -> {});
     }
 
+    void readEverythingAt(Host host) {
+        if (!stopped) {
+            for (String collection : collections) {
+                var read = ReadRequest.newBuilder().setCollection(collection).addKeys("order/0");
+                calls.send(host, Call.newBuilder().setRead(read), _ -> {});
+            }
+        }
+    }
+
     private void book() {
         if (!stopped && booking < 3 * plan.clients()) {
             booking++;

@@ -150,7 +150,7 @@ final class Admission {
     private boolean waitsForOlder(Need need) {
         if (need.isBlockedByHolders()) {
             for (Need holder = need.slot.firstHolder(); holder != null; holder = holder.next) {
-                if (!need.part.isOlderThan(holder.part)) {
+                if (!need.part.isOlderThan(holder.part) && !isLeftOver(holder.part, need.part)) {
                     return true;
                 }
             }
@@ -167,11 +167,20 @@ final class Admission {
             LivePart holder = need.part;
             if (mayRevoke && nowNanos - holder.holdStartNanos >= holdAgainst(waiter, holder)) {
                 parts.revoke(holder);
+            } else if (isLeftOver(holder, waiter) && nowNanos - holder.nextWoundNanos >= 0) {
+                holder.nextWoundNanos = nowNanos + WOUND_AGAIN_NANOS;
+                host.send(holder.ticket.shard(), new ToLedger.Overdue(holder.ticket, host.group(), holder.header));
             } else if (impatient && waiter.isOlderThan(holder) && nowNanos - holder.nextWoundNanos >= 0) {
                 holder.nextWoundNanos = nowNanos + WOUND_AGAIN_NANOS;
                 host.send(holder.ticket.shard(), new ToLedger.Wound(holder.ticket));
             }
         }
+    }
+
+    /// A name has one open ticket at a time. So an earlier ticket of the waiter's own name is no rival: the ledger
+    /// will say to drop it, and is asked at once. A resend meets one when a change of leader has lost its BEGIN.
+    private static boolean isLeftOver(LivePart holder, Waiter waiter) {
+        return waiter instanceof LivePart part && holder.name.equals(part.name) && holder.ticket.isBefore(part.ticket);
     }
 
     /// Two revoked transactions can neither give up nor be wounded, and could revoke each other for ever. So the

@@ -69,9 +69,12 @@ public final class Wires {
 
     /// Tells a node that another's connection closed, whether or not that one has gone.
     public void hintDisconnected(int told, int gone) {
+        if (told == gone || link(gone, told).cut) {
+            return;
+        }
         world.after(latencyNanos(), () -> {
             Machine machine = machines.get(told);
-            if (machine != null && machine.isUp() && told != gone && !link(gone, told).cut) {
+            if (machine != null && machine.isUp()) {
                 machine.process().endpoint().disconnected(gone);
             }
         });
