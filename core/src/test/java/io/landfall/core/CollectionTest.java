@@ -178,6 +178,16 @@ class CollectionTest {
         assertThat(standing(1)).isEqualTo(Standing.staged());
     }
 
+    @Test
+    void aResendThatMeetsItsOwnOrphanHasTheLedgerAskedAtOnce() {
+        pend(1, put(5));
+        Encoder body = new Encoder();
+        put(5).write(body);
+        Header same = new Header(new TransactionId(Bytes.of("t1"), 1), 7, 1, HOLD_MILLIS);
+        rig.receive(new ToCollection.Pend(new Ticket(1, 2, 0), same, body.toArray(), 5_000));
+        assertThat(rig.sent).extracting(Rig.Sent::message).containsExactly(new ToLedger.Overdue(ticket(1), 20, same));
+    }
+
     private static Part put(long value) {
         return part(Part.UNCHECKED, new Action.Put(new Value.Int(value)));
     }

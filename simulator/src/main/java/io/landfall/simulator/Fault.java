@@ -28,5 +28,7 @@ enum Fault {
     SLOW_LINKS,
     FALSE_DISCONNECT,
     /// The others replace a node's leaders at once, while it is cut off and still believes that it leads.
-    DEPOSE
+    DEPOSE,
+    /// A coordinator sleeps with parts staged, and wakes while its successor is half-way through committing them.
+    OVERSLEEP
 }

@@ -18,6 +18,7 @@ final class Nemesis {
     private final Workload workload;
     private final Diary diary;
     private final Outages outages;
+    private final Ambushes ambushes;
     private boolean healed;
 
     Nemesis(World world, Plan plan, Cluster cluster, Workload workload, Diary diary) {
@@ -27,6 +28,7 @@ final class Nemesis {
         this.workload = workload;
         this.diary = diary;
         this.outages = new Outages(world, cluster, diary);
+        this.ambushes = new Ambushes(world, cluster, workload);
         outages.copyDisks();
     }
 
@@ -106,27 +108,14 @@ final class Nemesis {
             case STALL -> stall(world.chance(0.5) ? List.of(host) : cluster.members());
             case BAD_WEATHER -> spoilWeather();
             case PARTITION, ONE_WAY_CUTS, SLOW_LINKS -> spoilLinks(fault, host);
-            case DEPOSE -> depose(host);
+            case DEPOSE -> ambushes.depose(host);
+            case OVERSLEEP -> ambushes.oversleep(host);
             case FALSE_DISCONNECT ->
                 cluster.members().stream()
                         .filter(_ -> world.chance(0.7))
                         .forEach(told -> world.wires().hintDisconnected(told.id(), host.id()));
         }
         return true;
-    }
-
-    private void depose(Host host) {
-        for (Host other : cluster.members()) {
-            world.wires().hintDisconnected(other.id(), host.id());
-        }
-        world.wires().isolate(host.id());
-        for (int i = 0; i < 4; i++) {
-            world.after(world.random().nextLong(2_500_000_000L), () -> {
-                workload.burst();
-                world.after(50_000_000, () -> workload.readEverythingAt(host));
-            });
-        }
-        world.after(2_000_000_000, () -> later("heal the links", world.wires()::heal));
     }
 
     private void stall(List<Host> hosts) {

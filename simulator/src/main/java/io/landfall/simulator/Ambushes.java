@@ -1,0 +1,64 @@
+package io.landfall.simulator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.api.Faults;
+import io.landfall.api.Faults.Stall.Step;
+import io.landfall.simulator.world.World;
+
+/// Faults of several steps, aimed at moments that chance alone seldom finds. Healing cuts them short.
+final class Ambushes {
+    private final World world;
+    private final Cluster cluster;
+    private final Workload workload;
+
+    Ambushes(World world, Cluster cluster, Workload workload) {
+        this.world = world;
+        this.cluster = cluster;
+        this.workload = workload;
+    }
+
+    /// See [Fault#DEPOSE].
+    void depose(Host host) {
+        cluster.members().forEach(other -> world.wires().hintDisconnected(other.id(), host.id()));
+        world.wires().isolate(host.id());
+        for (int i = 0; i < 4; i++) {
+            after(world.random().nextInt(2500), () -> {
+                workload.burst();
+                after(50, () -> workload.readEverythingAt(host));
+            });
+        }
+        after(3000, world.wires()::heal);
+    }
+
+    /// See [Fault#OVERSLEEP].
+    void oversleep(Host host) {
+        String collection = world.pick(workload.collections());
+        stallEverywhere(Step.PART_REPLY, collection);
+        workload.burst();
+        after(40, () -> {
+            if (host.isUp()) {
+                var process = host.machine.process();
+                process.pause();
+                after(world.random().nextInt(1500, 3000), process::resume);
+            }
+            stallEverywhere(Step.COMMIT, collection);
+        });
+        after(3500, () -> cluster.running().forEach(each -> each.front().setFaults(Faults.getDefaultInstance())));
+    }
+
+    private void stallEverywhere(Step step, String collection) {
+        Faults faults = Faults.newBuilder()
+                .addStalls(Faults.Stall.newBuilder().setStep(step).setCollection(collection))
+                .build();
+        cluster.running().forEach(host -> host.front().setFaults(faults));
+    }
+
+    private void after(int millis, Runnable step) {
+        world.after(MILLISECONDS.toNanos(millis), () -> {
+            if (!workload.hasStopped()) {
+                step.run();
+            }
+        });
+    }
+}
