@@ -16,6 +16,7 @@ public interface Groups {
     record Placement(List<Integer> founders, List<Integer> members, int home) {}
 
     /// @param leader a node, or -1 if none is known
+    /// @param voters includes one that has left, until a cold start would no longer wait for it
     /// @param catchingUp whether this member is unconfirmed, or is copying state
     /// @param waitingFor the members that a cold start has yet to hear from
     record Status(

@@ -244,7 +244,7 @@ final class Member {
                 group,
                 consensus == null ? Peer.NOBODY : consensus.knownLeader(),
                 log.standing().term(),
-                log.latestMembers().voters(),
+                log.awaitedVoters(),
                 machine.appliedIndex(),
                 consensus == null || receiver.isActive() || log.isBelowFloor(),
                 admission.waitingFor());

@@ -3,6 +3,7 @@ package io.landfall.replication.member;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.stream.Stream;
 
 /// One member's share of the shared log. A write shows here at once, and is durable later: see [#whenDurable].
 ///
@@ -14,6 +15,9 @@ final class MemberLog {
     private Standing standing;
     private Point base;
     private long committed;
+    /// The newest configuration that a restart is sure to find committed.
+    private Members recorded;
+
     private int resets;
     private Block lastWrite = Block.durableAt(0);
 
@@ -30,6 +34,7 @@ final class MemberLog {
         this.index = index;
         this.base = base;
         this.committed = committed;
+        recorded = index.covers(committed) && index.last() > 0 ? index.membersAt(committed) : base.members();
     }
 
     Standing standing() {
@@ -60,6 +65,18 @@ final class MemberLog {
 
     Members latestMembers() {
         return index.membersAt(index.last());
+    }
+
+    /// Whether the disk shows that the latest configuration is committed.
+    boolean hasRecordedMembers() {
+        return recorded.index() >= latestMembers().index();
+    }
+
+    /// The latest voters, and those that have left but that a cold start would still wait for.
+    List<Integer> awaitedVoters() {
+        return Stream.concat(latestMembers().voters().stream(), recorded.voters().stream())
+                .distinct()
+                .toList();
     }
 
     boolean isBelowFloor() {
@@ -113,6 +130,10 @@ final class MemberLog {
             Wire.writeEntry(out, entry);
             index.add(entry, lastWrite, offset, out.writerIndex() - offset);
         }
+        if (!hasRecordedMembers() && knownCommitted >= index.origin()) {
+            Members known = index.membersAt(Math.min(knownCommitted, index.last()));
+            whenDurable(() -> recorded = known);
+        }
     }
 
     /// Replaces the log with a point that the durable state has reached.
@@ -122,6 +143,7 @@ final class MemberLog {
         committed = point.index();
         resets++;
         writeBase(RecordKind.RESET, point);
+        whenDurable(() -> recorded = point.members());
     }
 
     /// Writes again all that a restart needs, apart from the entries after the point.

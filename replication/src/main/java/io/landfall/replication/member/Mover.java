@@ -36,7 +36,7 @@ final class Mover {
         if (placement == null || members.index() > log.committed()) {
             return;
         }
-        if (members.index() == log.index().last()) {
+        if (!log.hasRecordedMembers()) {
             // The next entry records on every disk that the change is committed, so a cold start can rely on it.
             leader.replicate(Wire.EMPTY);
             return;
