@@ -1,8 +1,5 @@
 package io.landfall.torture;
 
-import static io.landfall.torture.Requests.add;
-import static io.landfall.torture.Requests.committed;
-import static io.landfall.torture.Requests.duration;
 import static io.landfall.torture.Requests.insert;
 import static io.landfall.torture.Requests.isFinal;
 import static io.landfall.torture.Requests.lookup;
@@ -10,12 +7,9 @@ import static io.landfall.torture.Requests.part;
 import static io.landfall.torture.Requests.read;
 import static io.landfall.torture.Requests.submit;
 
-import io.landfall.api.Faults;
 import io.landfall.api.Faults.Stall.Step;
-import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.api.Part;
-import io.landfall.api.PartOutcome;
 import io.landfall.api.Transaction;
 import io.landfall.checker.Findings;
 import io.landfall.checker.Operation;
@@ -24,11 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /// Strands thousands of staged transactions on one coordinator, takes it away with their clients, and then only
@@ -38,13 +28,7 @@ final class CoordinatorCrash {
     static final int LEDGER_SHARDS = 2;
 
     private static final String SHARD = "ledger/0";
-    private static final int STAGED = 5000;
-    private static final int HALF_LANDED = 300;
-    private static final int NEVER_BEGUN = 500;
-    private static final int STAGING_RATE = 3000;
     private static final int RIVAL_RATE = 300;
-    /// Lets even a slow machine demand that a transaction which has begun to land is not partial.
-    private static final Duration LONG_HOLD = Duration.ofSeconds(60);
 
     enum Variant {
         KILLED,
@@ -61,7 +45,6 @@ final class CoordinatorCrash {
     private final String open;
     private final List<Transaction> stranded = new ArrayList<>();
     private final Map<String, Operation> outcomes = new ConcurrentHashMap<>();
-    private volatile boolean ledgerStalled;
 
     CoordinatorCrash(Run run, Nodes nodes, Variant variant) {
         this.run = run;
@@ -78,128 +61,19 @@ final class CoordinatorCrash {
         var others = new MixedClients(run);
         try (var _ = Traffic.start(run.plan().rate() / 3, run.splitRandom(), others)) {
             Crowd.sleepMillis(3000);
-            int coordinator = leaderOtherThan(-1);
-            Faults commits = Nodes.stall(Step.COMMIT, stalled);
-            nodes.inject(this, "stall COMMIT", List.of(coordinator), commits);
-            strand(coordinator, "staged", STAGED, this::booking);
-            strand(
-                    coordinator,
-                    "half_landed",
-                    HALF_LANDED,
-                    (id, random) -> booking(id, random)
-                            .setHold(duration(LONG_HOLD))
-                            .addParts(insert(open, "order/" + id, "landed")));
-            nodes.inject(
-                    this,
-                    "stall LEDGER_WRITE",
-                    List.of(coordinator),
-                    Nodes.stall(Step.LEDGER_WRITE).toBuilder()
-                            .mergeFrom(commits)
-                            .build());
-            ledgerStalled = true;
-            strand(coordinator, "never_begun", NEVER_BEGUN, this::booking);
-            long held = nodes.cluster()
-                    .status(coordinator)
-                    .map(NodeStatus::getOpenTransactions)
-                    .orElse(0L);
-            findings.require(held >= STAGED, "the coordinator held only %s transactions", held);
-
+            var stranding = new Stranding(run, nodes, findings, stalled, open);
+            int coordinator = stranding.strandOnLeaderOf(SHARD);
+            stranded.addAll(stranding.stranded());
             removeAndWatch(coordinator);
             long commitsBefore = others.commits();
             findings.require(run.await(() -> others.commits() > commitsBefore + 100), "other traffic stopped");
-            Crowd.forEach(stranded.subList(0, Math.min(stranded.size(), STAGED)), this::readBack);
+            Crowd.forEach(stranded, this::readBack);
             if (variant == Variant.PAUSED) {
-                nodes.resume();
-                nodes.inject(this, "let the old coordinator speak", Map.of());
+                run.note("end every stall");
+                nodes.heal();
                 Crowd.sleepMillis(3000);
             }
         }
-    }
-
-    private Transaction.Builder booking(String id, RandomGenerator random) {
-        var transaction = Transaction.newBuilder().setId(id);
-        random.ints(0, stalled.size())
-                .distinct()
-                .limit(2)
-                .mapToObj(stalled::get)
-                .forEach(collection -> transaction.addParts(insert(collection, "order/" + id, "booked").toBuilder()
-                        .addActions(add(Parts.counter(random), 1))));
-        return transaction;
-    }
-
-    private interface Maker {
-        Transaction.Builder make(String id, RandomGenerator random);
-    }
-
-    /// Submits until enough are stuck with every part staged. Those of the other shard just commit. All go through the
-    /// coordinator's own node, so that no other node can resend them later.
-    private void strand(int coordinator, String kind, int count, Maker maker) {
-        var stuck = new ConcurrentLinkedQueue<Transaction>();
-        var inFlight = new AtomicLong();
-        long endNanos = recorder.nowNanos() + run.plan().patience().toNanos();
-        try (var _ = Traffic.start(STAGING_RATE, run.splitRandom(), (number, random) -> {
-            if (inFlight.incrementAndGet() + stuck.size() <= count + count / 10) {
-                Transaction transaction = maker.make(run.name() + "-" + kind + "-" + number, random)
-                        .build();
-                if (staysStaged(coordinator, transaction, endNanos)) {
-                    stuck.add(transaction);
-                }
-            }
-            inFlight.decrementAndGet();
-        })) {
-            findings.require(
-                    run.await(() -> stuck.size() >= count),
-                    "only %s transactions were stranded as %s",
-                    stuck.size(),
-                    kind);
-        }
-        run.note(stuck.size() + " stranded as " + kind);
-        run.count("stranded_" + kind, stuck.size());
-        stranded.addAll(stuck);
-    }
-
-    /// One answer could catch a transaction of the other shard just before its commit, so it takes two.
-    private boolean staysStaged(int coordinator, Transaction transaction, long endNanos) {
-        for (int round = 0, seen = 0; seen < 2; round++) {
-            Operation result = recorder.ask(coordinator, submit(transaction).setDeadlineMillis(500));
-            if (isFinal(result) || recorder.nowNanos() > endNanos) {
-                return false;
-            }
-            if (saysStaged(result.heard().getOutcome())
-                    || (ledgerStalled && (seen > 0 || blocksARival(transaction, round)))) {
-                seen++;
-            } else {
-                Crowd.sleepMillis(100);
-            }
-        }
-        return true;
-    }
-
-    private boolean saysStaged(Outcome pending) {
-        return pending.getPartsCount() > 0
-                && pending.getPartsList().stream()
-                        .allMatch(part -> part.getState()
-                                == (part.getCollection().equals(open)
-                                        ? PartOutcome.State.LANDED
-                                        : PartOutcome.State.STAGED));
-    }
-
-    /// A ticket that is not bound tells nothing about itself. But only its reservation can hold up a check of its own
-    /// key. Half of these probes get stuck in the stalled shard themselves, so it tries a few.
-    private boolean blocksARival(Transaction transaction, int round) {
-        Part first = transaction.getParts(0);
-        for (int i = 0; i < 4; i++) {
-            Operation probe = recorder.ask(submit(Transaction.newBuilder()
-                            .setId(transaction.getId() + "-probe-" + round + "-" + i)
-                            .setTimeout(duration(Duration.ofMillis(200)))
-                            .addParts(part(first.getCollection()).addAllChecks(first.getChecksList()))
-                            .build())
-                    .setDeadlineMillis(600));
-            if (isFinal(probe)) {
-                return !committed(probe);
-            }
-        }
-        return false;
     }
 
     private void removeAndWatch(int coordinator) {
@@ -222,11 +96,11 @@ final class CoordinatorCrash {
                 watchers.start(() -> watch(id, survivors, first));
             }
             if (variant == Variant.SUCCESSOR_DIES) {
-                var _ = run.await(() -> outcomes.size() >= STAGED / 4);
-                nodes.kill(List.of(leaderOtherThan(coordinator)));
+                var _ = run.await(() -> outcomes.size() >= stranded.size() / 4);
+                nodes.kill(List.of(run.awaitLeader(SHARD, coordinator)));
                 int left = stranded.size() - outcomes.size();
                 run.count("stranded_again", left);
-                findings.require(left >= STAGED / 4, "the successor died with only %s left", left);
+                findings.require(left >= stranded.size() / 4, "the successor died with only %s left", left);
                 nodes.inject(SHARD, "end of the stall", Map.of());
             }
         }
@@ -274,13 +148,5 @@ final class CoordinatorCrash {
         long millis = Duration.ofNanos(lastNanos - goneNanos).toMillis();
         run.count("stranded_until_last_outcome_ms", millis);
         run.note(outcomes.size() + " of " + stranded.size() + " had an outcome after " + millis + " ms");
-    }
-
-    private int leaderOtherThan(int node) {
-        Supplier<Optional<Integer>> leader = () -> run.watch().leaderOf(SHARD).filter(found -> found != node);
-        var _ = run.await(() -> leader.get().isPresent());
-        return leader.get()
-                .orElseThrow(() -> new IllegalStateException(
-                        SHARD + " has no leader: " + run.watch().describe()));
     }
 }

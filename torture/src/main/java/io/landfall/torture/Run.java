@@ -92,6 +92,18 @@ final class Run implements AutoCloseable {
         return Poll.until(plan.patience(), condition);
     }
 
+    /// Waits until a node other than `except` leads the group.
+    int awaitLeader(String group, int except) {
+        var found = new ArrayList<Integer>();
+        if (!await(() -> watch.leaderOf(group)
+                .filter(node -> node != except)
+                .map(found::add)
+                .isPresent())) {
+            throw new ClusterException(group + " has no leader: " + watch.describe());
+        }
+        return found.getFirst();
+    }
+
     void note(String text) {
         long nanos = recorder.nowNanos();
         recorder.history().note(nanos, text);
