@@ -111,7 +111,7 @@ final class NetworkFaults {
     }
 
     private List<Integer> some(int most) {
-        return nodes.shuffled(random).subList(0, random.nextInt(most) + 1);
+        return nodes.shuffled(random).stream().limit(random.nextInt(most) + 1L).toList();
     }
 
     private static Map<Integer, Faults> links(

@@ -15,6 +15,7 @@ public enum Scenario {
     CRASHES,
     /// Spoiled files, together with the network's faults.
     DAMAGED_DISKS,
+    /// Nodes that die for good, together with the network's faults.
     REPLACEMENTS,
     COORDINATOR_CRASH,
     SUCCESSOR_DIES,
@@ -45,7 +46,7 @@ public enum Scenario {
             case MIXED -> deal(run, random -> new ProcessFaults(run, nodes, random).all(), network);
             case CRASHES -> deal(run, random -> new ProcessFaults(run, nodes, random).crashes());
             case DAMAGED_DISKS -> deal(run, random -> new DiskDamage(run, nodes, random).all(), network);
-            case REPLACEMENTS -> deal(run, random -> new Replacements(run, nodes, random).all());
+            case REPLACEMENTS -> deal(run, random -> new Replacements(run, nodes, random).all(), network);
             case COORDINATOR_CRASH -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.KILLED).play();
             case SUCCESSOR_DIES -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.SUCCESSOR_DIES).play();
             case COORDINATOR_PAUSED -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.PAUSED).play();
