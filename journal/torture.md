@@ -15,7 +15,7 @@
 ## Can it fail?
 
 47 doctored histories each break the promise that they should. On real nodes, all five disks were rolled back by a few
-seconds under `torture --cluster`, which is more than Landfall can survive: 10 of the 14 verdicts broke.
+seconds under `torture --cluster`, which is more than Landfall can survive: 11 of the 14 verdicts broke.
 
 ## Runs
 
@@ -53,7 +53,7 @@ a slow machine cannot make a rightful partial. `crashes` covers the default hold
 
 ## What we guessed wrong
 
-Four runs failed at first. Each time the test was wrong, and was changed as follows.
+Early runs failed, for four reasons. Each time the test was wrong, and was changed as follows.
 
 1. **Page tokens.** The checker took a token to mean "after the last key". Landfall's means "from the next key", which
    the API allows. Now a page may begin anywhere between the two, and must leave out no key that the page before knew of.
