@@ -131,3 +131,20 @@ Each was found by a test, a fuzzer, a model or a simulation.
   And the entry that records this was skipped if any other entry had followed the change, even before it committed.
 - **Fix:** a voter that has left is listed until the member's own disk records that, and the leader appends until its does.
 - **Test:** `landfall simulate`, 1 seed in 26,000.
+
+## A founder that started late was taken for one that had forgotten
+
+- **Symptom:** a collection made just before a dead node was replaced never got a leader.
+- **Cause:** a founder crashed before it had logged the group, and next saw it with its new members. Any group that had
+  moved started unconfirmed, and with one damaged disk beside the dead node, too few members were left.
+- **Fix:** on a vouched disk a founder with no record of a group never took part in it, so it starts as new.
+- **Test:** `landfall simulate`, 1 seed in 100,000.
+
+## The checker blamed the wrong one of two contents for an ID
+
+- **Symptom:** a false alarm that a partial gave back other actions than were submitted.
+- **Cause:** two contents raced for one ID, neither submit heard a final answer, and they differed only in the part that
+  did not land. The checker took the first as the owner; the second had won.
+- **Fix:** when nothing else tells them apart, the owner is the one whose actions were given back. They must still be
+  exactly those of a content that was submitted and never rejected.
+- **Test:** `landfall simulate`, 1 seed in 3,000.

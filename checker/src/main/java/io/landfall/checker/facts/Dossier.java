@@ -56,7 +56,8 @@ public final class Dossier {
                                 (Operation submit) -> isFinal(submit.heard().getOutcome()))
                         .thenComparing(submit -> namesTheReportedCollections(content(submit)))
                         .thenComparing(submit -> fitsCommitOrders.test(content(submit)))
-                        .thenComparing(submit -> !wasRejected(content(submit))))
+                        .thenComparing(submit -> !wasRejected(content(submit)))
+                        .thenComparing(submit -> hasTheActionsGivenBack(content(submit))))
                 .map(Dossier::content)
                 .orElse(List.of());
         submits = all.stream().filter(submit -> content(submit).equals(parts)).toList();
@@ -127,6 +128,13 @@ public final class Dossier {
                 .equals(outcome().getPartsList().stream()
                         .map(PartOutcome::getCollection)
                         .toList());
+    }
+
+    /// Two contents that differ only in a part that did not land leave the same trace, except in a partial outcome.
+    private boolean hasTheActionsGivenBack(List<Part> content) {
+        return content.stream()
+                .allMatch(part -> outcomeOf(part).getActionsCount() == 0
+                        || outcomeOf(part).getActionsList().equals(part.getActionsList()));
     }
 
     private boolean wasRejected(List<Part> content) {

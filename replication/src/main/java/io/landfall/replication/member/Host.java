@@ -103,10 +103,10 @@ public final class Host {
         } else if (placement.members().contains(self())
                 || (!vouched && placement.founders().contains(self()))) {
             // A founder that may have forgotten the group needs a record even if it has left, lest it come back as new.
-            // A group that has moved is not new, whatever this node remembers.
+            // So a founder with no record on a vouched disk never took part, even if the group has moved since.
             boolean isNew = vouched
                     && !halfForgotten.contains(group)
-                    && Set.copyOf(placement.members()).equals(Set.copyOf(placement.founders()));
+                    && placement.founders().contains(self());
             Standing blank = Standing.blank(placement.founders());
             Standing standing = isNew ? blank.confirmed(self(), 0, LogEnd.EMPTY) : blank;
             add(group, new MemberLog(group, writer, standing), placement).start(List.of());
