@@ -16,5 +16,6 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [Checking a benchmark](benchmark-check.md) | How every answer of a load run is verified |
 | [The launcher and the local cluster](local-cluster.md) | When to build, whose pid, and tests on real processes |
 | [The checker and the torture](torture.md) | Judging what clients were told, and the figures of the fault runs |
+| [On separate machines](separate-machines.md) | Power loss, partitions, and the cost of three regions 80 ms apart |
 | [Bugs](bugs.md) | What fault tests, models and simulations found: symptom, cause, fix and test |
 | [Hosting the Raft groups](groups.md) | Catching up from the shared log, elections, and the fault simulation |
