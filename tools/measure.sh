@@ -3,7 +3,7 @@
 #
 #   tools/measure.sh --rate 30000 --seconds 330 --warmup 30
 #
-# BASE_PORT picks the ports, and TMPDIR the disk. KILL_AT=S kills the node that leads the hottest collection S seconds
+# NODE_FLAGS go to every node. BASE_PORT picks the ports, and TMPDIR the disk. KILL_AT=S kills the node that leads the hottest collection S seconds
 # into the load, and starts it again DOWN_FOR seconds later (default 20).
 set -euo pipefail
 landfall=$(dirname "$0")/../landfall
@@ -33,10 +33,12 @@ kill_hottest_leader() {
 }
 
 trap clean_up EXIT
-"$landfall" cluster up --dir "$dir" --base-port "$port" >/dev/null
+"$landfall" cluster up --dir "$dir" --base-port "$port" ${NODE_FLAGS:+-- $NODE_FLAGS} >/dev/null
 cluster=$(status '' 's["cluster"]')
 if [[ -n ${KILL_AT:-} ]]; then kill_hottest_leader & fi
 "$landfall" bench --cluster "$nodes" "$@"
 wait
+status '' '"On node 0, a round took %d us, a read %d us and a submit %d us." % tuple(
+  int(s["counters"].get(k + "_micros", 0)) / max(1, int(s["counters"].get(k, 0))) for k in ("round", "read", "submit"))'
 peak=$(for pid in $(pids); do awk '/VmHWM/ {print int($2 / 1024)}' "/proc/$pid/status"; done | sort -n | tail -1)
 echo "The largest node's memory peaked at $peak MiB, and the five folders hold $(du -sm "$dir" | cut -f1) MiB."

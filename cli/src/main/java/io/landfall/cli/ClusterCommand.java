@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,10 +56,14 @@ final class ClusterCommand {
         @Option(names = "--test-faults", description = "Lets anyone inject faults. For tests only.")
         boolean testFaults;
 
+        @Parameters(paramLabel = "OPTION", description = "After --: options for each `landfall node` of a new cluster.")
+        List<String> nodeOptions = new ArrayList<>();
+
         Settings forNewCluster() {
             return Settings.of(nodes == null ? DEFAULT_NODES : nodes, basePort == null ? DEFAULT_BASE_PORT : basePort)
                     .withLedgerShards(ledgerShards)
-                    .withTestFaults(testFaults);
+                    .withTestFaults(testFaults)
+                    .withNodeOptions(nodeOptions.toArray(String[]::new));
         }
 
         Settings forRestartOf(Settings old, Path dir) {

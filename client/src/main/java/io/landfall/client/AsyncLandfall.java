@@ -94,8 +94,9 @@ public final class AsyncLandfall {
     }
 
     CompletableFuture<Outcome> start(String name, Consumer<Attempts> function) {
-        Attempts attempts = new Attempts(cluster, settings, name, deadline(), function);
-        attempts.start();
+        long deadline = deadline();
+        Attempts attempts = new Attempts(cluster, settings, name, deadline, function);
+        cluster.window().enter(attempts, deadline);
         return attempts.result;
     }
 

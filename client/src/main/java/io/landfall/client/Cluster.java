@@ -24,6 +24,7 @@ final class Cluster implements AutoCloseable {
     private final EventLoopGroup loops;
     private final List<Link> links = new ArrayList<>();
     private final NodeChooser chooser = new NodeChooser(links);
+    private final Window window = new Window(this);
     private final AtomicInteger openCalls = new AtomicInteger();
     private volatile boolean closed;
 
@@ -89,6 +90,18 @@ final class Cluster implements AutoCloseable {
         } catch (RejectedExecutionException stopped) {
             task.run();
         }
+    }
+
+    Window window() {
+        return window;
+    }
+
+    NodeChooser chooser() {
+        return chooser;
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     void finished() {

@@ -65,6 +65,9 @@ final class Exchange {
     }
 
     void onAnswer(Answer answer, Link from) {
+        if (answer.hasRoute()) {
+            cluster.chooser().learn(call, answer.getRoute());
+        }
         if (answer.hasFailure()) {
             onFailure(answer.getFailure(), from);
         } else if (untilFinal && answer.getOutcome().getOutcome() == io.landfall.api.Outcome.Kind.PENDING) {
@@ -82,6 +85,7 @@ final class Exchange {
             case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED, ABORTED, INTERNAL, UNKNOWN ->
                 onNoAnswer(from, failure.getMessage());
             case RESOURCE_EXHAUSTED -> {
+                cluster.window().overloaded();
                 if (cluster.waitsOutOverload() || mayHaveArrived) {
                     lastProblem = failure.getMessage();
                     retry(from, TimeUnit.MILLISECONDS.toNanos(failure.getRetryAfterMillis()) + pause());

@@ -59,7 +59,7 @@ final class Link implements Session.Listener {
 
     // Written by the loop alone.
     private volatile boolean up;
-    private volatile int openCalls;
+    private volatile int node = -1;
     private volatile int silentTicks;
     private volatile String problem;
 
@@ -99,7 +99,6 @@ final class Link implements Session.Listener {
         while (up && session != null && session.isReady() && !unsent.isEmpty()) {
             lastMessageAt = now;
             Calls message = nextMessage(now);
-            openCalls = unanswered.size();
             session.send(message);
         }
         if (!up) {
@@ -146,10 +145,10 @@ final class Link implements Session.Listener {
             } else if (answer.getTag() == 0) {
                 // A node that is starting or stopping says so, even to a ping.
                 up = answer.getFailure().getCode() != Status.Code.UNAVAILABLE.value();
+                node = answer.hasRoute() ? answer.getRoute().getNode() : -1;
                 problem = address + ": " + answer.getFailure().getMessage();
             }
         }
-        openCalls = unanswered.size();
     }
 
     @Override
@@ -161,7 +160,6 @@ final class Link implements Session.Listener {
         up = false;
         problem = address + ": " + why;
         silentTicks = 0;
-        openCalls = 0;
         List<Exchange> stranded = new ArrayList<>(unanswered.values());
         unanswered.clear();
         stranded.forEach(exchange -> exchange.onNoAnswer(this, why));
@@ -200,7 +198,6 @@ final class Link implements Session.Listener {
                 exchange.onNoAnswer(this, "did not answer");
             }
         }
-        openCalls = unanswered.size();
         for (Exchange oldest; (oldest = unsent.peek()) != null && oldest.isExpired(now); ) {
             unsent.remove().expire();
         }
@@ -235,8 +232,9 @@ final class Link implements Session.Listener {
         return up && silentTicks <= 2 * TICKS_BEFORE_PING;
     }
 
-    int openCalls() {
-        return openCalls;
+    /** The node's ID, or -1 until it has answered a ping. */
+    int node() {
+        return node;
     }
 
     /** Why it is not up. */

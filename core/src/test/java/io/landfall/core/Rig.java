@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -176,7 +177,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     public void doubt(int toGroup) {}
 
     @Override
-    public void mark(Mark mark) {}
+    public void mark(Mark mark, long amount) {}
 
     @Override
     public void write(Consumer<Writer> writes, Runnable written) {
@@ -220,7 +221,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
         table(table).remove(new Bytes(key));
     }
 
-    private TreeMap<Bytes, byte[]> table(Table table) {
+    private NavigableMap<Bytes, byte[]> table(Table table) {
         return tables.computeIfAbsent(table, _ -> new TreeMap<>());
     }
 }

@@ -42,15 +42,21 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
         List<String> flags = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-Xms" + heapMiB() / 4 + "m",
+                "-Xms" + heapMiB() / 2 + "m",
+                // Fixed, and large enough that what a booking leaves in memory dies before it would be promoted.
+                "-Xmn" + heapMiB() / 3 + "m",
                 "-Xmx" + heapMiB() + "m",
                 // Sizes the collector's, the compiler's and every library's thread pools.
                 "-XX:ActiveProcessorCount=" + cores(),
-                "-XX:MaxGCPauseMillis=20",
+                "-XX:+UseTransparentHugePages",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 // The JVM's statistics file is on disk, where an fsync of the log could stall a safepoint.
                 "-XX:+PerfDisableSharedMem"));
+        if (cores() >= 4) {
+            // First touching memory can take a virtual machine milliseconds, which a collection would add to its pause.
+            flags.add("-XX:+AlwaysPreTouch");
+        }
         if (machineCores < jvms) {
             // With less than a core each, the optimising compilers would starve the nodes.
             flags.add("-XX:TieredStopAtLevel=1");

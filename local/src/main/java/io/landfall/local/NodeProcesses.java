@@ -65,6 +65,7 @@ final class NodeProcesses {
                 .redirectOutput(Redirect.appendTo(log))
                 .redirectErrorStream(true);
         builder.environment().put("CLASSPATH", classPath());
+        builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
         try {
             Files.writeString(log.toPath(), STARTED + Instant.now() + "\n", CREATE, APPEND);
             Process child = builder.start();

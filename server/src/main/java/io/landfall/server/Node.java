@@ -13,6 +13,7 @@ import io.landfall.server.gateway.CatalogCache;
 import io.landfall.server.gateway.Gateway;
 import io.landfall.server.gateway.Requests;
 import io.landfall.server.member.Members;
+import io.landfall.server.post.Marks;
 import io.landfall.server.post.Post;
 import io.landfall.server.post.Routes;
 import io.landfall.server.post.Stalls;
@@ -32,8 +33,9 @@ public final class Node implements Front {
         CatalogCache catalog = new CatalogCache(identity, platform);
         Routes routes = new Routes(catalog::get);
         stalls = new Stalls(catalog::get);
+        Marks marks = new Marks();
         List<Post> posts = platform.loops().stream()
-                .map(loop -> new Post(identity.node(), loop, platform.network(), routes, stalls))
+                .map(loop -> new Post(identity.node(), loop, platform.network(), routes, stalls, marks))
                 .toList();
         Members members = new Members(posts, platform.store(), settings.protocol(), catalog.founded());
         List<Gateway> gateways = posts.stream()
@@ -52,7 +54,7 @@ public final class Node implements Front {
         catalog.start(groups, gateways.getFirst());
         routes.whenGroupIsUnknown(catalog::refreshSoon);
         calls = new Calls(gateways, catalog, new Requests(settings, platform.wallMicros()));
-        report = new StatusReport(identity, catalog::get, groups, members);
+        report = new StatusReport(identity, catalog::get, groups, members, marks);
     }
 
     /// Replays the log and starts every member that it holds. Waits for no loop.

@@ -6,6 +6,7 @@ import io.landfall.api.NodeStatus;
 import io.landfall.core.directory.Catalog;
 import io.landfall.replication.Groups;
 import io.landfall.server.member.Members;
+import io.landfall.server.post.Marks;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,8 +19,10 @@ final class StatusReport {
     private final Supplier<Catalog> catalog;
     private final Groups groups;
     private final Members members;
+    private final Marks marks;
 
-    StatusReport(Identity identity, Supplier<Catalog> catalog, Groups groups, Members members) {
+    StatusReport(Identity identity, Supplier<Catalog> catalog, Groups groups, Members members, Marks marks) {
+        this.marks = marks;
         this.identity = identity;
         this.catalog = catalog;
         this.groups = groups;
@@ -33,7 +36,7 @@ final class StatusReport {
                     .setOpenTransactions(open.transactions())
                     .setOpenParts(open.parts())
                     .putAllCounters(groups.counters())
-                    .putAllCounters(members.counters());
+                    .putAllCounters(marks.counts());
             describeGroups(status, known, held);
             if (withGroups) {
                 held.forEach(group -> status.addGroups(describe(group, known)));

@@ -2,7 +2,10 @@ package io.landfall.storage;
 
 import io.landfall.storage.Store.Table;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.WriteBatch;
 
 /// Builds a RocksDB write batch in Java, so that it crosses into native code once rather than once a row.
@@ -16,10 +19,14 @@ final class Batch implements Store.Writer {
     private static final byte DELETE = 4;
     private static final byte PUT = 5;
 
+    /// @param value null for a deletion
+    private record Row(byte[] key, byte @Nullable [] value) {}
+
     private final Database database;
     private final Prefix prefix;
     private ByteBuffer bytes;
     private int count;
+    private final List<Row> keys = new ArrayList<>();
 
     /// @param scratch used until it is outgrown
     Batch(Database database, Prefix prefix, byte[] scratch) {
@@ -30,17 +37,43 @@ final class Batch implements Store.Writer {
 
     @Override
     public void put(Table table, byte[] key, byte[] value) {
-        startRow(PUT, table, key, value.length);
-        putVarint(value.length);
-        bytes.put(value);
+        add(table, new Row(key, value));
     }
 
     @Override
     public void delete(Table table, byte[] key) {
-        startRow(DELETE, table, key, 0);
+        add(table, new Row(key, null));
+    }
+
+    private void add(Table table, Row row) {
+        if (table == Table.KEYS) {
+            keys.add(row);
+        } else {
+            encode(table, row);
+        }
+    }
+
+    private void encode(Table table, Row row) {
+        byte[] value = row.value;
+        startRow(value == null ? DELETE : PUT, table, row.key, value == null ? 0 : value.length);
+        if (value != null) {
+            putVarint(value.length);
+            bytes.put(value);
+        }
+    }
+
+    /// Keys in order are inserted beside one another, which misses the cache far less. The last write of each wins.
+    private void encodeKeys() {
+        keys.sort((a, b) -> Arrays.compareUnsigned(a.key, b.key));
+        for (int i = 0; i < keys.size(); i++) {
+            if (i + 1 == keys.size() || !Arrays.equals(keys.get(i).key, keys.get(i + 1).key)) {
+                encode(Table.KEYS, keys.get(i));
+            }
+        }
     }
 
     void write() {
+        encodeKeys();
         if (bytes.position() == HEADER_BYTES) {
             return;
         }

@@ -22,6 +22,7 @@ import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Holder;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -46,7 +47,8 @@ final class Database implements AutoCloseable {
     private final Path folder;
     private volatile Consumer<StoreFailure> stop = _ -> {};
     private final Tuning tuning = new Tuning();
-    private final WriteOptions unlogged = tuning.own(new WriteOptions()).setDisableWAL(true);
+    private final WriteOptions unlogged =
+            tuning.own(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
     private final FlushOptions waiting =
             tuning.own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
     /// The store's own rows, and then each table's.
@@ -128,6 +130,18 @@ final class Database implements AutoCloseable {
                 found.add(open.keyMayExist(family(table), key, null) ? open.get(family(table), key) : null);
             }
             return found;
+        });
+    }
+
+    Store.Glimpse glimpse(Table table, byte[] key) {
+        return call(open -> {
+            Holder<byte[]> row = new Holder<>();
+            if (!open.keyMayExist(family(table), key, row)) {
+                return Store.Glimpse.ABSENT;
+            }
+            // RocksDB has been known to give an empty value for one that it could not reach.
+            boolean known = row.getValue() != null && row.getValue().length > 0;
+            return known ? new Store.Glimpse(true, row.getValue()) : Store.Glimpse.UNKNOWN;
         });
     }
 

@@ -90,6 +90,13 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public Glimpse glimpse(int group, byte[] key) {
+        Generations.Live live = generations.live();
+        Glimpse found = database.glimpse(Table.KEYS, live.of(group).before(key));
+        return generations.isCurrent(live) ? found : Glimpse.UNKNOWN;
+    }
+
+    @Override
     public CompletableFuture<List<byte @Nullable []>> lookUp(List<Lookup> wanted) {
         return supply(lookups, () -> {
             while (true) {

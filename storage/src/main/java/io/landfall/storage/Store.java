@@ -39,6 +39,18 @@ public interface Store extends AutoCloseable {
     /// One row of [Table#KEYS].
     record Lookup(int group, byte[] key) {}
 
+    /// What memory alone says of a row.
+    ///
+    /// @param row null if it is absent or not known
+    record Glimpse(boolean known, byte @Nullable [] row) {
+        public static final Glimpse ABSENT = new Glimpse(true, null);
+        public static final Glimpse UNKNOWN = new Glimpse(false, null);
+    }
+
+    /// Looks for a row of [Table#KEYS] on the caller's thread, without touching the disk. Sees every write that has
+    /// finished.
+    Glimpse glimpse(int group, byte[] key);
+
     /// Applies the writes atomically, after the group's earlier ones.
     CompletableFuture<Void> write(int group, Consumer<Writer> writes);
 

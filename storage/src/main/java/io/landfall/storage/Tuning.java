@@ -17,6 +17,7 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
 
 /// RocksDB's options, and the native objects behind them. `journal/storage.md` has the measurements.
 ///
@@ -25,6 +26,7 @@ final class Tuning implements AutoCloseable {
     private static final long MIB = 1 << 20;
     private static final long CACHE_BYTES = 448 * MIB;
     private static final long LARGE_BUFFER_BYTES = 128 * MIB;
+    private static final long BACKGROUND_BYTES_PER_SECOND = 96 * MIB;
     private static final long SMALL_BUFFER_BYTES = 32 * MIB;
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
@@ -43,6 +45,8 @@ final class Tuning implements AutoCloseable {
                 // Keeps little in the disk's queue, since the Raft log's fsync waits behind it.
                 .setBytesPerSync(MIB)
                 .setStrictBytesPerSync(true)
+                // Flushing at the disk's full speed took p99 from 45 ms to over 100.
+                .setRateLimiter(own(new RateLimiter(BACKGROUND_BYTES_PER_SECOND, 10_000)))
                 .setAllowFAllocate(false)
                 .setEnableWriteThreadAdaptiveYield(false)
                 .setAvoidUnnecessaryBlockingIO(true)
@@ -77,12 +81,13 @@ final class Tuning implements AutoCloseable {
                         .setSizeRatio(20)
                         .setMinMergeWidth(4)
                         .setMaxSizeAmplificationPercent(400))
-                .setLevel0FileNumCompactionTrigger(12)
+                .setLevel0FileNumCompactionTrigger(8)
                 .setTargetFileSizeBase(256 * MIB)
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtablePrefixBloomSizeRatio(0.02)
-                .setTableFormatConfig(
-                        blocks().setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true));
+                .setTableFormatConfig(blocks().setFilterPolicy(own(new BloomFilter(10)))
+                        .setPartitionFilters(true)
+                        .setMetadataBlockSize(64 << 10));
     }
 
     /// Values go to blob files once, and compaction moves only their keys.
@@ -90,6 +95,8 @@ final class Tuning implements AutoCloseable {
         return family(LARGE_BUFFER_BYTES)
                 .setEnableBlobFiles(true)
                 .setMinBlobSize(256)
+                // Keys and IDs repeat within a row.
+                .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setLevel0FileNumCompactionTrigger(8)
                 .setTableFormatConfig(blocks());
     }

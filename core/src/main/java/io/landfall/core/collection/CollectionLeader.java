@@ -227,6 +227,6 @@ final class CollectionLeader implements Leader {
 
     @Override
     public int open() {
-        return (int) parts.live().stream().filter(part -> !part.isNew()).count();
+        return parts.open();
     }
 }

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 /// copies its bytes; they are taken apart into keys when they are saved, off the group's thread.
 final class History {
     private static final Bytes REVISION_ROW = Bytes.of("revision");
-    private static final int FULL_ROW_BYTES = 32 << 10;
+    private static final int FULL_ROW_BYTES = 16 << 10;
 
     private record Row(long lastRevision, byte[] commits) {}
 
@@ -72,7 +72,7 @@ final class History {
         rows.scan(Rows.Table.HISTORY, key(request.after() + 1), (_, commits) -> {
             for (Decoder in = new Decoder(commits); in.hasMore() && !budget.isSpent(); ) {
                 int start = in.position();
-                Change change = readCommit(in);
+                Change change = readCommit(in.number(), in);
                 if (change.revision() > request.after()) {
                     changes.add(change);
                     budget.spend(in.position() - start);
@@ -81,6 +81,22 @@ final class History {
             return !budget.isSpent();
         });
         return new ToGateway.Changes(revision(rows), changes);
+    }
+
+    /// The commit at a revision that has been saved.
+    static Change change(Rows.View rows, long revision) {
+        List<Change> found = new ArrayList<>(1);
+        rows.scan(Rows.Table.HISTORY, key(revision), (_, commits) -> {
+            Decoder in = new Decoder(commits);
+            while (in.number() != revision) {
+                in.skipArray();
+                in.skipArray();
+                in.skipArray();
+            }
+            found.add(readCommit(revision, in));
+            return false;
+        });
+        return found.getFirst();
     }
 
     private void closeRow() {
@@ -93,12 +109,11 @@ final class History {
     private static void save(Row row, Rows.Writer rows) {
         rows.put(Rows.Table.HISTORY, key(row.lastRevision), row.commits);
         for (Decoder in = new Decoder(row.commits); in.hasMore(); ) {
-            Keys.save(readCommit(in), rows);
+            Keys.save(readCommit(in.number(), in), rows);
         }
     }
 
-    private static Change readCommit(Decoder in) {
-        long revision = in.number();
+    private static Change readCommit(long revision, Decoder in) {
         Bytes transaction = in.bytes();
         Part part = Part.decode(in.array());
         Decoder sums = new Decoder(in.array());

@@ -15,7 +15,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// A collection's present values, one row of [Rows.Table#KEYS] for each key that exists.
+///
+/// These rows are rewritten as the store compacts, and [History] never is. So the row of a large value holds only its
+/// revision, which is all that a check needs, and a read finds the rest in the history.
 final class Keys {
+    private static final int LARGEST_INLINE_BYTES = 48;
+    /// Stands in for a large value. Like it, it is not an integer.
+    private static final Value ELSEWHERE = new Value.Binary(Bytes.EMPTY);
+
     private Keys() {}
 
     static void save(Change change, Rows.Writer rows) {
@@ -24,19 +31,36 @@ final class Keys {
             if (write.value() instanceof Value.Absent) {
                 rows.delete(Rows.Table.KEYS, write.key().array());
             } else {
-                change.cell(write).write(row.clear());
+                if (write.value().size() <= LARGEST_INLINE_BYTES) {
+                    change.cell(write).write(row.clear());
+                } else {
+                    row.clear().number(change.revision());
+                }
                 rows.put(Rows.Table.KEYS, write.key().array(), row.toArray());
             }
         }
     }
 
     static Cell cell(byte @Nullable [] row) {
-        return row == null ? Cell.ABSENT : Cell.read(new Decoder(row));
+        if (row == null) {
+            return Cell.ABSENT;
+        }
+        Decoder in = new Decoder(row);
+        long revision = in.number();
+        return in.hasMore()
+                ? new Cell(revision, in.bytes(), Value.read(in))
+                : new Cell(revision, Bytes.EMPTY, ELSEWHERE);
+    }
+
+    /// Whether the cell lacks its value and its transaction, which [LargeValues] can find.
+    static boolean isElsewhere(Cell cell) {
+        return cell.revision() > 0 && cell.transaction().isEmpty();
     }
 
     static ToGateway.Page scan(Rows.View rows, ToCollection.Scan request) {
         List<Bytes> keys = new ArrayList<>();
         List<Cell> cells = new ArrayList<>();
+        LargeValues large = new LargeValues(rows);
         PageBudget budget = new PageBudget(request.limit());
         Bytes start = request.start().compareTo(request.prefix()) > 0 ? request.start() : request.prefix();
         rows.scan(Rows.Table.KEYS, start.array(), (stored, row) -> {
@@ -48,8 +72,8 @@ final class Keys {
             if (budget.isSpent()) {
                 return false;
             }
-            cells.add(cell(row));
-            budget.spend(stored.length + row.length);
+            cells.add(large.complete(key, cell(row)));
+            budget.spend(stored.length + cells.getLast().size());
             return true;
         });
         Bytes next = keys.size() > cells.size() ? keys.removeLast() : Bytes.EMPTY;

@@ -37,6 +37,7 @@ final class Parts {
     private final Map<Integer, Map<Ticket, Receipt>> receiptsByShard = new HashMap<>();
     private final Watermarks watermarks = new Watermarks();
     private long liveBytes;
+    private int open;
 
     /// Takes over the replica's parts. Their holds start again, since the last leader's clock is not ours.
     Parts(Host host, Rounds rounds, RowCache<Slot> cache, Slot whole, CollectionReplica replica) {
@@ -46,11 +47,12 @@ final class Parts {
         this.whole = whole;
         replica.receipts().watermarks().forEach(watermarks::raise);
         replica.receipts().forEach((ticket, standing) -> receipts(ticket).put(ticket, new Receipt(standing, true)));
-        replica.openParts().forEach((ticket, open) -> {
-            LivePart part = add(ticket, open.header(), open.body());
+        open = replica.openParts().size();
+        replica.openParts().forEach((ticket, logged) -> {
+            LivePart part = add(ticket, logged.header(), logged.body());
             part.inherited = true;
             part.standing = Standing.revoked();
-            if (!open.revoked()) {
+            if (!logged.revoked()) {
                 part.reserve(host.nanoTime());
             }
         });
@@ -58,6 +60,11 @@ final class Parts {
 
     Collection<LivePart> live() {
         return live.values();
+    }
+
+    /// How many are staged or revoked.
+    int open() {
+        return open;
     }
 
     long liveBytes() {
@@ -95,6 +102,7 @@ final class Parts {
 
     void stage(LivePart part) {
         if (part.isNew()) {
+            open++;
             part.header
                     .write(CollectionReplica.Decision.STAGE.of(part.ticket, rounds))
                     .array(part.body);
@@ -171,6 +179,7 @@ final class Parts {
     }
 
     private void finish(LivePart part, Standing standing) {
+        open -= part.isNew() ? 0 : 1;
         part.release();
         part.waiting = false;
         part.standing = standing;

@@ -9,8 +9,10 @@ import io.landfall.core.message.Address;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Cell;
+import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /// Up-to-date reads. Each sees all that the leader has decided, and is answered once that has committed.
 final class Reads {
@@ -80,19 +82,38 @@ final class Reads {
 
     private void answer(Address to, List<Slot> slots) {
         List<Cell> cells = new ArrayList<>(slots.size());
-        long bytes = 0;
+        boolean anyElsewhere = false;
         for (Slot slot : slots) {
             cells.add(slot.cell);
-            bytes += slot.key.array().length
-                    + slot.cell.transaction().array().length
-                    + slot.cell.value().size();
+            anyElsewhere |= Keys.isElsewhere(slot.cell);
             cache.unpin(slot);
         }
-        if (bytes > MAX_ANSWER_BYTES) {
-            String advice = "these keys hold more than " + (MAX_ANSWER_BYTES >> 20) + " MiB; read fewer at a time";
-            rounds.answer(to, new ToGateway.Declined(ToGateway.Declined.Why.INVALID, advice));
+        long revision = whole.cell.revision();
+        if (anyElsewhere) {
+            // Such a cell came from the rows, so the history has its value, and that never changes.
+            List<Bytes> keys = slots.stream().map(slot -> slot.key).toList();
+            rounds.hold(() -> host.rows()
+                    .read(
+                            rows -> {
+                                LargeValues large = new LargeValues(rows);
+                                return withinLimit(revision, cells, i -> large.complete(keys.get(i), cells.get(i)));
+                            },
+                            answer -> host.reply(to, answer)));
         } else {
-            rounds.answer(to, new ToGateway.Cells(whole.cell.revision(), cells));
+            rounds.answer(to, withinLimit(revision, cells, cells::get));
         }
+    }
+
+    private static ToGateway withinLimit(long revision, List<Cell> cells, IntFunction<Cell> complete) {
+        long bytes = 0;
+        for (int i = 0; i < cells.size(); i++) {
+            cells.set(i, complete.apply(i));
+            bytes += cells.get(i).size();
+            if (bytes > MAX_ANSWER_BYTES) {
+                String advice = "these keys hold more than " + (MAX_ANSWER_BYTES >> 20) + " MiB; read fewer at a time";
+                return new ToGateway.Declined(ToGateway.Declined.Why.INVALID, advice);
+            }
+        }
+        return new ToGateway.Cells(revision, cells);
     }
 }

@@ -30,5 +30,9 @@ public interface Host {
     /// Says that the group has not answered for a while, so its leader may be elsewhere.
     void doubt(int group);
 
-    void mark(Mark mark);
+    default void mark(Mark mark) {
+        mark(mark, 1);
+    }
+
+    void mark(Mark mark, long amount);
 }

@@ -11,7 +11,7 @@ import io.landfall.core.message.Message;
 public interface Leader {
     void receive(Address from, Message message);
 
-    /// Called about every [Term#TICK_NANOS] after a message, for as long as it returns true.
+    /// Called now and then after a message, for as long as it returns true.
     boolean tick();
 
     /// The last chance to add decisions to the round that is about to start.

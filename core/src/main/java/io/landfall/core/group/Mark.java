@@ -6,6 +6,16 @@ public enum Mark {
     LOST,
     PARTIAL,
     ROUND,
+    /// Each `_MICROS` is the total time of what the one before it counts.
+    ROUND_MICROS,
+    /// A key that was not in memory.
+    LOOKUP,
+    LOOKUP_MICROS,
+    /// Calls, from reaching a gateway to being answered.
+    READ,
+    READ_MICROS,
+    SUBMIT,
+    SUBMIT_MICROS,
     /// A request found its effect already stored by an earlier leader, which never answered it.
     HIDDEN_PEND,
     HIDDEN_COMMIT,

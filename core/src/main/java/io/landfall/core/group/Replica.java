@@ -21,7 +21,10 @@ public abstract class Replica {
     /// The row of [Rows.Table#STATE] that holds the applied index.
     public static final Bytes APPLIED_ROW = Bytes.of("applied");
 
-    private static final long SAVE_AFTER_NANOS = MILLISECONDS.toNanos(250);
+    /// A leader keeps a row in memory until it is saved. A follower does not, and larger saves cost less for each row.
+    private static final long LEADER_SAVES_AFTER_NANOS = MILLISECONDS.toNanos(250);
+
+    private static final long FOLLOWER_SAVES_AFTER_NANOS = MILLISECONDS.toNanos(2_000);
     private static final int SAVE_AFTER_BYTES = 1 << 20;
 
     protected final Host host;
@@ -32,6 +35,7 @@ public abstract class Replica {
     private long savedEntries;
     private long unsavedBytes;
     private boolean saveScheduled;
+    private boolean leading;
     private boolean closed;
 
     protected Replica(Host host, Rows.View saved) {
@@ -73,7 +77,7 @@ public abstract class Replica {
             save(() -> {});
         } else if (!saveScheduled) {
             saveScheduled = true;
-            host.schedule(SAVE_AFTER_NANOS, () -> {
+            host.schedule(leading ? LEADER_SAVES_AFTER_NANOS : FOLLOWER_SAVES_AFTER_NANOS + spread(), () -> {
                 saveScheduled = false;
                 save(() -> {});
             });
@@ -96,6 +100,15 @@ public abstract class Replica {
     public final void close(Runnable done) {
         closed = true;
         afterSaves(done);
+    }
+
+    final void leading(boolean now) {
+        leading = now;
+    }
+
+    /// Keeps groups that got busy together from saving together.
+    private long spread() {
+        return MILLISECONDS.toNanos(host.group() * 37L % 500);
     }
 
     /// Entries with decisions that this object has applied.

@@ -1,5 +1,7 @@
 package io.landfall.core.group;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.wire.Encoder;
@@ -171,6 +173,7 @@ public final class Rounds {
     }
 
     private void finish(Round round) {
+        host.mark(Mark.ROUND_MICROS, NANOSECONDS.toMicros(host.nanoTime() - lastStartNanos));
         round.held.forEach(Runnable::run);
         inFlight = false;
         if (!startRequested && (demand > 0 || isFull())) {

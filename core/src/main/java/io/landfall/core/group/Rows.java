@@ -32,7 +32,7 @@ public interface Rows {
     /// Atomic, and in order. `writes` runs on another thread, so it must use only what nothing else will change.
     void write(Consumer<Writer> writes, Runnable written);
 
-    /// Finds a row of [Table#KEYS], or null.
+    /// Finds a row of [Table#KEYS], or null. May call back at once.
     void lookUp(Bytes key, Consumer<byte @Nullable []> found);
 
     /// `reader` runs on another thread.

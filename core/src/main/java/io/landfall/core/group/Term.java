@@ -7,9 +7,11 @@ import io.landfall.core.message.Message;
 
 /// Runs a [Leader] for one term: starts it, ticks it while it has work, and silences it at the end.
 public final class Term {
-    public static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+    private static final long TICK_NANOS_PER_ITEM = 10_000;
 
     private final Host host;
+    private final Replica replica;
     private final Rounds rounds;
     private final Leader leader;
     private boolean ticking;
@@ -17,10 +19,17 @@ public final class Term {
     /// The replica must have saved all that it has applied, since the leader looks keys up in its rows.
     public Term(Host host, Replica replica, Log log) {
         this.host = host;
+        this.replica = replica;
+        replica.leading(true);
         rounds = new Rounds(host, replica, log);
         leader = replica.lead(rounds);
         rounds.beforeEach(leader::beforeRound);
         keepTicking();
+    }
+
+    /// The time between passes over open work. It grows with the work, so that a backlog cannot take all the CPU.
+    public static long tickNanos(int items) {
+        return Math.clamp(items * TICK_NANOS_PER_ITEM, TICK_NANOS, 10 * TICK_NANOS);
     }
 
     public void receive(Address from, Message message) {
@@ -37,12 +46,13 @@ public final class Term {
 
     public void end() {
         rounds.end();
+        replica.leading(false);
     }
 
     private void keepTicking() {
         if (!ticking) {
             ticking = true;
-            host.schedule(TICK_NANOS, this::tick);
+            host.schedule(tickNanos(leader.open()), this::tick);
         }
     }
 

@@ -8,6 +8,11 @@ import io.landfall.core.wire.Encoder;
 public record Cell(long revision, Bytes transaction, Value value) {
     public static final Cell ABSENT = new Cell(0, Bytes.EMPTY, Value.absent());
 
+    /// About how many bytes it takes.
+    public int size() {
+        return transaction.array().length + value.size();
+    }
+
     public void write(Encoder out) {
         value.write(out.number(revision).bytes(transaction));
     }

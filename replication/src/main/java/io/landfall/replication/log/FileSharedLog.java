@@ -29,6 +29,7 @@ public final class FileSharedLog implements SharedLog {
     private static final Logger LOG = LoggerFactory.getLogger(FileSharedLog.class);
     private static final int MIN_SEGMENT_BYTES = 32 << 10;
     private static final int MAX_SEGMENT_BYTES = 64 << 20;
+    private static final int SPARE_PIECE_BYTES = 512 << 10;
     private static final int MAX_BATCH_BYTES = 8 << 20;
 
     /// Where the log's slow work runs.
@@ -69,6 +70,8 @@ public final class FileSharedLog implements SharedLog {
     private @Nullable Segment tail;
     private long writtenEnd;
     private long writtenHistory;
+    /// How far into the tail the log must get before the next spare grows again.
+    private long spareBytes;
     private ByteBuffer batch = ByteBuffer.allocate(0);
 
     /// The log of a real node, in a folder of its own that is made if need be.
@@ -143,6 +146,7 @@ public final class FileSharedLog implements SharedLog {
             startSegment();
         }
         Segment segment = Objects.requireNonNull(tail);
+        growSpare(writtenEnd - segment.base());
         List<Written> written = new ArrayList<>(appends.size());
         for (Append append : appends) {
             written.add(new Written(writtenEnd + batch.position(), append.durable));
@@ -157,6 +161,14 @@ public final class FileSharedLog implements SharedLog {
             segment.file().sync();
             run(workers.writer(), () -> report(written));
         });
+    }
+
+    /// The spare starts late, so that a quiet log never pays for one, and grows faster than the log.
+    private void growSpare(long tailBytes) {
+        int piece = Math.clamp(segmentBytes / 4, 1, SPARE_PIECE_BYTES);
+        for (; spareBytes < Math.min(tailBytes, segmentBytes); spareBytes += piece * 3L / 4 + 1) {
+            run(workers.background(), () -> segments.growSpare(piece, segmentBytes));
+        }
     }
 
     private synchronized List<Append> takeBatch() {
@@ -193,6 +205,7 @@ public final class FileSharedLog implements SharedLog {
         tail = segments.add(writtenEnd, salts.nextLong(), writtenHistory);
         writtenEnd += Segment.HEADER_BYTES;
         writtenHistory = tail.historyAtStart();
+        spareBytes = segmentBytes / 8;
     }
 
     private synchronized void publish(Mark mark) {

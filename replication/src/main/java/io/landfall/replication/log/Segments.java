@@ -1,6 +1,7 @@
 package io.landfall.replication.log;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// kept as spares and written over, because syncing a file that does not grow leaves the file system's journal alone.
 final class Segments {
     private static final int MAX_SPARES = 8;
+
     private static final Pattern SEGMENT_NAME = Pattern.compile("[0-3][0-9a-f]{15}\\.log");
     private static final String SPARE = ".spare";
     private static final String DAMAGED = ".damaged";
@@ -24,6 +26,8 @@ final class Segments {
     private final Disk disk;
     private final NavigableMap<Long, Segment> byBase = new ConcurrentSkipListMap<>();
     private final Queue<String> spares = new ConcurrentLinkedQueue<>();
+
+    private int sparesMade;
 
     Segments(Disk disk) {
         this.disk = disk;
@@ -84,6 +88,23 @@ final class Segments {
         disk.syncFolder();
         byBase.put(base, segment);
         return segment;
+    }
+
+    /// Adds a piece to a spare of zeros if there is no spare, so that a young log's syncs are as cheap as an old one's.
+    /// It grows with the log, because written all at once it would hold up the log's own syncs.
+    synchronized void growSpare(int pieceBytes, int segmentBytes) throws IOException {
+        if (!spares.isEmpty()) {
+            return;
+        }
+        String name = "zeros-" + sparesMade + SPARE;
+        try (Disk.File file = disk.open(name)) {
+            file.write(file.size(), ByteBuffer.allocate(pieceBytes));
+            file.sync();
+            if (file.size() >= segmentBytes) {
+                sparesMade++;
+                spares.add(name);
+            }
+        }
     }
 
     /// Removes the segments that begin before `base`, oldest first, so that power loss leaves no gap.

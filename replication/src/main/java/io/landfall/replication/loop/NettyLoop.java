@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /// A [Loop] on one of Netty's threads, which reads sockets between turns.
@@ -17,6 +18,7 @@ public final class NettyLoop implements Loop {
     /// After this long a turn puts off its remaining tasks, so that its messages leave and sockets are read.
     private static final long TURN_NANOS = 2_000_000;
 
+    private static final long BEAT_NANOS = Long.getLong("beat", 400) * 1000;
     private static final int TASKS_PER_CLOCK_READ = 16;
 
     private record Timer(long dueNanos, long sequence, Runnable task) implements Comparable<Timer> {
@@ -46,6 +48,7 @@ public final class NettyLoop implements Loop {
     private @Nullable Future<?> alarm;
 
     private long alarmNanos;
+    private long lastTurnEndNanos = System.nanoTime();
 
     NettyLoop(int index, EventLoop thread) {
         this.index = index;
@@ -121,10 +124,23 @@ public final class NettyLoop implements Loop {
                 runPresent(after);
             } while (!(ready.isEmpty() && after.isEmpty()) && nanoTime() - start < TURN_NANOS);
             runPresent(last);
+            linger(start);
             rest();
         } catch (Throwable failure) {
             throw Halt.because("a task on loop " + index + " failed. This is a bug; restart the node", failure);
         }
+    }
+
+    /// A busy loop sleeps out the rest of its beat, deaf to its sockets. Waking a thread and sending a frame each cost
+    /// far more than a message does, so the next turn should have many.
+    private void linger(long startNanos) {
+        long now = nanoTime();
+        boolean busy = startNanos - lastTurnEndNanos < BEAT_NANOS;
+        long rest = lastTurnEndNanos + BEAT_NANOS - now;
+        if (busy && rest > 0 && ready.isEmpty() && after.isEmpty()) {
+            LockSupport.parkNanos(rest);
+        }
+        lastTurnEndNanos = nanoTime();
     }
 
     private void collect(long now) {

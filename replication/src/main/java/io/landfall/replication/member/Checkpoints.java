@@ -19,17 +19,25 @@ public final class Checkpoints {
     private final Host first;
     private final SharedLog log;
     private long lastStart;
+    private long dueAfterBytes;
 
     public Checkpoints(List<Host> hosts, long lastPosition) {
         this.hosts = hosts;
         first = hosts.getFirst();
         log = first.sharedLog();
         lastStart = lastPosition;
+        dueAfterBytes = nextInterval();
+    }
+
+    /// Every node's log grows at the same pace, and they must not all flush at once.
+    private long nextInterval() {
+        long usual = first.settings().checkpointBytes();
+        return usual * 3 / 4 + first.random().nextLong(usual / 2 + 1);
     }
 
     /// Call once, on the first loop.
     public void watch() {
-        if (log.end() - lastStart >= first.settings().checkpointBytes()) {
+        if (log.end() - lastStart >= dueAfterBytes) {
             new Checkpoint().begin();
         } else {
             first.loop().schedule(first.tickNanos(), this::watch);
@@ -78,6 +86,7 @@ public final class Checkpoints {
                     0, Math.min(keepFrom.get(), log.end() - first.settings().keptLogBytes())));
             first.count(Event.CHECKPOINTS);
             lastStart = start;
+            dueAfterBytes = nextInterval();
             first.loop().schedule(first.tickNanos(), Checkpoints.this::watch);
         }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Host {
     /// Committed entries stay on the heap for this many marks. There is a mark at each heartbeat, and whenever the
     /// loop has applied this part of its share of the heap since the last.
-    private static final int HEAP_MARKS = 8;
+    private static final int HEAP_MARKS = 3;
 
     private static final int MAX_HANDOVERS_AT_ONCE = 8;
 

@@ -10,11 +10,11 @@ import io.landfall.api.ListCollectionsResponse;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.group.Mark;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
-import io.landfall.server.Limits;
 import io.landfall.server.Refusal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,12 +35,14 @@ public final class Calls {
     private final CatalogCache catalog;
     private final Requests requests;
     private final LedgerCalls ledger;
+    private final int shards;
 
     public Calls(List<Gateway> gateways, CatalogCache catalog, Requests requests) {
         this.gateways = gateways;
         this.catalog = catalog;
         this.requests = requests;
         ledger = new LedgerCalls(catalog);
+        shards = catalog.get().ledgerShards();
     }
 
     public void run(List<Call> calls, Consumer<Answer> answers) {
@@ -53,7 +55,9 @@ public final class Calls {
         for (Gateway gateway : gateways) {
             List<Job> jobs = byLoop.get(gateway.loop().index());
             if (!jobs.isEmpty()) {
-                gateway.loop().execute(() -> jobs.forEach(job -> start(job, new Exchange(job.call, answers, gateway))));
+                gateway.loop()
+                        .execute(() ->
+                                jobs.forEach(job -> start(job, new Exchange(job.call, answers, gateway, shards))));
             }
         }
     }
@@ -78,18 +82,30 @@ public final class Calls {
         ToDirectory.Replace replace =
                 new ToDirectory.Replace(request.getDead(), node.getApi(), node.getPeer(), node.getZone());
         gateway.loop().execute(() -> {
-            Exchange exchange = new Exchange(Call.getDefaultInstance(), finish, gateway);
+            Exchange exchange = new Exchange(Call.getDefaultInstance(), finish, gateway, shards);
             changeDirectory(exchange, replace, _ -> exchange.answer(Answer.newBuilder()));
         });
         return done;
     }
 
     private static void start(Job job, Exchange exchange) {
-        if (exchange.gateway.inFlight() >= Limits.CALLS_IN_FLIGHT) {
-            exchange.overloaded("this node has too many calls in flight");
-        } else {
+        if (job.call.getRequestCase() == Call.RequestCase.REQUEST_NOT_SET
+                || exchange.gateway.admits(isBegun(job.call))) {
+            exchange.group = job.plan.group;
             job.plan.steps.accept(exchange);
+        } else {
+            exchange.gateway.post().marks().count(Mark.OVERLOADED, 1);
+            exchange.overloaded("the cluster is overloaded");
         }
+    }
+
+    /// A transaction that states its age has already read, and may hold turns that others wait for.
+    private static boolean isBegun(Call call) {
+        return switch (call.getRequestCase()) {
+            case SUBMIT -> call.getSubmit().getSinceMicros() != 0;
+            case READ -> call.getRead().getTurn().getRelease();
+            default -> true;
+        };
     }
 
     /// @param fresh whether the catalog was fetched for this call, so that what it lacks does not exist
@@ -140,8 +156,7 @@ public final class Calls {
                 create(Names.collectionName(call.getCreateCollection().getName()));
             case LIST_COLLECTIONS ->
                 new Plan(0, exchange -> withFreshCatalog(exchange, fresh -> list(exchange, fresh)));
-            case REQUEST_NOT_SET ->
-                throw Refusal.invalid("the call is empty, or of a kind that this node does not know");
+            case REQUEST_NOT_SET -> new Plan(0, Exchange::ping);
         };
     }
 

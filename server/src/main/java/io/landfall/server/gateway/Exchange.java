@@ -6,10 +6,14 @@ import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Failure;
+import io.landfall.api.Route;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.group.Mark;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToGateway;
 import io.landfall.server.Limits;
 import io.landfall.server.Refusal;
+import io.landfall.server.post.Marks;
 import java.util.function.Consumer;
 
 /// One client's call while it is under way on a gateway's loop: its deadline, and the ways to answer it.
@@ -18,17 +22,24 @@ final class Exchange {
 
     final Call call;
     final Gateway gateway;
+    final long startNanos;
     final long deadlineNanos;
+    /// The group that the call is for, if it is for one.
+    int group = Catalog.DIRECTORY;
+
+    private final int ledgerShards;
     private final Consumer<Answer> answers;
 
-    Exchange(Call call, Consumer<Answer> answers, Gateway gateway) {
+    Exchange(Call call, Consumer<Answer> answers, Gateway gateway, int ledgerShards) {
+        this.ledgerShards = ledgerShards;
         this.call = call;
         this.answers = answers;
         this.gateway = gateway;
         long millis = call.getDeadlineMillis() == 0
                 ? Limits.DEFAULT_DEADLINE.toMillis()
                 : Math.min(Integer.toUnsignedLong(call.getDeadlineMillis()), Limits.DEADLINE.toMillis());
-        deadlineNanos = gateway.loop().nanoTime() + MILLISECONDS.toNanos(millis);
+        startNanos = gateway.loop().nanoTime();
+        deadlineNanos = startNanos + MILLISECONDS.toNanos(millis);
     }
 
     /// Asks a group's leader. Anything but an answer of the expected type fails the call.
@@ -46,7 +57,30 @@ final class Exchange {
         }
     }
 
+    void ping() {
+        Failure empty = Refusal.invalid("the call is empty, or of a kind that this node does not know")
+                .toFailure();
+        answer(Answer.newBuilder()
+                .setFailure(empty)
+                .setRoute(routeTo(gateway.post().self())));
+    }
+
+    private Route routeTo(int node) {
+        return Route.newBuilder().setNode(node).setLedgerShards(ledgerShards).build();
+    }
+
     void answer(Answer.Builder answer) {
+        if (answer.hasRead() || (call.hasSubmit() && answer.hasOutcome())) {
+            Marks marks = gateway.post().marks();
+            marks.count(call.hasRead() ? Mark.READ : Mark.SUBMIT, 1);
+            marks.count(
+                    call.hasRead() ? Mark.READ_MICROS : Mark.SUBMIT_MICROS,
+                    (gateway.loop().nanoTime() - startNanos) / 1000);
+        }
+        int leader = group == Catalog.DIRECTORY ? -1 : gateway.post().routes().target(group);
+        if (leader >= 0 && leader != gateway.post().self()) {
+            answer.setRoute(routeTo(leader));
+        }
         answers.accept(answer.setTag(call.getTag()).build());
     }
 

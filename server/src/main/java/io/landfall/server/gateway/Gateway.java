@@ -3,6 +3,7 @@ package io.landfall.server.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.landfall.core.group.Term;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
@@ -35,7 +36,6 @@ public final class Gateway {
         }
     }
 
-    private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
     private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(700);
     /// Left for a leader's last word to arrive.
     private static final long RETURN_TRIP_NANOS = MILLISECONDS.toNanos(100);
@@ -46,6 +46,7 @@ public final class Gateway {
         final long deadlineNanos;
         long sentNanos;
         int sentRoute;
+        long patienceNanos = ASK_AGAIN_NANOS;
 
         Pending(Errand errand, Address address, long deadlineNanos) {
             this.errand = errand;
@@ -56,6 +57,7 @@ public final class Gateway {
 
     private final Post post;
     private final int inbox;
+    private final Gate gate;
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
     private long nextCall;
     private boolean ticking;
@@ -65,6 +67,7 @@ public final class Gateway {
         this.post = post;
         inbox = post.loop().index() - loops;
         nextCall = firstCall;
+        gate = new Gate(post.loop().nanoTime());
     }
 
     public Post post() {
@@ -75,8 +78,13 @@ public final class Gateway {
         return post.loop();
     }
 
-    public int inFlight() {
-        return pending.size();
+    /// @param begun whether the call goes on with work that is under way
+    boolean admits(boolean begun) {
+        return gate.admits(pending.size(), begun, loop().nanoTime());
+    }
+
+    Gate gate() {
+        return gate;
     }
 
     public void ask(Errand errand, long deadlineNanos) {
@@ -114,7 +122,7 @@ public final class Gateway {
     private void keepTicking() {
         if (!ticking && !pending.isEmpty()) {
             ticking = true;
-            loop().schedule(TICK_NANOS, this::tick);
+            loop().schedule(Term.tickNanos(pending.size()), this::tick);
         }
     }
 
@@ -126,7 +134,9 @@ public final class Gateway {
                 expired.add(call);
             } else if (post.routes().version(call.errand.group()) != call.sentRoute) {
                 send(call, now);
-            } else if (now - call.sentNanos >= ASK_AGAIN_NANOS) {
+            } else if (now - call.sentNanos >= call.patienceNanos) {
+                call.patienceNanos =
+                        post.routes().isFirstHand(call.errand.group()) ? 3 * ASK_AGAIN_NANOS : ASK_AGAIN_NANOS;
                 post.routes().doubt(call.errand.group(), now);
                 send(call, now);
             }

@@ -125,6 +125,9 @@ final class LedgerCalls {
                 exchange.fail(new Refusal(Status.Code.ALREADY_EXISTS, advice)
                         .toFailure().toBuilder().setFirst(outcome).build());
             } else {
+                if (exchange.call.hasSubmit() && verdict.outcome().kind() == Outcome.Kind.COMMITTED) {
+                    exchange.gateway.gate().committed(exchange.gateway.loop().nanoTime() - exchange.startNanos);
+                }
                 exchange.answer(Answer.newBuilder().setOutcome(outcome));
             }
         });

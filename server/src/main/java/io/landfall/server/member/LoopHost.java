@@ -14,15 +14,15 @@ final class LoopHost implements Host {
     private final Post post;
     private final Rows rows;
     private final Settings settings;
-    private final Marks marks;
+
     private final Address address;
 
-    LoopHost(int group, Post post, Rows rows, Settings settings, Marks marks) {
+    LoopHost(int group, Post post, Rows rows, Settings settings) {
         this.group = group;
         this.post = post;
         this.rows = rows;
         this.settings = settings;
-        this.marks = marks;
+
         address = new Address(post.self(), group, 0);
     }
 
@@ -77,7 +77,7 @@ final class LoopHost implements Host {
     }
 
     @Override
-    public void mark(Mark mark) {
-        marks.count(mark);
+    public void mark(Mark mark, long amount) {
+        post.marks().count(mark, amount);
     }
 }

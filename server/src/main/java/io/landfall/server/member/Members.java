@@ -28,14 +28,15 @@ public final class Members implements StateMachine.Factory {
     private final Store store;
     private final Settings settings;
     private final Catalog founded;
-    private final Marks marks = new Marks();
+
     private final Map<Integer, Member> byGroup = new ConcurrentHashMap<>();
 
     /// @param posts one for each loop
     public Members(List<Post> posts, Store store, Settings settings, Catalog founded) {
         this.posts = posts;
-        this.lookups =
-                posts.stream().map(post -> new Lookups(post.loop(), store)).toList();
+        this.lookups = posts.stream()
+                .map(post -> new Lookups(post.loop(), store, post.marks()))
+                .toList();
         this.store = store;
         this.settings = settings;
         this.founded = founded;
@@ -46,7 +47,7 @@ public final class Members implements StateMachine.Factory {
         int loop = group % posts.size();
         Post post = posts.get(loop);
         StoredRows rows = new StoredRows(group, post.loop(), store, lookups.get(loop));
-        Host host = new LoopHost(group, post, rows, settings, marks);
+        Host host = new LoopHost(group, post, rows, settings);
         Member member = new Member(group, post, host, store.readNow(group, view -> load(host, StoredRows.view(view))));
         byGroup.put(group, member);
         return member;
@@ -69,10 +70,6 @@ public final class Members implements StateMachine.Factory {
         } else if (group >= 0) {
             post.redirect(letter, group, -1);
         }
-    }
-
-    public Map<String, Long> counters() {
-        return marks.counts();
     }
 
     public CompletableFuture<Open> open() {

@@ -24,11 +24,13 @@ public final class Post {
     private final Network network;
     private final Routes routes;
     private final Stalls stalls;
+    private final Marks marks;
     private final byte[] incoming = new byte[KEPT_BUFFER_BYTES];
     private final Consumer<ByteBuf> writer = this::writeOutgoing;
     private Encoder outgoing = new Encoder();
 
-    public Post(int self, Loop loop, Network network, Routes routes, Stalls stalls) {
+    public Post(int self, Loop loop, Network network, Routes routes, Stalls stalls, Marks marks) {
+        this.marks = marks;
         this.self = self;
         this.loop = loop;
         this.network = network;
@@ -46,6 +48,10 @@ public final class Post {
 
     public Routes routes() {
         return routes;
+    }
+
+    public Marks marks() {
+        return marks;
     }
 
     public Stalls stalls() {

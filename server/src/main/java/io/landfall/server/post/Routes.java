@@ -20,7 +20,7 @@ public final class Routes {
 
         int lastLeader = -1;
         /// Whether this node's own member follows the target, which is better evidence than any hint.
-        boolean firstHand;
+        volatile boolean firstHand;
 
         int guesses;
         long guessedNanos;
@@ -54,6 +54,11 @@ public final class Routes {
             List<Integer> members = placed.members();
             return members.get(Math.floorMod(members.indexOf(placed.home()) + route.guesses, members.size()));
         }
+    }
+
+    /// Whether this node's own member follows the leader, so that silence is more likely slowness than a wrong guess.
+    public boolean isFirstHand(int group) {
+        return route(group).firstHand;
     }
 
     public int version(int group) {

@@ -26,6 +26,8 @@ final class SimulatedStore implements Store {
     /// When each group's latest write will have been reported.
     private final Map<Integer, Long> busyUntilNanos = new HashMap<>();
 
+    private int glimpses;
+
     SimulatedStore(World world, SimulatedProcess process, Rows rows) {
         this.world = world;
         this.process = process;
@@ -35,6 +37,13 @@ final class SimulatedStore implements Store {
     @Override
     public CompletableFuture<Void> write(int group, Consumer<Writer> writes) {
         return inOrder(group, () -> rows.write(group, writes));
+    }
+
+    @Override
+    public Glimpse glimpse(int group, byte[] key) {
+        return ++glimpses % 3 == 0
+                ? Glimpse.UNKNOWN
+                : new Glimpse(true, rows.group(group).get(Table.KEYS, key));
     }
 
     @Override

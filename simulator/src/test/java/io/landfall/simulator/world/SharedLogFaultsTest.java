@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +129,8 @@ class SharedLogFaultsTest {
         rig.appendDurably(15);
         Machine.Image intact = rig.machine.copyDisk();
         var note = rig.machine.note.read();
+        Map<Long, String> written = Map.copyOf(rig.reported);
+        Map<String, Long> used = usedBytes(rig.machine.disk().list(), rig.log().end());
         for (String name : rig.machine.disk().list()) {
             rig.bootFrom(intact);
             for (long offset = rig.machine.disk().open(name).size() - 1; offset >= -1; offset--) {
@@ -139,11 +142,31 @@ class SharedLogFaultsTest {
                 } else {
                     rig.flip(name, offset);
                 }
+                if (offset >= used.getOrDefault(name, -1L)) {
+                    // Padding and spares hold nothing, so damage there must cost nothing.
+                    assertThat(rig.boot()).as("%s at %d", name, offset).isEqualTo(CURRENT);
+                    assertThat(rig.replayed).isEqualTo(written);
+                    continue;
+                }
                 assertThat(rig.boot()).as("%s at %d", name, offset).isNotEqualTo(CURRENT);
                 assertThat(rig.appended).containsAll(rig.replayed.values());
                 assertThat(rig.restart()).isEqualTo(UNCONFIRMED);
             }
         }
+    }
+
+    /// How much of each segment is log: up to where the next begins.
+    private static Map<String, Long> usedBytes(List<String> files, long logEnd) {
+        Map<String, Long> used = new TreeMap<>();
+        long end = logEnd;
+        for (String name : files.reversed()) {
+            if (name.endsWith(".log")) {
+                long base = HexFormat.fromHexDigitsToLong(name, 0, 16);
+                used.put(name, end - base);
+                end = base;
+            }
+        }
+        return used;
     }
 
     @Test

@@ -1,4 +1,4 @@
-package io.landfall.server.member;
+package io.landfall.server.post;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,20 +10,20 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /// How often each [Mark] has been reached on this node.
-final class Marks {
+public final class Marks {
     private final Map<Mark, LongAdder> counts = new EnumMap<>(Mark.class);
 
-    Marks() {
+    public Marks() {
         for (Mark mark : Mark.values()) {
             counts.put(mark, new LongAdder());
         }
     }
 
-    void count(Mark mark) {
-        requireNonNull(counts.get(mark)).increment();
+    public void count(Mark mark, long amount) {
+        requireNonNull(counts.get(mark)).add(amount);
     }
 
-    Map<String, Long> counts() {
+    public Map<String, Long> counts() {
         Map<String, Long> named = new TreeMap<>();
         counts.forEach((mark, count) -> named.put(mark.name().toLowerCase(Locale.ROOT), count.sum()));
         return named;

@@ -1,0 +1,62 @@
+package io.landfall.server.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.server.Limits;
+import java.util.Arrays;
+
+/// Limits one gateway's calls in flight when the cluster cannot keep up, so that the excess is refused at once instead
+/// of slowing everything until nothing finishes.
+///
+/// The sign of overload is that the typical *committed* transaction is slow. A hot key or a collection without a
+/// majority makes calls pile up too, but leaves the others fast, and so closes nothing.
+final class Gate {
+    private static final long REVIEW_NANOS = MILLISECONDS.toNanos(100);
+    private static final long NEVER_SLOW_NANOS = MILLISECONDS.toNanos(120);
+    private static final int SLOW_FACTOR = 3;
+    /// Enough to keep a loop busy on a local network, so that closing too far costs little.
+    private static final int LEAST_LIMIT = 400;
+    private static final int FEWEST_SAMPLES = 8;
+
+    private final long[] samples = new long[128];
+    private int sampled;
+    private int limit = Limits.CALLS_IN_FLIGHT;
+    /// The lowest typical wait, which is the distance between nodes. It creeps up, in case that grows.
+    private long bestNanos = Long.MAX_VALUE / (2 * SLOW_FACTOR);
+
+    private long reviewedNanos;
+
+    Gate(long nowNanos) {
+        reviewedNanos = nowNanos;
+    }
+
+    /// @param begun whether the call goes on with work that is under way, which comes before new work
+    boolean admits(int inFlight, boolean begun, long nowNanos) {
+        if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
+            reviewedNanos = nowNanos;
+            review(inFlight);
+        }
+        return inFlight < Math.min(begun ? 2 * limit : limit, Limits.CALLS_IN_FLIGHT);
+    }
+
+    void committed(long waitNanos) {
+        samples[sampled++ % samples.length] = waitNanos;
+    }
+
+    private void review(int inFlight) {
+        if (sampled >= FEWEST_SAMPLES && isSlow()) {
+            limit = Math.max(LEAST_LIMIT, Math.min(limit, inFlight) * 7 / 10);
+        } else {
+            limit = Math.min(Limits.CALLS_IN_FLIGHT, limit + limit / 8);
+        }
+        sampled = sampled >= FEWEST_SAMPLES ? 0 : sampled;
+    }
+
+    private boolean isSlow() {
+        int count = Math.min(sampled, samples.length);
+        Arrays.sort(samples, 0, count);
+        long median = samples[count / 2];
+        bestNanos = Math.min(median, bestNanos + bestNanos / 4096);
+        return median > Math.max(NEVER_SLOW_NANOS, SLOW_FACTOR * bestNanos);
+    }
+}
