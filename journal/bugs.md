@@ -122,7 +122,7 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** its ledger shard changed leader before BEGIN was durable. The resend got a new ticket, and found its keys
   reserved by the old ticket's part, which asks the ledger about itself only after a second.
 - **Fix:** a part that is blocked by an earlier ticket of its own name waits, and has the ledger asked at once.
-- **Test:** `landfall simulate`, 1 seed in 10,000.
+- **Test:** `landfall simulate`, 2 seeds in 100,000; `CollectionTest`.
 
 ## A replacement was reported done before a cold start could do without the dead node
 
@@ -130,7 +130,7 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** status showed the latest configuration, but a cold start goes by the last one that a disk shows committed.
   And the entry that records this was skipped if any other entry had followed the change, even before it committed.
 - **Fix:** a voter that has left is listed until the member's own disk records that, and the leader appends until its does.
-- **Test:** `landfall simulate`, 1 seed in 26,000.
+- **Test:** `landfall simulate`, 4 seeds in 100,000.
 
 ## A founder that started late was taken for one that had forgotten
 
