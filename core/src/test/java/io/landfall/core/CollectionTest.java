@@ -160,6 +160,19 @@ class CollectionTest {
     }
 
     @Test
+    void aTurnEndsHoweverOftenItsReaderReads() {
+        var read = new ToCollection.TakeTurn(new ToCollection.Read(List.of(KEY)), Bytes.of("reader"), 0, false);
+        rig.receive(read);
+        pend(1, put(5));
+        assertThat(standing(1)).isEqualTo(Standing.absent());
+        for (int i = 0; i < 25; i++) {
+            rig.pass(100);
+            rig.receive(read);
+        }
+        assertThat(standing(1)).isEqualTo(Standing.staged());
+    }
+
+    @Test
     void anOpenPartOutlivesAWatermarkAndAsksItsLedger() {
         pend(1, put(5));
         rig.receive(new ToCollection.Forget(new Watermark(ticket(9), Set.of())));

@@ -136,6 +136,66 @@ class CoordinatorTest {
                 .noneMatch(watermark -> watermark.covers(TICKET));
     }
 
+    @Test
+    void aSuccessorThatHeardEveryPartWhileItLoadedTheIdStillFinishes() {
+        submit(1, 7);
+        answerBoth(Standing.staged());
+        rig.slowLookUps(100);
+        rig.elect();
+        answerBoth(new Standing.Committed(4));
+        rig.pass(200);
+        assertThat(rig.open()).isZero();
+    }
+
+    @Test
+    void anAnswerToAnEarlierTermDoesNotPassForARenewedHold() {
+        submit(1, 7);
+        rig.elect();
+        long earlier = steps(A).toList().getLast().question();
+        rig.elect();
+        rig.receive(new ToLedger.Stands(TICKET, A, earlier, Standing.staged()));
+        answer(B, Standing.staged());
+        assertThat(verbs(B)).containsOnly(Verb.INQUIRE);
+        answer(A, Standing.staged());
+        assertThat(verbs(B)).endsWith(Verb.COMMIT);
+    }
+
+    /// Each times out at once, so the limit on open transactions is never reached.
+    @Test
+    void aLeaderWhoseRoundsAreStuckShedsNewWork() {
+        rig.majority(false);
+        for (int i = 0; i < 10_000 && rig.answers.isEmpty(); i++) {
+            Header header = new Header(new TransactionId(Bytes.of("n".repeat(200) + i), 1), 7, 1, 10_000);
+            rig.receive(new ToLedger.Submit(header, List.of(A), List.of(new byte[1]), 1, 15_000));
+        }
+        assertThat(rig.answers)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        ToGateway.Declined.class,
+                        declined -> assertThat(declined.why()).isEqualTo(ToGateway.Declined.Why.OVERLOADED));
+    }
+
+    @Test
+    void aLeaderWhoseRoundsAreStuckKeepsOnlySoManyQuestions() {
+        rig.majority(false);
+        for (int i = 0; i < 150_000; i++) {
+            rig.receive(new ToLedger.Lookup(id(1), false, 0));
+        }
+        rig.majority(true);
+        assertThat(rig.answers.size()).isBetween(1, 110_000);
+    }
+
+    @Test
+    void aLossThatIsAskedForAgainNamesAnAttemptThatASuccessorHasYetToFinish() {
+        rig.receive(new ToLedger.Lookup(id(1), true, 0));
+        assertThat(outcome().otherAttempt()).isZero();
+        submit(3, 7);
+        rig.elect();
+        submit(1, 7);
+        assertThat(outcome().reason()).isEqualTo(Reason.RESOLVED);
+        assertThat(outcome().otherAttempt()).isEqualTo(3);
+    }
+
     private static TransactionId id(int attempt) {
         return new TransactionId(Bytes.of("booking"), attempt);
     }

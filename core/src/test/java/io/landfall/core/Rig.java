@@ -49,6 +49,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     private Term leadership;
     private @Nullable Runnable round;
     private boolean hasMajority = true;
+    private long lookUpNanos;
     private int term = 1;
     private long nowNanos;
     private long order;
@@ -79,6 +80,10 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
         hasMajority = present;
         soon(this::finishRound);
         pass(5);
+    }
+
+    void slowLookUps(long millis) {
+        lookUpNanos = MILLISECONDS.toNanos(millis);
     }
 
     /// Loses the round in flight, and starts the next term.
@@ -189,7 +194,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     @Override
     public void lookUp(Bytes key, Consumer<byte @Nullable []> found) {
-        soon(() -> found.accept(get(Table.KEYS, key.array())));
+        schedule(lookUpNanos, () -> found.accept(get(Table.KEYS, key.array())));
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// A ledger shard's leader. It gives each ID at most one ticket and one outcome, and runs a [Run] for every open
 /// ticket, its predecessors' too.
@@ -58,7 +59,9 @@ public final class Coordinator implements Leader {
         Outcome known = entry.outcome();
         Run open = runs.ofName(header.id().name());
         if (known != null) {
-            answerResend(from, known, entry.differsFrom(header), entry.term() < rounds.term());
+            boolean reused = entry.differsFrom(header);
+            answerResend(
+                    from, reused ? known : withOtherAttempt(known, entry, open), reused, entry.term() < rounds.term());
         } else if (open != null && open.header().id().equals(header.id())) {
             join(from, submit, open);
         } else if (open != null || entry.landedAttempt() != 0) {
@@ -116,8 +119,21 @@ public final class Coordinator implements Leader {
         rounds.answer(
                 from,
                 outcome != null
-                        ? new ToGateway.Verdict(outcome, false)
+                        ? new ToGateway.Verdict(
+                                withOtherAttempt(
+                                        outcome, entry, runs.ofName(lookup.id().name())),
+                                false)
                         : new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, ""));
+    }
+
+    /// A loss that is asked for again names the attempt that has gone on since, lest it be taken for the name's end.
+    /// An open one counts, since a predecessor may have answered "committed" before the ledger had it.
+    private static Outcome withOtherAttempt(Outcome known, Entry entry, @Nullable Run open) {
+        if (known.kind() != Outcome.Kind.LOST || known.reason() == Reason.OTHER_ATTEMPT) {
+            return known;
+        }
+        int other = open != null ? open.header().id().attempt() : entry.landedAttempt();
+        return new Outcome(known.kind(), known.reason(), other, known.parts());
     }
 
     /// A ticket of this term or an earlier one that is not open is closed, or can never begin. Once the log says so,

@@ -8,7 +8,8 @@ import java.util.List;
 /// What became of a transaction.
 ///
 /// @param reason why it was lost
-/// @param otherAttempt for [Reason#OTHER_ATTEMPT], the attempt that was open or had landed; else 0
+/// @param otherAttempt for [Reason#OTHER_ATTEMPT], the attempt that was open or had landed. For any other loss it is 0
+///     in the ledger, and in an answer it is the attempt that is open or has landed by now, if any
 public record Outcome(Kind kind, Reason reason, int otherAttempt, List<Share> parts) {
     public enum Kind {
         COMMITTED,
