@@ -28,15 +28,25 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Symptom:** a re-elected coordinator could commit with a revoked part, and make a partial. Found by the same reading.
 - **Cause:** questions were numbered from 1 in every term.
 - **Fix:** the number includes the term.
-- **Test:** `BUG_OLD_ANSWER_COUNTS` in `spec/holds.pml`.
+- **Test:** `CoordinatorTest.anAnswerToAnEarlierTermDoesNotPassForARenewedHold`, and `BUG_OLD_ANSWER_COUNTS` in `spec/holds.pml`.
 
 ## Three more from that reading
 
 - **A transaction pending until the next election.** A successor that heard every part's final answer while it was still
   loading the ID asked nothing, and so never went on. `Run.inquire` now advances at once.
+  Test: `CoordinatorTest.aSuccessorThatHeardEveryPartWhileItLoadedTheIdStillFinishes`.
 - **Unbounded memory while a leader's entries do not commit.** Transactions that timed out made room for new ones.
-  A leader now sheds and drops messages when its rounds are full.
+  A leader now sheds and drops messages when its rounds are full. Tests: `CoordinatorTest.aLeaderWhoseRoundsAreStuck…`.
 - **A turn that never ended.** Each read renewed it. A turn now ends soon after 2 s, however often it reads.
+  Test: `CollectionTest.aTurnEndsHoweverOftenItsReaderReads`.
+
+## `transact` reported a loss for a name that had landed
+
+- **Symptom:** `name` was sold out, a hand-submitted `name~2` committed, and `transact(name)` returned the first loss.
+- **Cause:** the client stopped at the first loss that was not retryable.
+- **Fix:** the ledger names the open or landed attempt beside a loss, and the client follows it.
+- **Test:** `OutcomesTest.transactReportsALandingPastAnyLossAndTheLossStaysTheSame`.
+
 ## Compacting the heap below the trimmed log stopped the node
 
 - **Symptom:** 32 of the first 300 seeds of `landfall simulate` ended in a NullPointerException in `LogIndex.termAt`.
@@ -68,8 +78,6 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Fix:** requests that have waited more than a second are dropped; anyone who still cares has asked again. Another
   seed got there through one slow lookup, so a turn that nobody has asked for in three seconds now ends at once.
 - **Test:** `landfall simulate`, 1 seed in 2,000, and then 1 in 6,000.
-- **Fix:** requests that have waited more than a second are dropped; anyone who still cares has asked again.
-- **Test:** `landfall simulate`, 1 seed in 2,000.
 
 ## A cold start waited for ever for a node that was up
 

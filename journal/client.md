@@ -16,6 +16,11 @@ A lookup alone is not enough, because the dead application's last submit may sti
 not enough, because its answer is the same whether this call or an earlier one shut the attempt out, and the earlier
 one may have gone on. It takes both, so a refusal by the function costs one lookup and one ledger write.
 
+**A loss is not the name's end.** After a sold-out `name` and a hand-submitted `name~2` that committed, `transact`
+returned the loss. Looking further after every refusal would cost a call, and still miss `name~5`. So the ledger names
+the open or landed attempt when it is asked for a loss again. That goes in `Answer.other_attempt`, beside the outcome,
+which must never change.
+
 **A pending submit is sent again, not looked up,** because it may never have reached the ledger.
 
 **An insert that finds its key taken is final only if the function would insert it again.** A function that read

@@ -78,6 +78,10 @@ class CheckerTest {
                 new Lie("true-refusals", "never sold out", s -> s.change("late", "min:0", "min:-1")),
                 new Lie("true-refusals", "nobody resolved it", s -> s.change("ghost", "resolve", "lookup")),
                 new Lie("true-refusals", "the other attempt came later", s -> s.moveAfter("stock", "again")),
+                new Lie(
+                        "true-refusals",
+                        "a stranger named as an attempt",
+                        s -> s.change("again", "{outcome:{", "{otherAttempt:'stock', outcome:{")),
                 new Lie("linearizable", "a stale read", s -> s.moveAfter("resend", "early read")),
                 new Lie("linearizable", "a read of the future", s -> s.moveAfter("create", "early read")),
                 new Lie("linearizable", "commits out of order", s -> s.moveAfter("stock", "rival")),

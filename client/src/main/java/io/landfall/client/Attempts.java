@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: an attempt is submitted only once the one before it is known to be lost, and retryably. So a later
  * call with the same name, which counts from 1 again, walks through the same losses to whichever attempt landed.
+ * An attempt that someone submitted by hand is off that walk, so the ledger names it beside each loss.
  * Steps follow one another and never overlap, though on any thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -54,7 +55,7 @@ final class Attempts {
             throw new IllegalArgumentException("A name must not be empty or contain '~', which numbers its attempts.");
         }
         this.cluster = cluster;
-        this.ledger = new Ledger(cluster);
+        this.ledger = new Ledger(cluster, true);
         this.settings = settings;
         this.name = name;
         this.deadline = deadline;
@@ -137,7 +138,12 @@ final class Attempts {
     private void onRejected(Throwable error, ReadingDraft draft) {
         releaseTurns(draft);
         if (error instanceof LandfallException e && e.code() == Status.Code.ALREADY_EXISTS) {
-            Outcome first = e.first().orElseGet(() -> new Outcome.Pending(id(), List.of(), ""));
+            // A loss that would end the call is asked for again, since only an answer names a later attempt.
+            Outcome first = e.first()
+                    .filter(outcome -> !(outcome instanceof Outcome.Lost loss)
+                            || loss.retryable()
+                            || loss.reason() == Reason.OTHER_ATTEMPT)
+                    .orElseGet(() -> new Outcome.Pending(id(), List.of(), ""));
             whenFinal(first, outcome -> onKnown(outcome, this::start));
         } else {
             result.completeExceptionally(error);

@@ -4,6 +4,8 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Faults;
 import io.landfall.api.NodeStatus;
+import io.landfall.api.Outcome;
+import io.landfall.api.Reason;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.replication.Groups;
 import io.landfall.replication.RaftGroups;
@@ -64,7 +66,19 @@ public final class Node implements Front {
 
     @Override
     public void call(List<Call> batch, Consumer<Answer> answers) {
-        calls.run(batch, answers);
+        calls.run(batch, answer -> answers.accept(withNewsBesideTheOutcome(answer)));
+    }
+
+    /// An outcome never changes, so what the ledger adds about a loss's later attempts is moved out of it.
+    private static Answer withNewsBesideTheOutcome(Answer answer) {
+        Outcome outcome = answer.getOutcome();
+        if (outcome.getOtherAttempt().isEmpty() || outcome.getReason() == Reason.OTHER_ATTEMPT) {
+            return answer;
+        }
+        return answer.toBuilder()
+                .setOutcome(outcome.toBuilder().clearOtherAttempt())
+                .setOtherAttempt(outcome.getOtherAttempt())
+                .build();
     }
 
     @Override

@@ -114,7 +114,7 @@ class OutcomesTest {
 
     @Test
     void ofANamesAttemptsAtMostOneLands() {
-        lose(id, new Draft().expect(capacity, "lane", 7).put(capacity, "lane", 0));
+        lose(id, new Draft().add(capacity, "lane", -2, 0));
         commit(id + "~2", new Draft().add(orders, "count", 1));
 
         Outcome.Lost third = lose(id + "~3", new Draft().add(orders, "count", 1));
@@ -123,6 +123,27 @@ class OutcomesTest {
         assertThat(third.otherAttempt()).isEqualTo(id + "~2");
         assertThat(landfall.transact(id, tx -> tx.add(orders, "count", 1)).id()).isEqualTo(id + "~2");
         assertThat(landfall.read(orders, "count").getInt()).isEqualTo(1);
+    }
+
+    @Test
+    void transactReportsALandingPastAnyLossAndTheLossStaysTheSame() {
+        Draft soldOut = new Draft().add(capacity, "lane", -2, 0);
+        Outcome.Lost lost = lose(id, soldOut);
+        Outcome.Lost stale =
+                lose(id + "s", new Draft().expect(capacity, "lane", 7).put(capacity, "lane", 0));
+        Outcome landed = commit(id + "~5", new Draft().add(orders, "count", 1));
+        Outcome landedPastStale = commit(id + "s~2", new Draft().add(orders, "count", 1));
+
+        assertThat(landfall.transact(id, tx -> tx.add(capacity, "lane", -2, 0))).isEqualTo(landed);
+        assertThat(landfall.transact(id, tx -> tx.add(orders, "count", 1))).isEqualTo(landed);
+        assertThat(landfall.transact(id, tx -> tx.giveUp("sold out"))).isEqualTo(landed);
+        assertThat(landfall.transact(id + "s", tx -> tx.add(orders, "count", 1)))
+                .isEqualTo(landedPastStale);
+
+        assertThat(lose(id, soldOut)).isEqualTo(lost);
+        assertThat(landfall.lookup(id)).contains(lost);
+        assertThat(landfall.lookup(id + "s")).contains(stale);
+        assertThat(landfall.read(orders, "count").getInt()).isEqualTo(2);
     }
 
     @Test

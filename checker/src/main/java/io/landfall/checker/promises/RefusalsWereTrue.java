@@ -12,6 +12,7 @@ import io.landfall.checker.facts.Facts;
 import io.landfall.checker.facts.Rules;
 import java.util.EnumSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 final class RefusalsWereTrue extends Promise {
     private static final Set<Reason> ABOUT_DATA =
@@ -34,6 +35,16 @@ final class RefusalsWereTrue extends Promise {
                             dossier.id(),
                             refusal,
                             part);
+                }
+            }
+            for (Operation call : dossier.calls()) {
+                String named = call.heard().getOtherAttempt();
+                if (!named.isEmpty()) {
+                    findings.require(
+                            wasOpenOrLanded(facts.dossier(named), dossier, call.startNanos(), call.endNanos()),
+                            "%s named %s, which was neither open nor landed",
+                            call,
+                            named);
                 }
             }
             if (outcome.getOutcome() != Outcome.Kind.LOST) {
@@ -68,13 +79,17 @@ final class RefusalsWereTrue extends Promise {
     }
 
     private static boolean otherAttemptStoodInTheWay(Facts facts, Dossier dossier) {
-        Dossier other = facts.dossier(dossier.outcome().getOtherAttempt());
-        if (other == null || other.id().equals(dossier.id()) || !other.name().equals(dossier.name())) {
-            return false;
-        }
         long firstAsked =
                 dossier.calls().stream().mapToLong(Operation::startNanos).min().orElseThrow();
-        boolean alreadyLost = other.outcome().getOutcome() == Outcome.Kind.LOST && other.finalNanos() < firstAsked;
-        return other.submittedNanos() <= dossier.finalNanos() && !alreadyLost;
+        return wasOpenOrLanded(
+                facts.dossier(dossier.outcome().getOtherAttempt()), dossier, firstAsked, dossier.finalNanos());
+    }
+
+    private static boolean wasOpenOrLanded(@Nullable Dossier other, Dossier asked, long fromNanos, long toNanos) {
+        if (other == null || other.id().equals(asked.id()) || !other.name().equals(asked.name())) {
+            return false;
+        }
+        boolean alreadyLost = other.outcome().getOutcome() == Outcome.Kind.LOST && other.finalNanos() < fromNanos;
+        return other.submittedNanos() <= toNanos && !alreadyLost;
     }
 }
