@@ -19,3 +19,7 @@ one way to start, and every test uses it.
 
 **Damage costs the whole disk.** When RocksDB finds corruption, the state and the log are set aside together, and the
 node heals as an empty one. Repairing one group would copy less, but a table file mixes hundreds of them.
+
+**The node restarts itself for that.** At first it exited, and healed only under a supervisor. Nothing in a node can be
+closed, so it calls `execv` on its own command line, which keeps the pid that `cluster.json` and any supervisor know.
+A child process would not. Three restarts in a row are the limit, since each costs the peers a full copy.

@@ -65,7 +65,7 @@ counts as lost, so such a group waits for the operator.
 
 ## Limits
 
-- A state that is corrupt stops its node. It is healed by emptying the data folder, not by itself.
+- A corrupt state costs its node the whole disk, which it then [copies again by itself](api.md).
 - If an operator goes on without a node and entries were really lost, that node's history has forked. It stops when it
   sees the fork, but it must be emptied before it returns.
 - A follower that keeps losing ground stops pinning the log, and so gets one copy after another.

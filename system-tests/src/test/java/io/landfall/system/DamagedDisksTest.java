@@ -72,7 +72,7 @@ class DamagedDisksTest {
     }
 
     @Test
-    void aFlippedBitInStoredRowsStopsTheNodeAndItsNextStartHealsIt() throws IOException {
+    void aFlippedBitInStoredRowsIsHealedWithoutHelp() throws IOException {
         try (Load load = new Load(cluster, 4)) {
             load.awaitMore(500);
             Await.until("bookings are flushed", () -> !tablesWithBookings().isEmpty());
@@ -83,14 +83,13 @@ class DamagedDisksTest {
             }
 
             nodes.launch(VICTIM);
-            Await.until("it finds the damage", () -> latestOutput().contains("is damaged"));
-            if (!latestOutput().contains("Starting with an empty disk")) {
-                Await.until("it stops", () -> !nodes.isRunning(VICTIM));
-            }
-            nodes.start(VICTIM);
+            long pid = nodes.node(VICTIM).pid();
+            Await.until("it sets the damage aside", () -> latestOutput().contains("set-aside"));
 
+            assertThat(latestOutput()).contains("is damaged");
             assertThat(data.resolve("set-aside/state")).isNotEmptyDirectory();
             verifyThatItCounts(load);
+            assertThat(nodes.node(VICTIM).pid()).isEqualTo(pid);
         }
     }
 

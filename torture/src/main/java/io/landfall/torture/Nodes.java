@@ -26,8 +26,6 @@ final class Nodes {
     private final Set<Integer> killed = ConcurrentHashMap.newKeySet();
     private final Set<Integer> dead = ConcurrentHashMap.newKeySet();
     private final Set<Integer> paused = ConcurrentHashMap.newKeySet();
-    /// A node for each harm to its disk that it has not stopped for.
-    private final List<Integer> excuses = new ArrayList<>();
     /// By whoever injected them, so that faults can overlap.
     private final Map<Object, Map<Integer, Faults>> injected = new ConcurrentHashMap<>();
 
@@ -37,7 +35,7 @@ final class Nodes {
     Nodes(Run run, LocalCluster cluster) {
         this.run = run;
         this.cluster = cluster;
-        staysUp = run.promise("stays-up", "No node stops unless it is killed, or finds its disk damaged.");
+        staysUp = run.promise("stays-up", "No node stops unless it is killed.");
     }
 
     static Faults stall(Faults.Stall.Step step, List<String> collections) {
@@ -142,19 +140,11 @@ final class Nodes {
         var _ = run.await(() -> push(all(), false) || all().stream().anyMatch(node -> !cluster.isRunning(node)));
     }
 
-    /// Kills the node, spoils its disk and starts it. It may then stop once, saying that the disk is damaged.
+    /// Kills the node, spoils its disk and starts it.
     synchronized void damage(int node, Runnable harm) {
         kill(List.of(node));
         harm.run();
-        excuses.add(node);
         restart();
-    }
-
-    /// Does what docs/operating.md asks of whatever runs a node: starts it again when damage has stopped it.
-    synchronized void supervise() {
-        if (excuses.stream().anyMatch(node -> !cluster.isRunning(node))) {
-            restart();
-        }
     }
 
     synchronized void noticeExits() {
@@ -167,11 +157,7 @@ final class Nodes {
                     lastWords = String.valueOf(e.getMessage());
                     killed.add(node);
                 }
-                boolean excused = lastWords.contains(" is damaged ") && excuses.remove(Integer.valueOf(node));
-                if (excused) {
-                    run.count("stopped_by_damage", 1);
-                }
-                staysUp.require(lastWords.isEmpty() || excused, "%s", lastWords);
+                staysUp.require(lastWords.isEmpty(), "%s", lastWords);
             }
         }
     }

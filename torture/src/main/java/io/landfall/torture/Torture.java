@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /// Puts a cluster under load and faults, and judges what its clients were told.
@@ -20,7 +19,6 @@ import java.util.function.Consumer;
 /// @param evidence gets `history.jsonl`, `report.txt` and the nodes' logs, if a promise is broken or `keep` is set
 public record Torture(Plan plan, Path evidence, boolean keep, Consumer<String> progress) {
     private static final int NODES = 5;
-    private static final int SUPERVISIONS_PER_SECOND = 2;
 
     /// Starts a cluster of its own, and removes it afterwards.
     public Report local(Scenario scenario) throws IOException {
@@ -35,12 +33,9 @@ public record Torture(Plan plan, Path evidence, boolean keep, Consumer<String> p
             try (var run = new Run(plan, cluster.addresses(), scenario.conditions(), progress)) {
                 var nodes = new Nodes(run, cluster);
                 run.note(scenario + " with seed " + plan.seed());
-                try (var _ =
-                        Traffic.start(SUPERVISIONS_PER_SECOND, new SplittableRandom(), (_, _) -> nodes.supervise())) {
-                    scenario.play(run, nodes);
-                    nodes.heal();
-                    new Ending(run).finish();
-                }
+                scenario.play(run, nodes);
+                nodes.heal();
+                new Ending(run).finish();
                 nodes.noticeExits();
                 cluster.killAll();
                 Report report = judge(run);

@@ -9,6 +9,8 @@ public final class Halt {
 
     private static final ScopedValue<Consumer<Halted>> OBSERVER = ScopedValue.newInstance();
 
+    private static volatile Consumer<Throwable> rescue = _ -> {};
+
     /// Stands for the end of the process, within [#throwing].
     public static final class Halted extends Error {
         Halted(String reason, @Nullable Throwable cause) {
@@ -27,6 +29,7 @@ public final class Halt {
         }
         try {
             if (cause != null) {
+                rescue.accept(cause);
                 cause.printStackTrace(System.err);
             }
             System.err.println("landfall: this node is stopping: " + reason);
@@ -34,6 +37,11 @@ public final class Halt {
             Runtime.getRuntime().halt(EXIT_CODE);
         }
         return new AssertionError(reason);
+    }
+
+    /// Shows the cause of each halt to the process first, on whichever thread met it. If that returns, the node stops.
+    public static void unless(Consumer<Throwable> rescued) {
+        rescue = rescued;
     }
 
     /// Runs simulated nodes: within the call and on this thread, a halt throws [Halted] instead.

@@ -89,6 +89,7 @@ final class NodeProcess implements Host {
         }
         stored.ifPresent(identity -> membership.resume(identity, folder));
         NodeProcess process = new NodeProcess(options, folder, membership);
+        Halt.unless(process::restartIfDamaged);
         var _ = membership
                 .identity()
                 .thenAcceptAsync(
@@ -188,16 +189,26 @@ final class NodeProcess implements Host {
     }
 
     private void stop(StoreFailure failure) {
-        String reason = String.valueOf(failure.getMessage());
-        if (failure.kind() == StoreFailure.Kind.DAMAGED) {
-            try {
-                folder.markDamaged();
-                reason += ". Start it again, and it will copy its data from its peers";
-            } catch (IOException e) {
-                reason += ". Start it again with an empty data folder";
+        restartIfDamaged(failure);
+        throw Halt.because(String.valueOf(failure.getMessage()), failure.getCause());
+    }
+
+    /// Every thread that touches a damaged store fails. The first restarts the node, and the others wait here.
+    private synchronized void restartIfDamaged(Throwable thrown) {
+        for (Throwable cause : Throwables.getCausalChain(thrown)) {
+            if (cause instanceof StoreFailure failure && failure.kind() == StoreFailure.Kind.DAMAGED) {
+                try {
+                    folder.markDamaged();
+                } catch (IOException e) {
+                    throw Halt.because(failure.getMessage() + ". Start it again with an empty data folder", null);
+                }
+                String obstacle = Restart.because(String.valueOf(failure.getMessage()));
+                throw Halt.because(
+                        "%s, and %s. Start it again, and it will copy its data from its peers"
+                                .formatted(failure.getMessage(), obstacle),
+                        null);
             }
         }
-        throw Halt.because(reason, failure.getCause());
     }
 
     private static String explain(Path data, Exception e) {
