@@ -53,15 +53,14 @@ a slow machine cannot make a rightful partial. `crashes` covers the default hold
 
 ## What we guessed wrong
 
-Early runs failed, for four reasons. Each time the test was wrong, and was changed as follows.
+Early runs failed, for four reasons. Each time the test was changed, and [the change reviewed](test-changes.md).
 
 1. **Page tokens.** The checker took a token to mean "after the last key". Landfall's means "from the next key", which
    the API allows. Now a page may begin anywhere between the two, and must leave out no key that the page before knew of.
 2. **Staged without a BEGIN.** We waited for a pending answer to say so, but an unbound ticket reports nothing (rule 2).
    Now a rival's check of the same key must be held up.
-3. **Damaged state stops a node**, as [operating.md](../docs/operating.md) says, and `stays-up` called that a failure.
-   Now the torture restarts it, and allows one such stop for each damage. Healing from damaged state thus needs
-   something that restarts the node.
+3. **Damaged state stopped a node**, and `stays-up` called that a failure.
+   For a while the torture restarted it. But the test had been right: now the node restarts itself, and no stop is allowed.
 4. **On two cores** only 551 of the 5,000 were stranded: one node stalled COMMITs, and most commits went out anyway,
    so it seems that the shard's leader had moved. Now all nodes stall until the work has built up, and at most 1,200
    submits are in flight. The required numbers are the same.

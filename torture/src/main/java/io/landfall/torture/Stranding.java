@@ -1,7 +1,6 @@
 package io.landfall.torture;
 
 import static io.landfall.torture.Requests.add;
-import static io.landfall.torture.Requests.committed;
 import static io.landfall.torture.Requests.duration;
 import static io.landfall.torture.Requests.insert;
 import static io.landfall.torture.Requests.isFinal;
@@ -15,6 +14,7 @@ import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
+import io.landfall.api.Reason;
 import io.landfall.api.Transaction;
 import io.landfall.checker.Findings;
 import io.landfall.checker.Operation;
@@ -181,7 +181,8 @@ final class Stranding {
         BooleanSupplier unfinished =
                 () -> !isFinal(recorder.ask(coordinator, submit(transaction).setDeadlineMillis(500)));
         for (int round = 0; round < 5 && unfinished.getAsBoolean(); round++) {
-            if (blocksARival(transaction, round)) {
+            String probes = transaction.getId() + "-probe-" + round;
+            if (transaction.getPartsList().stream().allMatch(part -> blocksARival(part, probes))) {
                 return unfinished.getAsBoolean();
             }
         }
@@ -199,17 +200,17 @@ final class Stranding {
 
     /// A ticket that is not bound tells nothing about itself. But only its reservation can hold up a check of its own
     /// key. Half of these probes get stuck in the stalled shard themselves, so it tries a few.
-    private boolean blocksARival(Transaction transaction, int round) {
-        Part first = transaction.getParts(0);
+    private boolean blocksARival(Part staged, String probes) {
         for (int i = 0; i < 4; i++) {
             Operation probe = recorder.ask(submit(Transaction.newBuilder()
-                            .setId(transaction.getId() + "-probe-" + round + "-" + i)
+                            .setId(probes + "-" + staged.getCollection() + "-" + i)
                             .setTimeout(duration(Duration.ofMillis(200)))
-                            .addParts(part(first.getCollection()).addAllChecks(first.getChecksList()))
+                            .addParts(part(staged.getCollection()).addAllChecks(staged.getChecksList()))
                             .build())
                     .setDeadlineMillis(600));
             if (isFinal(probe)) {
-                return !committed(probe);
+                Reason reason = probe.heard().getOutcome().getReason();
+                return reason == Reason.TIMED_OUT || reason == Reason.BUSY;
             }
         }
         return false;

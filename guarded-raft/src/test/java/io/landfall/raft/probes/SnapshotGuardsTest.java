@@ -171,19 +171,28 @@ class SnapshotGuardsTest {
     /// The price of guard 5: a late hint can send the leader back to a snapshot that the follower is already past.
     @Test
     void aFollowerThatIsOfferedAnOldSnapshotStillGetsNewEntries() {
-        assertThat(Build.without(Patch.ANSWER_OLD_SNAPSHOT).run(SnapshotGuardsTest::heldAfterLateHint))
+        assertThat(Build.without(Patch.ANSWER_OLD_SNAPSHOT).run(SnapshotGuardsTest::heldAfterHintBetweenHeartbeats))
                 .isEqualTo(150);
-        assertThat(heldAfterLateHint()).isEqualTo(160);
+        for (int millis = 10_000; millis < 12_000; millis += 100) {
+            assertThat(heldAfterLateHint(millis))
+                    .as("a hint %d ms late", millis)
+                    .isEqualTo(160);
+        }
+    }
+
+    /// An acknowledgement in flight would undo the hint, and hide the defect.
+    private static int heldAfterHintBetweenHeartbeats() {
+        return heldAfterLateHint(10_500);
     }
 
     /// Replica 4 returns empty and refuses a heartbeat. That refusal is delayed until it has caught up.
-    private static int heldAfterLateHint() {
+    private static int heldAfterLateHint(int millis) {
         ScriptedGroup group = new ScriptedGroup(SETTINGS);
         group.writeMany(150);
         group.run(1_000);
         group.startEmpty(4);
         RaftMessage refusal = group.intercept(AppendEntriesFailureResponse.class);
-        group.run(10_500); // between two heartbeats, since an acknowledgement in flight would undo the hint
+        group.run(millis);
         group.deliver(0, refusal);
         group.writeMany(10);
         group.run(60_000);

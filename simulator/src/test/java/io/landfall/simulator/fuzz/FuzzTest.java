@@ -12,12 +12,12 @@ import org.junit.jupiter.api.Test;
 class FuzzTest {
     @Test
     void aDamagedLogShowsOnlyWhatWasWrittenAndIsNeverCurrentWithLess() throws Exception {
-        fuzz(LogReaderFuzzer.class, 10_000);
+        fuzz(LogReaderFuzzer.class, 20_000);
     }
 
     @Test
     void aPeerConnectionDeliversOnlyWholeCheckedFramesAfterAWelcome() throws Exception {
-        fuzz(PeerConnectionFuzzer.class, 20_000);
+        fuzz(PeerConnectionFuzzer.class, 50_000);
     }
 
     @Test

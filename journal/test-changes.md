@@ -1,0 +1,30 @@
+# Tests that were changed
+
+A fault test that fails is presumed right. If it is changed instead, someone who wrote neither the code nor the change
+judges whether it was wrong, and whether it is still as strict. Two of the changes below came before their test's first
+commit (marked \*), so only the result could be judged.
+
+| Test and change | Was it wrong? | As strict now? |
+| --- | --- | --- |
+| `aFlippedBitInTheLogIsHealed`\*: the newest file had to end in `.log` | Yes. A spare file is no part of the log. | Yes. It still requires the damage to be reported. |
+| The same: the victim keeps 1 GiB of log until it is damaged (bb5eae9) | Yes. Once a tiny log was really trimmed, the record was gone before it could be damaged. | Yes. It damages what it did when it passed, and asserts the same. |
+| The old-snapshot probe\*: its late hint moved by 500 ms | Yes. An acknowledgement in flight hid the defect from the unguarded half. | It had lost the first timing. The guarded half now passes at 20 timings, that one among them. |
+| `ofANamesAttemptsAtMostOneLands`: its first loss made retryable (e7093b4) | **No.** It had found [a bug](bugs.md#transact-reported-a-loss-for-a-name-that-had-landed). | Restored, and the client fixed. |
+| `right-reads`: a page may begin anywhere between the last key and the next (06ec0f5) | Yes. It assumed a meaning that no document gave to tokens. The `.proto` now says what holds. | Yes, for all that is promised. Only a key added between two pages since the first may be missing, and it gained two checks. |
+| A never-begun transaction is shown to be staged by a blocked rival (e54a031) | Yes. It waited for an answer that rule 2 forbids. | It probed only the first part, and took any loss for a block. Now every part must make a rival time out or be busy. A slow probe can still pass for a blocked one, but an ID with nothing staged gets no outcome, which fails the test. |
+| `stays-up`: one stop for each damage (6cb8230) | **No.** Damage must heal with no operator. | Restored: the node restarts itself, and no stop is allowed. `DamagedDisksTest` no longer starts it either. |
+| Stranding on two cores: every node stalls at first, and submits are paced (725e21a) | Yes. The fault was never set up: 551 of 5,000 were stranded. See below. | Yes. The counts are the same, each staged one is looked up again before the kill, and all are read back. |
+| The checker picks between two racing contents by what a partial gives back (061ecbe) | Yes. It had guessed the owner where nothing told. | Yes. This only breaks a tie, and the actions must still be those of one submitted content. |
+| `noFlippedByteOrMissingFilePassesAsCurrent` tells log bytes from padding (44df028) | Yes, once segments had padding. | Yes. Every byte of the log is judged as before, and damage elsewhere must lose nothing. |
+| `FuzzTest`: the log reader's runs halved, and the peer's cut from 50,000 to 20,000 (c9684fc) | No failure is on record. | Restored. |
+| `GrpcApiTest`: its client's limits on response size raised (4a728bd) | Yes. They were the test client's limits, not the node's. | Yes. |
+
+**The run on two cores also had 182 partials and 144 IDs without an outcome.** Both follow from the set-up. The test
+waited two minutes for 1,250 outcomes among only 1,428 transactions, and kept COMMITs stalled meanwhile, for longer than
+any hold and than its watchers' patience. `partials-need-rival` and `finishes` were kept.
+
+The other committed changes to the simulator, its checks and the tests add faults or assertions. Two checks were
+lenient from their first commit, and still are:
+
+- The simulator's last write to each collection may take three attempts.
+- `coordinator-crash` reports the time to the last outcome, but does not fail above 5 s.
