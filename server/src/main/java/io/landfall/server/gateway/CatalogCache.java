@@ -1,6 +1,7 @@
 package io.landfall.server.gateway;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.landfall.core.directory.Catalog;
@@ -25,6 +26,7 @@ public final class CatalogCache {
 
     private static final long POLL_NANOS = SECONDS.toNanos(5);
     private static final long FETCH_NANOS = SECONDS.toNanos(2);
+    private static final long FLUSH_AFTER_NANOS = MILLISECONDS.toNanos(200);
 
     private final int self;
     private final Platform platform;
@@ -72,7 +74,7 @@ public final class CatalogCache {
                 deadlineNanos,
                 answer -> {
                     if (answer instanceof ToGateway.Events events) {
-                        refreshed.accept(takeIn(events));
+                        refreshed.accept(takeIn(events, via.loop()));
                     } else {
                         timedOut.run();
                     }
@@ -108,7 +110,7 @@ public final class CatalogCache {
         }
     }
 
-    private synchronized Catalog takeIn(ToGateway.Events answer) {
+    private synchronized Catalog takeIn(ToGateway.Events answer, Loop loop) {
         Catalog before = catalog;
         int known = before.version() - answer.version();
         if (known < answer.events().size()) {
@@ -124,6 +126,7 @@ public final class CatalogCache {
             Consumer<Rows.Writer> writes = EventRows.save(before.version(), news);
             var _ = platform.store().write(ROWS, rows -> writes.accept(StoredRows.writer(rows)));
             unflushed = true;
+            flushOnceQuiet(loop);
         }
         // The directory answered after this node started, so it named every group that an earlier life took part in.
         if (!requireNonNull(groups).isVouchedFor()) {
@@ -139,6 +142,16 @@ public final class CatalogCache {
             requireNonNull(groups)
                     .place(group.id(), new Groups.Placement(group.founders(), group.members(), group.home()));
         }
+    }
+
+    /// A flush is of the whole store, so a burst of changes shares one. If they never pause, the poll flushes.
+    private void flushOnceQuiet(Loop loop) {
+        int version = catalog.version();
+        loop.schedule(FLUSH_AFTER_NANOS, () -> {
+            if (catalog.version() == version) {
+                flushIfChanged(loop);
+            }
+        });
     }
 
     private synchronized void flushIfChanged(Loop loop) {
