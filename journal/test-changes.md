@@ -14,7 +14,7 @@ commit (marked \*), so only the result could be judged.
 | A never-begun transaction is shown to be staged by a blocked rival (e54a031) | Yes. It waited for an answer that rule 2 forbids. | It probed only the first part, and took any loss for a block. Now every part must make a rival time out or be busy. A slow probe can still pass for a blocked one, but an ID with nothing staged gets no outcome, which fails the test. |
 | `stays-up`: one stop for each damage (6cb8230) | **No.** Damage must heal with no operator. | Restored: the node restarts itself, and no stop is allowed. `DamagedDisksTest` no longer starts it either. |
 | Stranding on two cores: every node stalls at first, and submits are paced (725e21a) | Yes. The fault was never set up: 551 of 5,000 were stranded. See below. | Yes. The counts are the same, each staged one is looked up again before the kill, and all are read back. |
-| The checker picks between two racing contents by what a partial gives back (061ecbe) | Yes. It had guessed the owner where nothing told. | Yes. This only breaks a tie, and the actions must still be those of one submitted content. |
+| The checker picks between two racing contents by what a partial gives back (061ecbe) | Yes. Seed 90318, run again at `cb97dbc`, shows the later content staged and its own actions given back. The checker had taken the earlier. | **Not quite**, though a first review thought so. A partial could give back one content's actions after the other had been told that it was staged, and a doctored history of that passed every check. Now a content that was told of any part's state is the owner. `CheckerTest` has that lie, two more, and the honest race. |
 | `noFlippedByteOrMissingFilePassesAsCurrent` tells log bytes from padding (44df028) | Yes, once segments had padding. | Yes. Every byte of the log is judged as before, and damage elsewhere must lose nothing. |
 | `FuzzTest`: the log reader's runs halved, and the peer's cut from 50,000 to 20,000 (c9684fc) | No failure is on record. | Restored. |
 | `GrpcApiTest`: its client's limits on response size raised (4a728bd) | Yes. They were the test client's limits, not the node's. | Yes. |

@@ -125,6 +125,24 @@ class CheckerTest {
                         "partials-listed",
                         "no actions to repair",
                         s -> s.changeAll("key:'seats', actions:[{add:{key:'seats', delta:-1, min:0}}]", "key:'seats'")),
+                new Lie(
+                        "partials-listed",
+                        "the actions of neither racer",
+                        s -> s.raceForThePartialAfter("half")
+                                .answer("half", null)
+                                .giveBack(8)),
+                new Lie(
+                        "partials-listed",
+                        "the actions of a racer, though the other was seen staged",
+                        s -> s.raceForThePartialAfter("half")
+                                .change("half", "'LANDED', revision:2", "'STAGED'")
+                                .giveBack(9)),
+                new Lie(
+                        "linearizable",
+                        "the actions of a racer that came after the outcome",
+                        s -> s.raceForThePartialAfter("partials")
+                                .answer("half", null)
+                                .giveBack(9)),
                 new Lie("well-formed", "a collection forgotten", s -> s.answer("early read", NOT_FOUND)),
                 new Lie(
                         "well-formed",
@@ -156,6 +174,13 @@ class CheckerTest {
         assertThat(Checker.check(new Story().moveAfter("book", "early read").history())
                         .broken())
                 .isEmpty();
+    }
+
+    @Test
+    void eitherOfTwoUnansweredContentsMayOwnAPartial() {
+        Story story = new Story().raceForThePartialAfter("again").answer("half", null);
+        assertThat(Checker.check(story.history()).broken()).isEmpty();
+        assertThat(Checker.check(story.giveBack(9).history()).broken()).isEmpty();
     }
 
     @ParameterizedTest

@@ -123,6 +123,19 @@ final class Story {
         return this;
     }
 
+    /// Adds a submit of the partial's ID, never answered, that differs only in the part that did not land.
+    Story raceForThePartialAfter(String earlier) {
+        String call = steps.get(indexOf("half")).call().replace("min:0", "min:0, max:9");
+        steps.add(indexOf(earlier) + 1, new Step("racer", 0, call, null));
+        return this;
+    }
+
+    /// Has the partial give back its add with an upper bound. The racer's is 9.
+    Story giveBack(int max) {
+        String given = "key:'seats', actions:[{add:{";
+        return changeAll(given, given + "max:" + max + ", ");
+    }
+
     Story under(Conditions other) {
         conditions = other;
         return this;

@@ -57,6 +57,7 @@ public final class Dossier {
                         .thenComparing(submit -> namesTheReportedCollections(content(submit)))
                         .thenComparing(submit -> fitsCommitOrders.test(content(submit)))
                         .thenComparing(submit -> !wasRejected(content(submit)))
+                        .thenComparing(Dossier::wasTakenUp)
                         .thenComparing(submit -> hasTheActionsGivenBack(content(submit))))
                 .map(Dossier::content)
                 .orElse(List.of());
@@ -128,6 +129,12 @@ public final class Dossier {
                 .equals(outcome().getPartsList().stream()
                         .map(PartOutcome::getCollection)
                         .toList());
+    }
+
+    /// Silence leaves every part unknown. Only the content that has the ID is told more.
+    private static boolean wasTakenUp(Operation submit) {
+        return submit.heard().getOutcome().getPartsList().stream()
+                .anyMatch(part -> part.getState() != PartOutcome.State.UNKNOWN);
     }
 
     /// Two contents that differ only in a part that did not land leave the same trace, except in a partial outcome.
