@@ -146,7 +146,7 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** a founder crashed before it had logged the group, and next saw it with its new members. Any group that had
   moved started unconfirmed, and with one damaged disk beside the dead node, too few members were left.
 - **Fix:** on a vouched disk a founder with no record of a group never took part in it, so it starts as new.
-- **Test:** `landfall simulate`, 1 seed in 100,000.
+- **Test:** `foundersThatNeverTookPartStartAsNewEvenIfTheGroupHasMoved`; found by 1 seed in 100,000.
 
 ## The checker blamed the wrong one of two contents for an ID
 

@@ -35,3 +35,19 @@ while unconfirmed, no floor, not treating the term as voted in, and rejoining on
 
 A first model kept every old request and acknowledgement. In 40 s it caught none of its planted mistakes, so we
 [reduced it](../spec/README.md#how-old-diskspml-stays-small).
+
+## A founder with no record
+
+On a vouched disk, a founder with no record of a group starts as new, even if the group has moved. A second reader
+looked for a way that this lets a member vote after forgetting, and found none. This is an argument; the model has no
+changes of membership.
+
+- It needs one thing: a vouched disk has a record of every group that its node founded and took part in. Groups that
+  had not moved already relied on that.
+- An old, empty or damaged disk erases the note, and is vouched for only after the directory has answered this run of
+  the node. A stale cached catalog vouches for nothing, and call numbers start at random, so neither does a late answer.
+- By then every group that the node founded has an unconfirmed record on disk, also one that it has left.
+- A record is never dropped: a retired member keeps its standing, and each checkpoint writes it again.
+- A member that is not a founder never starts as new.
+
+What is left is a voter that has been slow since the start, which Raft allows.

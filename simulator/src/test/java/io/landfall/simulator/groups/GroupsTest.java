@@ -295,6 +295,17 @@ class GroupsTest {
         assertThat(cluster.status(3).getFirst().leader()).isNegative();
     }
 
+    /// Three founders first hear of group 1 after the dead node 4 has been replaced in it.
+    @Test
+    void foundersThatNeverTookPartStartAsNewEvenIfTheGroupHasMoved() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.machine(4).losePower();
+        var moved = new Groups.Placement(Cluster.FOUNDERS, List.of(0, 1, 2, 3, 5), 0);
+        List.of(0, 1, 2).forEach(node -> cluster.node(node).place(1, moved));
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(0).get(1).leader()).isZero();
+    }
+
     @Test
     void aDeadNodeIsReplacedInEveryGroupAndNotAwaitedAtTheNextColdStart() {
         Cluster cluster = settled(40, RaftSettings.tiny());
