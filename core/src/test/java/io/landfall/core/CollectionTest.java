@@ -201,6 +201,68 @@ class CollectionTest {
         assertThat(rig.sent).extracting(Rig.Sent::message).containsExactly(new ToLedger.Overdue(ticket(1), 20, same));
     }
 
+    @Test
+    void aLateWatermarkDoesNotBringAForgottenPartBack() {
+        pend(1, add(3));
+        step(Verb.COMMIT, 1, 2);
+        rig.receive(new ToCollection.Forget(new Watermark(ticket(3), Set.of())));
+        rig.receive(new ToCollection.Forget(new Watermark(ticket(2), Set.of(ticket(1)))));
+        pend(1, add(3));
+        assertThat(rig.open()).isZero();
+    }
+
+    @Test
+    void aStagedCheckKeepsWritersOffItsKey() {
+        pend(1, part(0, Action.none()));
+        pend(2, put(5));
+        assertThat(standing(2)).isEqualTo(Standing.absent());
+        step(Verb.COMMIT, 1, 2);
+        assertThat(standing(2)).isEqualTo(Standing.staged());
+    }
+
+    @Test
+    void anAddWithACheckSharesItsKeyWithNoOtherAdd() {
+        pend(1, part(0, new Action.Add(1, 0, 10)));
+        pend(2, add(1));
+        assertThat(standing(1)).isEqualTo(Standing.staged());
+        assertThat(standing(2)).isEqualTo(Standing.absent());
+    }
+
+    @Test
+    void anAddWaitsIfItCouldBreakTheBoundsOfAStagedOne() {
+        pend(1, part(Part.UNCHECKED, new Action.Add(3, 0, 5)));
+        pend(2, add(3));
+        assertThat(standing(2)).isEqualTo(Standing.absent());
+        step(Verb.COMMIT, 1, 2);
+        assertThat(standing(2)).isEqualTo(Standing.staged());
+    }
+
+    @Test
+    void aStagedCreditDoesNotOffsetAStagedDebit() {
+        pend(1, put(5));
+        step(Verb.COMMIT, 1, 2);
+        pend(2, add(10));
+        pend(3, add(-3));
+        pend(4, add(-3));
+        assertThat(standing(3)).isEqualTo(Standing.staged());
+        assertThat(standing(4)).isEqualTo(Standing.absent());
+    }
+
+    @Test
+    void ofTwoThatRevokeEachOtherTheYoungerWaitsOutTheHoldTwice() {
+        pend(1, put(5));
+        pend(2, put(6));
+        rig.pass(HOLD_MILLIS + 100);
+        step(Verb.RESTAGE, 1, 2);
+        rig.pass(HOLD_MILLIS);
+        rig.answers.clear();
+        step(Verb.RESTAGE, 2, 2);
+        rig.pass(HOLD_MILLIS * 3 / 2);
+        assertThat(rig.answers).isEmpty();
+        rig.pass(HOLD_MILLIS);
+        assertThat(standing(2)).isEqualTo(Standing.staged());
+    }
+
     private static Part put(long value) {
         return part(Part.UNCHECKED, new Action.Put(new Value.Int(value)));
     }

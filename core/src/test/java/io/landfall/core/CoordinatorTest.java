@@ -127,11 +127,7 @@ class CoordinatorTest {
         rig.receive(
                 new ToLedger.Overdue(new Ticket(1, 0, 3), A, new Header(new TransactionId(Bytes.of("x"), 1), 7, 1, 0)));
         rig.pass(3_000);
-        List<Watermark> watermarks = rig.sent.stream()
-                .filter(sent -> sent.message() instanceof ToCollection.Forget)
-                .map(sent -> ((ToCollection.Forget) sent.message()).watermark())
-                .toList();
-        assertThat(watermarks)
+        assertThat(watermarks())
                 .anyMatch(watermark -> TICKET.isBefore(watermark.floor()))
                 .noneMatch(watermark -> watermark.covers(TICKET));
     }
@@ -194,6 +190,48 @@ class CoordinatorTest {
         submit(1, 7);
         assertThat(outcome().reason()).isEqualTo(Reason.RESOLVED);
         assertThat(outcome().otherAttempt()).isEqualTo(3);
+    }
+
+    @Test
+    void aWatermarkDoesNotCoverATicketUntilItsClosingIsDurable() {
+        submit(1, 7);
+        answerBoth(Standing.staged());
+        rig.pass(1_500);
+        rig.majority(false);
+        answerBoth(new Standing.Committed(1));
+        rig.pass(3_000);
+        assertThat(watermarks())
+                .anyMatch(watermark -> TICKET.isBefore(watermark.floor()))
+                .noneMatch(watermark -> watermark.covers(TICKET));
+    }
+
+    @Test
+    void afterARefusalTheOtherPartsStayUntilBeginIsDurable() {
+        rig.majority(false);
+        submit(1, 7);
+        answer(A, Standing.staged());
+        answer(B, new Standing.Refused(Reason.STALE, Bytes.of("lane")));
+        assertThat(verbs(A)).isEmpty();
+        rig.majority(true);
+        assertThat(verbs(A)).containsExactly(Verb.DISCARD);
+    }
+
+    @Test
+    void aLateAnswerToAnEarlierQuestionSaysNothingAboutTheHold() {
+        submit(1, 7);
+        rig.elect();
+        rig.receive(new ToLedger.Stands(TICKET, A, ToCollection.Pend.QUESTION, Standing.staged()));
+        answer(B, Standing.staged());
+        assertThat(verbs(A)).containsOnly(Verb.INQUIRE);
+        answer(A, Standing.staged());
+        assertThat(verbs(A)).endsWith(Verb.COMMIT);
+    }
+
+    private List<Watermark> watermarks() {
+        return rig.sent.stream()
+                .filter(sent -> sent.message() instanceof ToCollection.Forget)
+                .map(sent -> ((ToCollection.Forget) sent.message()).watermark())
+                .toList();
     }
 
     private static TransactionId id(int attempt) {

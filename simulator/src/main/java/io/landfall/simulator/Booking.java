@@ -32,7 +32,9 @@ final class Booking {
         ADD,
         WHOLE_COLLECTION,
         CHECKS_ALONE,
-        BLIND_WRITE
+        BLIND_WRITE,
+        CHECKED_ADD,
+        CHECK_ONE_WRITE_ANOTHER
     }
 
     private static final List<Shape> SHAPES = List.of(
@@ -44,7 +46,9 @@ final class Booking {
             Shape.ADD,
             Shape.WHOLE_COLLECTION,
             Shape.CHECKS_ALONE,
-            Shape.BLIND_WRITE);
+            Shape.BLIND_WRITE,
+            Shape.CHECKED_ADD,
+            Shape.CHECK_ONE_WRITE_ANOTHER);
 
     private final World world;
     private final Plan plan;
@@ -96,10 +100,13 @@ final class Booking {
     private void draftPart(String collection, String id, Consumer<Part.Builder> drafted) {
         Shape shape = world.pick(SHAPES);
         Part.Builder part = Part.newBuilder().setCollection(collection);
-        String key = (shape == Shape.ADD ^ world.chance(0.1) ? "stock/" : "order/")
+        boolean adds = shape == Shape.ADD || shape == Shape.CHECKED_ADD;
+        String key = (adds ^ world.chance(0.1) ? "stock/" : "order/")
                 + world.random().nextInt(plan.keys());
-        if (shape != Shape.CHECKS_ALONE) {
-            part.addActions(shape == Shape.ADD ? add(key) : write(key, id));
+        if (shape == Shape.CHECK_ONE_WRITE_ANOTHER) {
+            part.addActions(write("own/" + name, id));
+        } else if (shape != Shape.CHECKS_ALONE) {
+            part.addActions(adds ? add(key) : write(key, id));
             if (world.chance(0.3)) {
                 part.addActions(write("own/" + name, id));
             }

@@ -1,0 +1,160 @@
+package io.landfall.replication.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.replication.Groups;
+import io.landfall.replication.Leadership;
+import io.landfall.replication.RaftGroups;
+import io.landfall.replication.RaftSettings;
+import io.landfall.replication.StateMachine;
+import io.landfall.replication.StateStore;
+import io.landfall.replication.net.Network;
+import io.landfall.simulator.world.Machine;
+import io.landfall.simulator.world.SimulatedProcess;
+import io.landfall.simulator.world.World;
+import io.microraft.model.message.RaftMessage;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/// A group with one real member, node 0, which starts on an empty disk. The test speaks for the other four.
+final class ScriptedGroup {
+    static final int GROUP = 0;
+    static final List<Integer> FOUNDERS = List.of(0, 1, 2, 3, 4);
+    static final List<Integer> OTHERS = FOUNDERS.subList(1, 5);
+
+    private final World world = new World(1);
+    private final List<Machine> machines =
+            FOUNDERS.stream().map(world::addMachine).toList();
+    private final List<Object> sent = new ArrayList<>();
+    private long candidacy;
+
+    ScriptedGroup() {
+        for (int node : OTHERS) {
+            machines.get(node).boot(process -> {
+                process.network().listen(Network.Channel.RAFT, (_, from, _, in) -> record(from, in));
+                return process;
+            });
+        }
+        boot();
+    }
+
+    void restart() {
+        machines.getFirst().crash();
+        boot();
+    }
+
+    /// What the member has sent of this kind, to anyone.
+    <T> List<T> sent(Class<T> kind) {
+        return sent.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    /// Waits until there is one.
+    <T> T lastSent(Class<T> kind) {
+        assertThat(world.runUntil(() -> !sent(kind).isEmpty(), Duration.ofSeconds(5)))
+                .as("a %s is sent", kind.getSimpleName())
+                .isTrue();
+        return sent(kind).getLast();
+    }
+
+    /// The one that the member last named.
+    long candidacy() {
+        return candidacy;
+    }
+
+    void tell(int from, Note note) {
+        tell(from, note::write);
+    }
+
+    void tell(int from, RaftMessage message, long namedCandidacy) {
+        tell(from, out -> {
+            Codec.write(out, message);
+            if (Codec.namesCandidacy(message)) {
+                out.writeLong(namedCandidacy);
+            }
+        });
+    }
+
+    private void tell(int from, Consumer<ByteBuf> message) {
+        SimulatedProcess process = machines.get(from).process();
+        var loop = process.loops().getFirst();
+        loop.execute(() -> process.network().send(loop, 0, Network.Channel.RAFT, GROUP, message));
+        world.runFor(Duration.ofMillis(30));
+    }
+
+    private void record(int from, ByteBuf in) {
+        boolean isNote = in.getByte(in.readerIndex()) >= Note.FIRST_KIND;
+        sent.add(isNote ? Note.read(in) : Codec.read(in, GROUP, new Peer(from)));
+        if (sent.getLast() instanceof RaftMessage raft && Codec.namesCandidacy(raft)) {
+            candidacy = in.readLong();
+        }
+    }
+
+    private void boot() {
+        RaftGroups groups = machines.getFirst()
+                .boot(process -> RaftGroups.start(
+                        0,
+                        process.loops(),
+                        process.network(),
+                        process.log(),
+                        new Stateless(),
+                        _ -> new Stateless(),
+                        RaftSettings.defaults(),
+                        process.random()));
+        groups.place(GROUP, new Groups.Placement(FOUNDERS, FOUNDERS, 0));
+        groups.vouch();
+        world.runFor(Duration.ofMillis(100));
+    }
+
+    /// The logs here are too short to be trimmed, so no state is ever copied.
+    private static final class Stateless implements StateMachine, StateStore {
+        private long applied;
+
+        @Override
+        public CompletableFuture<Void> flush() {
+            return CompletableFuture.allOf();
+        }
+
+        @Override
+        public CompletableFuture<Export> export(int group) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Import startImport(int group) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long appliedIndex() {
+            return applied;
+        }
+
+        @Override
+        public void apply(long index, byte[] entry) {
+            applied = index;
+        }
+
+        @Override
+        public void lead(Leadership leadership) {}
+
+        @Override
+        public void follow() {}
+
+        @Override
+        public void leaderChanged(int node) {}
+
+        @Override
+        public void save(Runnable saved) {
+            saved.run();
+        }
+
+        @Override
+        public void close(Runnable closed) {
+            closed.run();
+        }
+    }
+}
