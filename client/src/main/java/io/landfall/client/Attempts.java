@@ -43,9 +43,10 @@ final class Attempts {
     private final Ledger ledger;
     private final Settings settings;
     private final String name;
-    private final Turn turn;
+
     private final Consumer<Attempts> function;
     private final Set<PartOutcome> failedInserts = new HashSet<>();
+    private Turn turn = Turn.getDefaultInstance();
     private long deadline;
     private int number = 1;
 
@@ -60,15 +61,20 @@ final class Attempts {
         this.name = name;
         this.deadline = deadline;
         this.function = function;
+    }
+
+    /** Its age counts from here. Counted from before a wait in the {@link Window}, it would let it take turns from others. */
+    void begin() {
         Instant now = Instant.now();
-        this.turn = Turn.newBuilder()
+        turn = Turn.newBuilder()
                 .setName(name)
                 .setSinceMicros(now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000)
                 .setWhole(checksWholeCollections())
                 .build();
+        start();
     }
 
-    void start() {
+    private void start() {
         if (result.isDone()) {
             return;
         }

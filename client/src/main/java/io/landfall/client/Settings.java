@@ -33,7 +33,7 @@ public final class Settings implements Cloneable {
     Duration timeout;
 
     boolean waitOutOverload = true;
-    int maxOpenCalls = 200_000;
+    int maxOpenCalls = 400_000;
     int streamsPerNode = 1;
     Duration linger = Duration.ofNanos(200_000);
 

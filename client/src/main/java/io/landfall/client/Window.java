@@ -36,12 +36,12 @@ final class Window {
         this.cluster = cluster;
     }
 
-    /** Starts the attempts now or later. They are shed if they would have less than half of their time left. */
+    /** Starts the attempts now or later. They are shed if they would have less than a quarter of their time left. */
     void enter(Attempts attempts, long deadline) {
         synchronized (this) {
             if (running >= size) {
                 long now = System.nanoTime();
-                long patience = cluster.waitsOutOverload() ? (deadline - now) / 2 : 0;
+                long patience = cluster.waitsOutOverload() ? (deadline - now) * 3 / 4 : 0;
                 waiting.add(new Waiter(attempts, now, now + patience));
                 return;
             }
@@ -67,7 +67,7 @@ final class Window {
             return;
         }
         attempts.result.whenComplete((outcome, error) -> leave());
-        attempts.start();
+        attempts.begin();
     }
 
     private void leave() {

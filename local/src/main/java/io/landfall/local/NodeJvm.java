@@ -28,9 +28,9 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
         return Math.max(1, Math.round((float) machineCores / jvms));
     }
 
-    /// The other half of the cores is for the API, the log, RocksDB and the collector.
+    /// The other third of the cores is for the API, the log, RocksDB and the collector.
     public int loops() {
-        return Math.clamp(cores() / 2, 1, 8);
+        return Math.clamp(cores() * 2 / 3, 1, 8);
     }
 
     /// Leaves more than half of the memory to RocksDB, network buffers and the page cache.

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Hands each message from the network to the member or gateway that it is for.
-final class Inbox implements Network.Receiver {
+final class Inbox implements Network.Receiver, Post.Local {
     private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
 
     private final Members members;
@@ -33,14 +33,20 @@ final class Inbox implements Network.Receiver {
 
     @Override
     public void receive(Loop loop, int fromNode, int inbox, ByteBuf bytes) {
-        Gateway gateway = gateways.get(loop.index());
+
         Post.Letter letter;
         try {
-            letter = gateway.post().open(bytes);
+            letter = gateways.get(loop.index()).post().open(bytes);
         } catch (Decoder.Malformed malformed) {
             LOG.warn("Ignored a malformed message from node {}: {}", fromNode, malformed.getMessage());
             return;
         }
+        deliver(loop, fromNode, inbox, letter);
+    }
+
+    @Override
+    public void deliver(Loop loop, int fromNode, int inbox, Post.Letter letter) {
+        Gateway gateway = gateways.get(loop.index());
         switch (letter.message()) {
             case ToGateway.NotLeader(int group, int leader) -> routes.toldBy(fromNode, group, leader);
             case ToGateway.CatalogChanged _ -> {

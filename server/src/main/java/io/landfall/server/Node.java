@@ -4,8 +4,6 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Faults;
 import io.landfall.api.NodeStatus;
-import io.landfall.api.Outcome;
-import io.landfall.api.Reason;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.replication.Groups;
 import io.landfall.replication.RaftGroups;
@@ -37,11 +35,12 @@ public final class Node implements Front {
         stalls = new Stalls(catalog::get);
         Marks marks = new Marks();
         List<Post> posts = platform.loops().stream()
-                .map(loop -> new Post(identity.node(), loop, platform.network(), routes, stalls, marks))
+                .map(loop -> new Post(
+                        identity.node(), loop, platform.loops().size(), platform.network(), routes, stalls, marks))
                 .toList();
         Members members = new Members(posts, platform.store(), settings.protocol(), catalog.founded());
         List<Gateway> gateways = posts.stream()
-                .map(post -> new Gateway(post, posts.size(), platform.random().nextLong(Long.MAX_VALUE / 2)))
+                .map(post -> new Gateway(post, platform.random().nextLong(Long.MAX_VALUE / 2)))
                 .toList();
         groups = RaftGroups.start(
                 identity.node(),
@@ -52,7 +51,9 @@ public final class Node implements Front {
                 members,
                 settings.raft(),
                 platform.random());
-        platform.network().listen(Network.Channel.APPLICATION, new Inbox(members, gateways, routes, catalog));
+        Inbox inbox = new Inbox(members, gateways, routes, catalog);
+        posts.forEach(post -> post.deliverLocallyTo(inbox));
+        platform.network().listen(Network.Channel.APPLICATION, inbox);
         catalog.start(groups, gateways.getFirst());
         routes.whenGroupIsUnknown(catalog::refreshSoon);
         calls = new Calls(gateways, catalog, new Requests(settings, platform.wallMicros()));
@@ -66,19 +67,7 @@ public final class Node implements Front {
 
     @Override
     public void call(List<Call> batch, Consumer<Answer> answers) {
-        calls.run(batch, answer -> answers.accept(withNewsBesideTheOutcome(answer)));
-    }
-
-    /// An outcome never changes, so what the ledger adds about a loss's later attempts is moved out of it.
-    private static Answer withNewsBesideTheOutcome(Answer answer) {
-        Outcome outcome = answer.getOutcome();
-        if (outcome.getOtherAttempt().isEmpty() || outcome.getReason() == Reason.OTHER_ATTEMPT) {
-            return answer;
-        }
-        return answer.toBuilder()
-                .setOutcome(outcome.toBuilder().clearOtherAttempt())
-                .setOtherAttempt(outcome.getOtherAttempt())
-                .build();
+        calls.run(batch, answers);
     }
 
     @Override

@@ -17,6 +17,7 @@ public record Settings(Duration pace, int fullRound, Duration turn, Duration pat
     }
 
     public static Settings defaults() {
-        return new Settings(Duration.ofMillis(4), 8, Duration.ofMillis(200), Duration.ofMillis(10), Rivalry.WOUND_WAIT);
+        return new Settings(
+                Duration.ofMillis(4), 16, Duration.ofMillis(200), Duration.ofMillis(10), Rivalry.WOUND_WAIT);
     }
 }

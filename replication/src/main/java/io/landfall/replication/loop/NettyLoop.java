@@ -18,7 +18,7 @@ public final class NettyLoop implements Loop {
     /// After this long a turn puts off its remaining tasks, so that its messages leave and sockets are read.
     private static final long TURN_NANOS = 2_000_000;
 
-    private static final long BEAT_NANOS = Long.getLong("beat", 400) * 1000;
+    private static final long BEAT_NANOS = Long.getLong("beat", 500) * 1000;
     private static final int TASKS_PER_CLOCK_READ = 16;
 
     private record Timer(long dueNanos, long sequence, Runnable task) implements Comparable<Timer> {

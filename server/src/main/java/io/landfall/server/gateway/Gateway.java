@@ -63,9 +63,9 @@ public final class Gateway {
     private boolean ticking;
 
     /// @param firstCall random, so that a late answer to this node's earlier life matches no call of this one
-    public Gateway(Post post, int loops, long firstCall) {
+    public Gateway(Post post, long firstCall) {
         this.post = post;
-        inbox = post.loop().index() - loops;
+        inbox = post.loop().index() - post.loops();
         nextCall = firstCall;
         gate = new Gate(post.loop().nanoTime());
     }

@@ -10,6 +10,7 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Reason;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Bytes;
@@ -128,9 +129,15 @@ final class LedgerCalls {
                 if (exchange.call.hasSubmit() && verdict.outcome().kind() == Outcome.Kind.COMMITTED) {
                     exchange.gateway.gate().committed(exchange.gateway.loop().nanoTime() - exchange.startNanos);
                 }
-                exchange.answer(Answer.newBuilder().setOutcome(outcome));
+                exchange.answer(withNews(Answer.newBuilder().setOutcome(outcome), id, verdict.outcome()));
             }
         });
+    }
+
+    /// An outcome never changes, so what the ledger adds about a loss's later attempts goes beside it.
+    private static Answer.Builder withNews(Answer.Builder answer, TransactionId id, Outcome outcome) {
+        boolean news = outcome.otherAttempt() > 0 && outcome.reason() != Reason.OTHER_ATTEMPT;
+        return news ? answer.setOtherAttempt(new TransactionId(id.name(), outcome.otherAttempt()).toString()) : answer;
     }
 
     /// Continues with a catalog that can name the outcomes' collections.

@@ -58,7 +58,7 @@ final class Outcomes {
                         .setReason(reason(outcome.reason()))
                         .setRetryable(RETRYABLE.contains(outcome.reason()))
                         .setMessage(advice(outcome.reason(), id));
-                if (outcome.otherAttempt() > 0) {
+                if (outcome.reason() == Reason.OTHER_ATTEMPT) {
                     out.setOtherAttempt(new TransactionId(id.name(), outcome.otherAttempt()).toString());
                 }
             }

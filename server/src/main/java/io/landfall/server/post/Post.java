@@ -17,25 +17,41 @@ public final class Post {
     /// @param forwarded whether a member that does not lead has passed it on, which is done only once
     public record Letter(Address from, boolean forwarded, Message message) {}
 
+    /// Takes the letters that a loop sends to itself.
+    public interface Local {
+        void deliver(Loop loop, int fromNode, int inbox, Letter letter);
+    }
+
     private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
     private final int self;
     private final Loop loop;
+    private final int loops;
     private final Network network;
     private final Routes routes;
     private final Stalls stalls;
     private final Marks marks;
     private final byte[] incoming = new byte[KEPT_BUFFER_BYTES];
     private final Consumer<ByteBuf> writer = this::writeOutgoing;
+    private volatile Local local = (_, _, _, _) -> {};
     private Encoder outgoing = new Encoder();
 
-    public Post(int self, Loop loop, Network network, Routes routes, Stalls stalls, Marks marks) {
+    public Post(int self, Loop loop, int loops, Network network, Routes routes, Stalls stalls, Marks marks) {
         this.marks = marks;
         this.self = self;
         this.loop = loop;
+        this.loops = loops;
         this.network = network;
         this.routes = routes;
         this.stalls = stalls;
+    }
+
+    public void deliverLocallyTo(Local receiver) {
+        local = receiver;
+    }
+
+    public int loops() {
+        return loops;
     }
 
     public int self() {
@@ -97,6 +113,11 @@ public final class Post {
     }
 
     private void transmit(int node, int inbox, Address from, boolean forwarded, Message message) {
+        if (node == self && Math.floorMod(inbox, loops) == loop.index()) {
+            // A frame would wait for the end of the turn. Messages are immutable, so this one can be passed as it is.
+            loop.execute(() -> local.deliver(loop, self, inbox, new Letter(from, forwarded, message)));
+            return;
+        }
         outgoing.clear()
                 .number(from.node())
                 .signed(from.inbox())

@@ -46,7 +46,7 @@ record Charter(String cluster, List<NodeInfo> founders, int ledgerShards) {
         return new Charter(
                 request.getCluster(),
                 List.copyOf(founders),
-                shards == 0 ? Math.clamp(3L * count, 15, MOST_SHARDS) : shards);
+                shards == 0 ? Math.clamp(4L * count, 20, MOST_SHARDS) : shards);
     }
 
     static Charter of(Identity identity) {
