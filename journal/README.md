@@ -21,3 +21,4 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [Tests that were changed](test-changes.md) | Each fault test that was changed after it failed, and a second opinion |
 | [Bugs](bugs.md) | What fault tests, models and simulations found: symptom, cause, fix and test |
 | [Hosting the Raft groups](groups.md) | Catching up from the shared log, elections, and the fault simulation |
+| [Several rounds in flight](pipelining.md) | Overlapping slow rounds, and sending entries ahead of their acknowledgements |

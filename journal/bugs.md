@@ -156,3 +156,11 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Fix:** when nothing else tells them apart, the owner is the one whose actions were given back. They must still be
   exactly those of a content that was submitted and never rejected.
 - **Test:** `landfall simulate`, 1 seed in 3,000.
+
+## A leader's count of its own disk went backwards
+
+- **Symptom:** with several entries in flight, an assertion of MicroRaft stopped the node. This was never released.
+- **Cause:** MicroRaft also asks for a flush after a snapshot, so two counts waited for the disk. One counted the whole
+  log, and then the other counted an older durable part.
+- **Fix:** only one count waits at a time.
+- **Test:** `GroupFaultsTest.theSameHoldsWhenALeadersCallsOverlap`, 10 seeds in 150.

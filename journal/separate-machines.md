@@ -98,7 +98,7 @@ The code shows two costs beyond the arithmetic. We have not tried to remove eith
 
 - **A group has one round in flight** (`Rounds`). In a busy group a decision first waits for that round to end, up to
   80 ms, and a transaction waits twice for the slowest of its groups. That fits the step from 5/s to 200/s, and the lack
-  of one from there to 1,000/s. Overlapping rounds when they are slow would cut it.
+  of one from there to 1,000/s. [Overlapping rounds](pipelining.md) has since cut it.
 - **The client spreads its calls over all nodes** (`NodeChooser`), so some enter in a region that is neither its own nor
   the coordinator's. That is the last row of the first table: 80 ms. Entering at a near node would avoid it.
 

@@ -15,6 +15,7 @@ import io.landfall.core.message.Messages;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -46,8 +48,8 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::atNanos).thenComparingLong(Timer::order));
     private final Replica replica;
+    private final Queue<Runnable> rounds = new ArrayDeque<>();
     private Term leadership;
-    private @Nullable Runnable round;
     private boolean hasMajority = true;
     private long lookUpNanos;
     private int term = 1;
@@ -78,7 +80,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     /// Rounds do not commit while this is false.
     void majority(boolean present) {
         hasMajority = present;
-        soon(this::finishRound);
+        soon(this::finishRounds);
         pass(5);
     }
 
@@ -86,10 +88,10 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
         lookUpNanos = MILLISECONDS.toNanos(millis);
     }
 
-    /// Loses the round in flight, and starts the next term.
+    /// Loses the rounds in flight, and starts the next term.
     void elect() {
         leadership.end();
-        round = null;
+        rounds.clear();
         hasMajority = true;
         term++;
         replica.save(() -> leadership = new Term(this, replica, this));
@@ -100,11 +102,9 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
         return leadership.open();
     }
 
-    private void finishRound() {
-        Runnable finished = round;
-        if (hasMajority && finished != null) {
-            round = null;
-            finished.run();
+    private void finishRounds() {
+        while (hasMajority && !rounds.isEmpty()) {
+            rounds.remove().run();
         }
     }
 
@@ -123,8 +123,8 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     @Override
     public void confirm(Runnable confirmed) {
-        round = confirmed;
-        soon(this::finishRound);
+        rounds.add(confirmed);
+        soon(this::finishRounds);
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.landfall.replication;
 
-/// One member's leadership of one term. Call on the group's loop, with one call outstanding at a time.
+/// One member's leadership of one term. Call on the group's loop. Calls may overlap, and call back in order.
 ///
 /// Nothing fails: each call either calls back, never from within the call, or [StateMachine#follow] ends the term.
 public interface Leadership {

@@ -54,6 +54,7 @@ record Plan(
                 new Settings(
                         protocol.pace(),
                         protocol.fullRound(),
+                        protocol.depth(),
                         protocol.turn(),
                         protocol.patience(),
                         world.chance(0.2) ? world.pick(List.of(Settings.Rivalry.values())) : protocol.rivalry()),

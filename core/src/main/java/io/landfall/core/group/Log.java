@@ -1,7 +1,7 @@
 package io.landfall.core.group;
 
-/// A group's log, as its leader of one term sees it. One call is outstanding at a time, and none calls back once the
-/// term is over.
+/// A group's log, as its leader of one term sees it. Calls may overlap. They call back in the order in which they
+/// were made, and never once the term is over.
 public interface Log {
     int term();
 

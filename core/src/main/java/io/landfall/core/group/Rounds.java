@@ -10,13 +10,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 
-/// Packs a leader's decisions into log entries, one in flight at a time, and holds its answers until they are true.
+/// Packs a leader's decisions into log entries, and holds its answers until they are true.
+///
+/// Rounds that take longer than the pace overlap, and finish in the order in which they started.
 ///
 /// Invariant: a held task runs only after every decision made before it has committed, and after a majority has
 /// confirmed the leadership at some later moment than it was held. So an answer rests on the committed log alone,
 /// and a read is up to date.
 public final class Rounds {
     private static final int FULL_ENTRY_BYTES = 1 << 20;
+    private static final int MAX_BYTES_IN_FLIGHT = 2 * FULL_ENTRY_BYTES;
     private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
     private static final int MAX_SEALED = 32;
@@ -36,7 +39,8 @@ public final class Rounds {
     private long lastStartNanos;
     /// Requests for a round since the last one started.
     private int demand;
-    private boolean inFlight;
+    private int inFlight;
+    private int bytesInFlight;
     private boolean startRequested;
     private boolean timerSet;
     private boolean ended;
@@ -77,9 +81,7 @@ public final class Rounds {
     /// Asks for [Leader#beforeRound] to be called.
     public void request() {
         demand++;
-        if (!inFlight
-                && !startRequested
-                && (!timerSet || demand >= host.settings().fullRound())) {
+        if (hasRoom() && !startRequested && (!timerSet || skipsThePace())) {
             startSoon();
         }
     }
@@ -108,7 +110,7 @@ public final class Rounds {
     }
 
     boolean isIdle() {
-        return !inFlight && demand == 0;
+        return inFlight == 0 && demand == 0;
     }
 
     void beforeEach(Runnable task) {
@@ -117,6 +119,20 @@ public final class Rounds {
 
     void end() {
         ended = true;
+    }
+
+    private boolean hasRoom() {
+        return inFlight < host.settings().depth() && bytesInFlight < MAX_BYTES_IN_FLIGHT;
+    }
+
+    private boolean skipsThePace() {
+        return inFlight == 0 && demand >= host.settings().fullRound();
+    }
+
+    private void startSoonIfWanted() {
+        if (hasRoom() && !startRequested && (demand > 0 || isFull())) {
+            startSoon();
+        }
     }
 
     private void startSoon() {
@@ -129,11 +145,11 @@ public final class Rounds {
 
     /// A round costs the same whatever it carries, so one that is far from full waits for the pace.
     private void startIfDue() {
-        if (ended || inFlight || (demand == 0 && sealed.isEmpty())) {
+        if (ended || !hasRoom() || (demand == 0 && sealed.isEmpty())) {
             return;
         }
         long early = lastStartNanos + paceNanos - host.nanoTime();
-        if (early <= 0 || demand >= host.settings().fullRound() || isFull()) {
+        if (early <= 0 || skipsThePace() || isFull()) {
             start();
         } else if (!timerSet) {
             timerSet = true;
@@ -145,7 +161,7 @@ public final class Rounds {
     }
 
     private void start() {
-        inFlight = true;
+        inFlight++;
         if (sealed.isEmpty()) {
             beforeEach.run();
             seal();
@@ -153,16 +169,19 @@ public final class Rounds {
         }
         Round round = sealed.remove();
         if (round.entry.length == 0 && round.held.isEmpty()) {
-            inFlight = false;
+            inFlight--;
             return;
         }
         host.mark(Mark.ROUND);
-        lastStartNanos = host.nanoTime();
+        long startNanos = host.nanoTime();
+        lastStartNanos = startNanos;
+        bytesInFlight += round.entry.length;
         if (round.entry.length > 0) {
-            log.append(round.entry, () -> finish(round));
+            log.append(round.entry, () -> finish(round, startNanos));
         } else {
-            log.confirm(() -> finish(round));
+            log.confirm(() -> finish(round, startNanos));
         }
+        startSoonIfWanted();
     }
 
     private void seal() {
@@ -172,12 +191,11 @@ public final class Rounds {
         held = new ArrayList<>();
     }
 
-    private void finish(Round round) {
-        host.mark(Mark.ROUND_MICROS, NANOSECONDS.toMicros(host.nanoTime() - lastStartNanos));
+    private void finish(Round round, long startNanos) {
+        host.mark(Mark.ROUND_MICROS, NANOSECONDS.toMicros(host.nanoTime() - startNanos));
         round.held.forEach(Runnable::run);
-        inFlight = false;
-        if (!startRequested && (demand > 0 || isFull())) {
-            startSoon();
-        }
+        inFlight--;
+        bytesInFlight -= round.entry.length;
+        startSoonIfWanted();
     }
 }

@@ -165,17 +165,22 @@ final class Codec {
         return append.setLogEntries(entries).build();
     }
 
-    static AppendEntriesRequest withEntries(AppendEntriesRequest append, List<LogEntry> entries) {
+    /// The same request with only the entries at these positions.
+    static AppendEntriesRequest slice(AppendEntriesRequest append, int from, int to) {
+        List<LogEntry> entries = append.getLogEntries();
         return MODELS.createAppendEntriesRequestBuilder()
                 .setGroupId(append.getGroupId())
                 .setSender(append.getSender())
                 .setTerm(append.getTerm())
-                .setPreviousLogTerm(append.getPreviousLogTerm())
-                .setPreviousLogIndex(append.getPreviousLogIndex())
+                .setPreviousLogTerm(
+                        from == 0
+                                ? append.getPreviousLogTerm()
+                                : entries.get(from - 1).getTerm())
+                .setPreviousLogIndex(append.getPreviousLogIndex() + from)
                 .setCommitIndex(append.getCommitIndex())
                 .setQuerySequenceNumber(append.getQuerySequenceNumber())
                 .setFlowControlSequenceNumber(append.getFlowControlSequenceNumber())
-                .setLogEntries(entries)
+                .setLogEntries(entries.subList(from, to))
                 .build();
     }
 }

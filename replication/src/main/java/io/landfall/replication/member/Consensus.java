@@ -14,10 +14,12 @@ import io.microraft.exception.IndeterminateStateException;
 import io.microraft.exception.NotLeaderException;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.InternalCommitAware;
 import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
@@ -39,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// 1. A message waits until all that its member wrote before it is durable. Only a leader's entries are exempt,
 ///    since they promise nothing about its disk. See [#send].
-/// 2. The task in which a leader counts its own log towards a majority runs only while the member has no write
-///    outstanding. MicroRaft 0.9 passes that task, and no other, to [#submit].
+/// 2. The task in which a leader counts its whole log towards a majority runs only while the member has no write
+///    outstanding. Until then only the durable part counts. MicroRaft 0.9 passes that task, and no other, to [#submit].
 final class Consensus
         implements RaftNodeExecutor,
                 Transport,
@@ -62,6 +64,7 @@ final class Consensus
     private @Nullable Throwable failure;
     private int knownLeader = Peer.NOBODY;
     private boolean busy;
+    private boolean countAwaitsDisk;
     private boolean stopped;
 
     Consensus(Member member, List<LogEntry> uncommitted) {
@@ -139,6 +142,8 @@ final class Consensus
                 return;
             }
             leader.feeder().acknowledged(ack);
+        } else if (leader != null && message instanceof AppendEntriesFailureResponse) {
+            leader.outbox().refusedBy((Peer) message.getSender());
         }
         TransportGuards.deliver(node, message);
         drain();
@@ -252,11 +257,23 @@ final class Consensus
 
     @Override
     public void submit(Runnable countOwnLog) {
+        if (countAwaitsDisk) {
+            return;
+        }
+        countAwaitsDisk = true;
+        LeaderState leading = state.leaderState();
+        long written = log.index().last();
         log.whenDurable(() -> run(() -> {
+            countAwaitsDisk = false;
             if (log.isDurable()) {
                 countOwnLog.run();
-            } else {
-                submit(countOwnLog);
+                return;
+            }
+            submit(countOwnLog);
+            // Within one term of leading, no entry is replaced.
+            if (leading != null && leading.equals(state.leaderState())) {
+                leading.flushedLogIndex(written);
+                node.tryAdvanceCommitIndex();
             }
         }));
     }

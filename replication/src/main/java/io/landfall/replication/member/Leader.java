@@ -10,17 +10,29 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.impl.statemachine.NoOp;
 import io.microraft.impl.task.ReplicateTask;
 import io.microraft.impl.util.OrderedFuture;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /// One term of this member's leadership. The state machine is told of it once the term's first entry is applied.
 final class Leader implements Leadership {
     /// An unconfirmed member, waiting for the entry at this index to commit.
     private record Rejoiner(long nonce, long index) {}
 
-    private static final long NOT_APPENDED = Long.MAX_VALUE;
+    /// A call of the state machine.
+    private static final class Call {
+        final byte[] entry;
+        final Runnable callback;
+        /// It is done once this index is applied.
+        long doneAt = Long.MAX_VALUE;
+
+        Call(byte[] entry, Runnable callback) {
+            this.entry = entry;
+            this.callback = callback;
+        }
+    }
 
     private final Member member;
     private final Host host;
@@ -35,17 +47,16 @@ final class Leader implements Leadership {
     private final Handover handover;
     private final Mover mover;
     private final Map<Integer, Rejoiner> rejoiners = new TreeMap<>();
+    /// The calls that have yet to call back, oldest first.
+    private final Queue<Call> calls = new ArrayDeque<>();
+    /// Those of them whose entries are not yet in the log.
+    private final Queue<Call> waiting = new ArrayDeque<>();
+
     private final Runnable appendWaiting = this::appendWaiting;
     private boolean announced;
     private boolean ended;
     private long beatAtNanos;
     private int backloggedTicks;
-
-    // The state machine's one outstanding call.
-    private @Nullable Runnable callback;
-    private byte @Nullable [] waitingEntry;
-    private long awaitedIndex = NOT_APPENDED;
-    private boolean confirmed;
 
     Leader(Member member, Consensus consensus) {
         this.member = member;
@@ -70,35 +81,39 @@ final class Leader implements Leadership {
 
     @Override
     public void append(byte[] entry, Runnable committed) {
-        await(committed);
-        waitingEntry = entry;
+        Call call = new Call(entry, committed);
+        calls.add(call);
+        waiting.add(call);
         consensus.runForMachine(appendWaiting);
     }
 
     @Override
     public void confirm(Runnable onConfirmed) {
-        await(onConfirmed);
+        if (!calls.isEmpty()) {
+            // MicroRaft's query would wait for what is in flight. An entry need not, and its commit proves as much.
+            append(Wire.EMPTY, onConfirmed);
+            return;
+        }
+        Call call = new Call(Wire.EMPTY, onConfirmed);
+        calls.add(call);
         consensus.runForMachine(() -> {
             if (isCurrent()) {
                 var query = node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
                 consensus.expect(query);
-                var _ = query.thenRun(() -> confirmed = true);
+                var _ = query.thenRun(() -> call.doneAt = 0);
             }
         });
     }
 
-    private void await(Runnable next) {
-        if (callback != null && !ended) {
-            throw new IllegalStateException("Group " + member.group() + " already has a call outstanding");
-        }
-        callback = next;
-    }
-
     private void appendWaiting() {
-        byte[] entry = waitingEntry;
-        if (entry != null && !handover.isUnderWay() && !host.writer().isBacklogged() && replicate(entry)) {
-            waitingEntry = null;
-            awaitedIndex = lastIndex();
+        while (!waiting.isEmpty()
+                && !handover.isUnderWay()
+                && !host.writer().isBacklogged()
+                && replicate(waiting.element().entry)) {
+            waiting.remove().doneAt = lastIndex();
+            if (calls.size() > 1) {
+                outbox.sendAhead();
+            }
         }
     }
 
@@ -132,23 +147,20 @@ final class Leader implements Leadership {
         if (!announced && applied >= firstIndex) {
             announced = true;
             member.machine().lead(this);
-        } else if (callback != null && (confirmed || applied >= awaitedIndex)) {
-            Runnable done = callback;
-            callback = null;
-            confirmed = false;
-            awaitedIndex = NOT_APPENDED;
-            done.run();
+        }
+        while (!calls.isEmpty() && calls.element().doneAt <= applied) {
+            calls.remove().callback.run();
         }
         handover.proceed();
     }
 
     private void confirmRejoiners(long applied) {
-        rejoiners.entrySet().removeIf(waiting -> {
-            Rejoiner rejoiner = waiting.getValue();
+        rejoiners.entrySet().removeIf(asker -> {
+            Rejoiner rejoiner = asker.getValue();
             if (rejoiner.index > applied) {
                 return false;
             }
-            member.send(waiting.getKey(), new Note.Confirmed(rejoiner.nonce, new LogEnd(term, rejoiner.index)));
+            member.send(asker.getKey(), new Note.Confirmed(rejoiner.nonce, new LogEnd(term, rejoiner.index)));
             return true;
         });
     }

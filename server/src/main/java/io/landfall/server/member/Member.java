@@ -9,8 +9,10 @@ import io.landfall.core.group.Term;
 import io.landfall.replication.Leadership;
 import io.landfall.replication.StateMachine;
 import io.landfall.server.post.Post;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /// One member of one group: applies its log to a [Replica], and runs a [Term] whenever it leads.
@@ -124,6 +126,8 @@ final class Member implements StateMachine {
 
     private final class TermLog implements Log {
         private final Leadership leadership;
+        /// Calls that a test's stall holds back. Later ones must not pass them.
+        private final Queue<Runnable> stalled = new ArrayDeque<>();
 
         TermLog(Leadership leadership) {
             this.leadership = leadership;
@@ -140,8 +144,8 @@ final class Member implements StateMachine {
 
         @Override
         public void append(byte[] entry, Runnable committed) {
-            if (post.stalls().holdsEntriesOf(group)) {
-                host.schedule(STALL_POLL_NANOS, () -> append(entry, committed));
+            if (!stalled.isEmpty() || post.stalls().holdsEntriesOf(group)) {
+                stall(() -> leadership.append(entry, committed));
             } else if (isCurrent()) {
                 leadership.append(entry, committed);
             }
@@ -149,7 +153,28 @@ final class Member implements StateMachine {
 
         @Override
         public void confirm(Runnable confirmed) {
-            leadership.confirm(confirmed);
+            if (stalled.isEmpty()) {
+                leadership.confirm(confirmed);
+            } else {
+                stall(() -> leadership.confirm(confirmed));
+            }
+        }
+
+        private void stall(Runnable call) {
+            if (stalled.isEmpty()) {
+                host.schedule(STALL_POLL_NANOS, this::release);
+            }
+            stalled.add(call);
+        }
+
+        private void release() {
+            if (post.stalls().holdsEntriesOf(group)) {
+                host.schedule(STALL_POLL_NANOS, this::release);
+                return;
+            }
+            while (isCurrent() && !stalled.isEmpty()) {
+                stalled.remove().run();
+            }
         }
     }
 }

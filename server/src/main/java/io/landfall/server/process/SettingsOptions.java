@@ -52,6 +52,9 @@ final class SettingsOptions {
     @Option(names = "--full-round", hidden = true)
     int fullRound = USUAL.protocol().fullRound();
 
+    @Option(names = "--depth", hidden = true, description = "The most rounds that a group has in flight.")
+    int depth = USUAL.protocol().depth();
+
     @Option(names = "--turn-millis", hidden = true)
     long turnMillis = USUAL.protocol().turn().toMillis();
 
@@ -65,6 +68,7 @@ final class SettingsOptions {
         Settings protocol = new Settings(
                 Duration.ofNanos(1000 * within("--pace-micros", paceMicros, 0, 1_000_000)),
                 (int) within("--full-round", fullRound, 1, 1_000_000),
+                (int) within("--depth", depth, 1, 64),
                 Duration.ofMillis(within("--turn-millis", turnMillis, 0, 60_000)),
                 Duration.ofMillis(within("--patience-millis", patienceMillis, 0, 60_000)),
                 rivalry);

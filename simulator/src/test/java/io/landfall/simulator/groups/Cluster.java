@@ -27,6 +27,9 @@ final class Cluster {
     boolean loaded = true;
     boolean flushesAreLost;
     int extraEntryBytes;
+    /// The most calls that a leader has outstanding.
+    int depth = 1;
+
     Duration pageDelay = Duration.ZERO;
 
     private final RaftSettings settings;

@@ -56,6 +56,12 @@ final class FaultRun {
         faults.addAll(List.of(this::heal, this::restartOne, this::restartOne, this::copyDisk));
     }
 
+    /// Lets each leader have this many calls outstanding.
+    FaultRun withDepth(int depth) {
+        cluster.depth = depth;
+        return this;
+    }
+
     Cluster run() {
         cluster.bootAll().awaitWrites(Duration.ofSeconds(30));
         cluster.await("the cluster has formed", Duration.ofSeconds(30), cluster::isSettled);

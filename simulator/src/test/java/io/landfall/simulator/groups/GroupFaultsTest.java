@@ -15,11 +15,24 @@ class GroupFaultsTest {
 
     @Test
     void noEntryIsLostNoReadIsStaleAndEveryGroupConverges() {
+        runSeeds(1);
+    }
+
+    @Test
+    void theSameHoldsWhenALeadersCallsOverlap() {
+        runSeeds(4);
+    }
+
+    private static void runSeeds(int depth) {
         Map<String, Long> counters = new ConcurrentSkipListMap<>();
         Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
             try {
-                new FaultRun(seed).run().counters().forEach((name, count) -> counters.merge(name, count, Long::sum));
+                new FaultRun(seed)
+                        .withDepth(depth)
+                        .run()
+                        .counters()
+                        .forEach((name, count) -> counters.merge(name, count, Long::sum));
             } catch (RuntimeException | AssertionError failure) {
                 failures.put(seed, failure);
             }

@@ -7,8 +7,10 @@ import io.landfall.simulator.world.World;
 import io.landfall.storage.Store;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ final class HashingMachine implements StateMachine {
     static final byte[] HEAD = {0};
     private static final int ENTRIES_PER_ROW = 4;
 
+    private record Applied(long index, byte[] entry) {}
+
     private final int group;
     private final Cluster cluster;
     private final World world;
@@ -24,9 +28,12 @@ final class HashingMachine implements StateMachine {
     private final Loop loop;
     private final Truth truth;
     private final Map<Long, Long> unsavedRows = new TreeMap<>();
+    /// What this leader has applied and has yet to be called back for.
+    private final Queue<Applied> unacknowledged = new ArrayDeque<>();
+
     private @Nullable Leadership leadership;
-    private byte[] lastEntry = new byte[0];
-    private long lastEntryIndex;
+    private long calls;
+    private long callbacks;
     private long applied;
     private long hash;
     private boolean closed;
@@ -76,8 +83,9 @@ final class HashingMachine implements StateMachine {
             ByteBuffer fields = ByteBuffer.wrap(entry);
             truth.check(
                     leadership == null || fields.getInt(0) == leadership.term(), "a leader applied another's entry");
-            lastEntry = entry;
-            lastEntryIndex = index;
+            if (leadership != null) {
+                unacknowledged.add(new Applied(index, entry));
+            }
         }
         if (index % ENTRIES_PER_ROW == 0) {
             unsavedRows.put(index, hash);
@@ -92,7 +100,11 @@ final class HashingMachine implements StateMachine {
         truth.check(!closed && leadership == null, "led twice");
         truth.leads(next.term(), next);
         leadership = next;
-        work(next);
+        unacknowledged.clear();
+        callbacks = calls;
+        for (int i = 0; i < cluster.depth; i++) {
+            work(next);
+        }
     }
 
     private void work(Leadership term) {
@@ -105,9 +117,10 @@ final class HashingMachine implements StateMachine {
             write(term);
         } else {
             long known = truth.acknowledged();
+            long call = ++calls;
             term.confirm(() -> {
                 truth.check(applied >= known, "a read at " + applied + " missed entry " + known);
-                finished(term);
+                finished(term, call);
             });
         }
     }
@@ -118,14 +131,17 @@ final class HashingMachine implements StateMachine {
                 .putInt(term.term())
                 .putLong(world.random().nextLong())
                 .array();
+        long call = ++calls;
         term.append(entry, () -> {
-            truth.check(Arrays.equals(entry, lastEntry), "an entry was acknowledged before it was applied");
-            truth.acknowledged(lastEntryIndex);
-            finished(term);
+            Applied oldest = unacknowledged.remove();
+            truth.check(Arrays.equals(entry, oldest.entry), "an entry was acknowledged before it was applied");
+            truth.acknowledged(oldest.index);
+            finished(term, call);
         });
     }
 
-    private void finished(Leadership term) {
+    private void finished(Leadership term, long call) {
+        truth.check(call == ++callbacks, "callbacks ran out of order");
         truth.check(term.equals(leadership), "a callback ran after its term");
         if (world.chance(0.3)) {
             work(term);
