@@ -69,21 +69,7 @@ Never reached: `overloaded`, `disks_stalled` and `malformed_messages`. The fuzze
 
 ## Can it fail?
 
-Bugs were planted one at a time, and seeds 0 to 299, the ones in CI, were run.
-
-| Planted | Seeds that failed | Mostly by |
-| --- | --- | --- |
-| the log skips its fsync | 131 | groups that never recover |
-| every disk is taken as current | 21 | a member's own check for a fork; `true-outcomes` |
-| a successor may give up | 36 | `true-outcomes` |
-| COMMIT before BEGIN is durable | 10 | `one-outcome` |
-| a watermark covers open tickets | 41 | transactions that never finish |
-| staged adds do not count against bounds | 19 | `checks-held` |
-| a read is not confirmed with a majority | 1, then 16 | `linearizable` |
-| parts are dropped before the loss is durable | 0 (and 0 of 2,000), then 1 | `partials-need-rival` |
-
-The guess that independent random faults would be enough was wrong for the last two. Their second figures come from
-the aimed faults in `Ambushes`, which were added after the long run had begun. The last is still caught only barely.
+Yes: see [planted bugs](planted-bugs.md), which also says which of them the seeds miss.
 
 ## What it does not cover
 

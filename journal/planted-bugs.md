@@ -1,0 +1,84 @@
+# Planted bugs
+
+A check that has never failed may be unable to. So every `BUG_` flag of the six models, and three more mistakes, is a
+patch in [`experiments/planted-bugs/`](../experiments/planted-bugs). Its `run.sh` applies one at a time to a scratch
+copy, and runs the simulator's seeds 0 to 299 and the tests of the part that was changed. All of those are in CI.
+
+**The first run, at `6fab94f`, missed 10 of the 39, marked †. The second, at `5fe8381`, caught all 39.**
+
+No flag was left out. `BUG_VOTES_UNCONFIRMED` is `extra-unconfirmed-member-votes`. Two could only be approximated:
+the log takes no write from an old term, so `commit-give-up-from-an-old-term` acts on the loss without waiting for the
+log; and `ledger-stale-lookup` is stale about the name's open ticket, not about its outcome.
+
+| Patch | Seeds that failed, first run | Second run | Mostly by | A scripted test that fails |
+| --- | --- | --- | --- | --- |
+| `commit-silence-is-loss` | 124 | 120 | `partials-need-rival` | `aPartialWaitsForEveryPartAndIsKept` |
+| `commit-cancel-before-ledger` | 2 | 1 | `partials-need-rival` | `givingUpCancelsAndIsReportedOnlyOnceDurable` |
+| `commit-give-up-from-an-old-term` | 70 | 55 | `one-outcome` | `givingUpCancelsAndIsReportedOnlyOnceDurable` |
+| `commit-give-up-after-takeover` | 58 | 59 | `true-outcomes` | `aSuccessorNeverGivesUp` |
+| `commit-no-receipt` | 2 | 0 | `true-outcomes` | `anAddIsAppliedOnceWhateverIsRepeatedUnderAnyLeader` |
+| `commit-inquiry-leaves-door-open` | 0 | 0 |  | `anInquiryShutsOutALatePend` |
+| `commit-forget-without-watermark` | 1 | 0 | `one-outcome` | `anAddIsAppliedOnceWhateverIsRepeatedUnderAnyLeader` |
+| `extra-skipped-fsync` | 117 | 126 | groups that never recover | `whatWasReportedDurableSurvivesCrashesPowerCutsAndDiskFailures` |
+| `extra-unconfirmed-member-votes` | 34 | 28 | a member's check for a fork | `anOldDiskHelpsElectNobodyWhoLacksWhatItForgot` |
+| `extra-read-from-deposed-leader` | 12 | 21 | `linearizable` | `aDeposedLeaderThatWakesUpConfirmsNoRead` |
+| `ledger-attempt-beside-open-one` | 38 | 63 | `one-attempt` | none |
+| `ledger-stale-lookup` | 102 | 95 | the ledger's check for a second outcome | none |
+| `ledger-answer-before-barrier` | 33 | 22 | `one-outcome` | none |
+| `ledger-commit-before-begin` | 14 | 8 | `one-outcome` | `commitWaitsForBeginToBeDurable` |
+| `ledger-cancel-before-begin` † | 0 | 0 |  | `afterARefusalTheOtherPartsStayUntilBeginIsDurable` |
+| `ledger-orphan-loses-its-resend` | 27 | 16 | the ledger's check for a second outcome | none |
+| `ledger-orphan-trusts-memory` | 0 | 1 | `partials-need-rival` | `anOrphanGetsAnOutcomeBeforeItIsDiscarded` |
+| `watermarks-watermark-from-memory` | 3 | 3 | transactions that never finish | `aWatermarkDoesNotCoverATicketUntilItsClosingIsDurable` |
+| `watermarks-floor-waits-for-oldest` | 0 | 0 |  | `aWatermarkNeverCoversAnOpenTicket` |
+| `watermarks-no-open-list` | 60 | 58 | transactions that never finish | `aWatermarkNeverCoversAnOpenTicket` |
+| `watermarks-last-watermark-wins` † | 0 | 0 |  | `aLateWatermarkDoesNotBringAForgottenPartBack` |
+| `watermarks-forgets-open-parts` | 80 | 85 | `partials-need-rival` | `anOpenPartOutlivesAWatermarkAndAsksItsLedger` |
+| `rivals-checked-add-shares` † | 0 | 64 | `checks-held` | `anAddWithACheckSharesItsKeyWithNoOtherAdd` |
+| `rivals-check-reserves-nothing` † | 0 | 52 | `checks-held` | `aStagedCheckKeepsWritersOffItsKey` |
+| `rivals-only-own-bounds` | 5 | 4 | `checks-held` | `anAddWaitsIfItCouldBreakTheBoundsOfAStagedOne` |
+| `rivals-adds-are-netted` | 1 | 2 | `checks-held` | `aStagedCreditDoesNotOffsetAStagedDebit` |
+| `rivals-busy-is-sold-out` | 68 | 52 | `true-refusals` | `aBoundMissedOnlyBecauseOfStagedRivalsIsNotSoldOut` |
+| `rivals-commit-ignores-staged-rivals` | 32 | 31 | `checks-held` | `aPartIsSafeWithinItsHoldAndDroppedOnlyIfARivalTookItsKey` |
+| `holds-equal-patience` † | 0 | 0 |  | `ofTwoThatRevokeEachOtherTheYoungerWaitsOutTheHoldTwice` |
+| `holds-repeat-renews-hold` | 0 | 0 |  | `aRepeatedQuestionDoesNotRenewTheHold` |
+| `holds-old-answer-counts` † | 0 | 0 |  | `anAnswerToAnEarlierTermDoesNotPassForARenewedHold` |
+| `holds-no-renewal` | 0 | 0 |  | `aSuccessorNeverGivesUp` |
+| `old-disks-no-floor` | 30 | 24 | a member's check for a fork | `aConfirmedOldDiskVotesForNobodyBelowItsFloor` |
+| `old-disks-term-not-voted` † | 0 | 0 |  | `theHighestTermHeardOfCountsAsVotedIn` |
+| `old-disks-asks-a-majority` | 0 | 2 | a member's own checks | `aColdStartWaitsForTheLastVoter` |
+| `old-disks-one-round` † | 0 | 0 |  | `anEntryThatShowsOnlyInTheSecondRoundRaisesTheFloor` |
+| `old-disks-vote-names-only-the-term` † | 0 | 0 |  | `aVoteForAnotherCandidacyInTheSameTermDoesNotCount` |
+| `old-disks-entry-not-fresh` † | 0 | 0 |  | `aLeaderConfirmsAMemberOnlyByAnEntryCommittedAfterItAsked` |
+| `old-disks-restart-forgets-floor` | 1 | 1 | a member's check for a fork | `theFloorOutlivesARestart` |
+
+## What the misses showed
+
+- **The simulator's clients never checked a key that they did not write in the same part**, unless the part wrote
+  nothing, **and never checked an add.** So two bugs that break `checks-held` passed 300 seeds. The long run of 100,300
+  seeds had the same blind spot. `Booking` now has both shapes.
+- **Four clauses of the old-disk rule had no test outside the model.** Random faults did not reach the orders of events
+  that need them. `OldDiskRuleTest` speaks for four members and puts the fifth in each position.
+- The other four got tests in `core`.
+
+12 bugs failed no seed in either run, and several more fail only one or two, so for those CI relies on the scripted
+tests. The patches were not run against the torture. A patch must be made again when the lines around it change.
+
+## An earlier round
+
+These were planted by hand while the simulator was written, and were not kept.
+Seeds 0 to 299 were run.
+
+| Planted | Seeds that failed | Mostly by |
+| --- | --- | --- |
+| the log skips its fsync | 131 | groups that never recover |
+| every disk is taken as current | 21 | a member's own check for a fork; `true-outcomes` |
+| a successor may give up | 36 | `true-outcomes` |
+| COMMIT before BEGIN is durable | 10 | `one-outcome` |
+| a watermark covers open tickets | 41 | transactions that never finish |
+| staged adds do not count against bounds | 19 | `checks-held` |
+| a read is not confirmed with a majority | 1, then 16 | `linearizable` |
+| parts are dropped before the loss is durable | 0 (and 0 of 2,000), then 1 | `partials-need-rival` |
+
+The guess that independent random faults would be enough was wrong for the last two. Their second figures come from
+the aimed faults in `Ambushes`, which were added after the long run had begun. The last is still caught only barely.
