@@ -3,13 +3,24 @@ package io.landfall.core.collection;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Value;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /// Lets adds on one key be staged side by side.
 ///
 /// Invariant: whichever of the staged adds commit, in whatever order, each finds its bounds true. So a staged debit
 /// counts against others at once, and a staged credit helps nobody until it commits.
 final class Escrow {
-    private Escrow() {}
+    /// The staged deltas. These sums may wrap around, but the value plus either always fits a long, and so is exact.
+    private long debits;
+
+    private long credits;
+
+    /// How many staged adds have each [#floor] and [#ceiling]. Thousands may be staged, so nothing walks through them.
+    private final NavigableMap<Long, Integer> floors = new TreeMap<>();
+
+    private final NavigableMap<Long, Integer> ceilings = new TreeMap<>();
 
     /// An absent key counts as 0.
     static long number(Value value) {
@@ -28,33 +39,48 @@ final class Escrow {
         return sum < add.min() || sum > add.max() ? Reason.OUT_OF_BOUNDS : Reason.NONE;
     }
 
-    /// Whether the invariant still holds with this add, which has no obstacle, among the slot's staged adds.
-    static boolean fits(Slot slot, Action.Add candidate) {
-        long lowest = number(slot.cell.value()) + Math.min(candidate.delta(), 0);
-        long highest = number(slot.cell.value()) + Math.max(candidate.delta(), 0);
-        for (Need holder = slot.firstHolder(); holder != null; holder = holder.next) {
-            long delta = add(holder).delta();
-            if (overflows(delta < 0 ? lowest : highest, delta)) {
-                return false;
-            }
-            lowest += Math.min(delta, 0);
-            highest += Math.max(delta, 0);
+    /// Whether the invariant still holds with this add, which has no obstacle, among the staged ones.
+    boolean fits(Value value, Action.Add candidate) {
+        long lowest = number(value) + debits;
+        long highest = number(value) + credits;
+        if (overflows(candidate.delta() < 0 ? lowest : highest, candidate.delta())) {
+            return false;
         }
-        for (Need holder = slot.firstHolder(); holder != null; holder = holder.next) {
-            if (!holds(add(holder), lowest, highest)) {
-                return false;
-            }
-        }
-        return holds(candidate, lowest, highest);
+        lowest += Math.min(candidate.delta(), 0);
+        highest += Math.max(candidate.delta(), 0);
+        return lowest >= floor(candidate)
+                && highest <= ceiling(candidate)
+                && (floors.isEmpty() || (lowest >= floors.lastKey() && highest <= ceilings.firstKey()));
     }
 
-    /// An add's own delta is always in its sum, so it narrows the range on the other side.
-    private static boolean holds(Action.Add add, long lowest, long highest) {
-        return lowest + Math.max(add.delta(), 0) >= add.min() && highest + Math.min(add.delta(), 0) <= add.max();
+    void reserve(Action.Add add) {
+        count(add, 1);
     }
 
-    private static Action.Add add(Need holder) {
-        return (Action.Add) holder.touch.action();
+    void release(Action.Add add) {
+        count(add, -1);
+    }
+
+    private void count(Action.Add add, int change) {
+        debits += change * Math.min(add.delta(), 0);
+        credits += change * Math.max(add.delta(), 0);
+        floors.merge(floor(add), change, Escrow::sumUnlessZero);
+        ceilings.merge(ceiling(add), change, Escrow::sumUnlessZero);
+    }
+
+    /// How far the debits may take the value. A credit is always in its own sum, so it can bear that much more.
+    private static long floor(Action.Add add) {
+        long credit = Math.max(add.delta(), 0);
+        return Math.max(add.min(), Long.MIN_VALUE + credit) - credit;
+    }
+
+    private static long ceiling(Action.Add add) {
+        long debit = Math.min(add.delta(), 0);
+        return Math.min(add.max(), Long.MAX_VALUE + debit) - debit;
+    }
+
+    private static @Nullable Integer sumUnlessZero(int a, int b) {
+        return a + b == 0 ? null : a + b;
     }
 
     private static boolean overflows(long a, long b) {

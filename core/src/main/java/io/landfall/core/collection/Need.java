@@ -34,6 +34,6 @@ final class Need {
     }
 
     boolean isBlockedByHolders() {
-        return slot.isHeldAgainst(mode) || (touch.action() instanceof Action.Add add && !Escrow.fits(slot, add));
+        return slot.isHeldAgainst(mode) || (touch.action() instanceof Action.Add add && !slot.hasRoomFor(add));
     }
 }

@@ -1,6 +1,7 @@
 package io.landfall.core.collection;
 
 import io.landfall.core.group.CachedRow;
+import io.landfall.core.model.Action;
 import io.landfall.core.model.Cell;
 import io.landfall.core.wire.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class Slot extends CachedRow {
 
     /// The reservations of staged parts, as a list linked through them. They all have the same mode.
     private @Nullable Need firstHolder;
+
+    /// The totals of those that are adds, while there are any.
+    private @Nullable Escrow escrow;
 
     private long claimedInPass = -1;
     private Mode claimedMode = Mode.CHECK;
@@ -39,7 +43,16 @@ final class Slot extends CachedRow {
         return firstHolder != null && !firstHolder.mode.sharesWith(mode);
     }
 
+    /// The add must have no obstacle.
+    boolean hasRoomFor(Action.Add add) {
+        return escrow == null || escrow.fits(cell.value(), add);
+    }
+
     void reserve(Need need) {
+        if (need.touch.action() instanceof Action.Add add) {
+            escrow = escrow == null ? new Escrow() : escrow;
+            escrow.reserve(add);
+        }
         need.previous = null;
         need.next = firstHolder;
         if (firstHolder != null) {
@@ -56,6 +69,11 @@ final class Slot extends CachedRow {
         }
         if (need.next != null) {
             need.next.previous = need.previous;
+        }
+        if (firstHolder == null) {
+            escrow = null;
+        } else if (escrow != null && need.touch.action() instanceof Action.Add add) {
+            escrow.release(add);
         }
     }
 
