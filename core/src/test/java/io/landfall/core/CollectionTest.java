@@ -173,6 +173,37 @@ class CollectionTest {
     }
 
     @Test
+    void aReaderKeepsItsPlaceInALongLineThatMoves() {
+        var last = new ToCollection.TakeTurn(new ToCollection.Read(List.of(KEY)), Bytes.of("last"), 99, false);
+        rig.receive(new ToCollection.TakeTurn(last.read(), Bytes.of("t1"), 1, false));
+        for (int i = 1; i <= 25; i++) {
+            if (i < 25) {
+                rig.receive(new ToCollection.TakeTurn(last.read(), Bytes.of("t" + (i + 1)), i + 1, false));
+            }
+            rig.receive(last);
+            rig.pass(100);
+            assertThat(rig.answers)
+                    .filteredOn(ToGateway.Cells.class::isInstance)
+                    .hasSize(i);
+            pend(i, put(i));
+            step(Verb.COMMIT, i, 2);
+        }
+        assertThat(rig.answers)
+                .contains(new ToGateway.Cells(25, List.of(new Cell(25, Bytes.of("t25"), new Value.Int(25)))));
+    }
+
+    @Test
+    void aReaderBehindAStuckWriterIsAnsweredAnyway() {
+        pend(1, put(5));
+        var read = new ToCollection.TakeTurn(new ToCollection.Read(List.of(KEY)), Bytes.of("t2"), 2, false);
+        for (int i = 0; i < 21; i++) {
+            rig.receive(read);
+            rig.pass(100);
+        }
+        assertThat(rig.answers).contains(new ToGateway.Cells(0, List.of(Cell.ABSENT)));
+    }
+
+    @Test
     void anOpenPartOutlivesAWatermarkAndAsksItsLedger() {
         pend(1, put(5));
         rig.receive(new ToCollection.Forget(new Watermark(ticket(9), Set.of())));

@@ -101,7 +101,7 @@ final class Admission {
         }
         boolean free = true;
         for (Slot slot : turn.slots) {
-            if (!turns.take(turn, slot)) {
+            if (!turns.take(turn, slot, nowNanos)) {
                 free = false;
             } else if (slot.isHeldAgainst(Mode.CHECK)) {
                 // A staged writer would make the value stale before it could be used.

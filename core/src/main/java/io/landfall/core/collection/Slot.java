@@ -16,6 +16,9 @@ final class Slot extends CachedRow {
     @Nullable
     Turn turn;
 
+    /// When a reader last found the turn free.
+    long lineMovedNanos;
+
     /// The reservations of staged parts, as a list linked through them. They all have the same mode.
     private @Nullable Need firstHolder;
 

@@ -12,9 +12,10 @@ final class Turn extends Waiter {
     /// The reads that are waiting for it.
     final List<Runnable> reads = new ArrayList<>(1);
 
-    /// However often the transaction reads, its turn ends by then.
-    final long lastChanceNanos;
+    /// However often the transaction reads, its turn ends by then. It is fixed once the turn has begun.
+    long lastChanceNanos;
 
+    boolean begun;
     boolean whole;
     long lastAskedNanos;
     long expiresNanos;

@@ -13,7 +13,8 @@ import java.util.Map;
 
 /// The turns that readers hold or wait for, one for each transaction name.
 final class Turns {
-    /// After this a read is answered anyway, and takes its chance.
+    /// When its line has stood still for this long, a read is answered anyway, and takes its chance. In a line that
+    /// moves it would only lose, and slow the others.
     private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(2);
 
     /// A reader that is still waiting asks again well within this.
@@ -47,9 +48,15 @@ final class Turns {
     }
 
     /// An older reader takes the slot from a younger one, so turns in several collections cannot deadlock.
-    boolean take(Turn turn, Slot slot) {
-        if (slot.turn == null || turn.isOlderThan(slot.turn)) {
+    boolean take(Turn turn, Slot slot, long nowNanos) {
+        if (slot.turn == null) {
             slot.turn = turn;
+            slot.lineMovedNanos = nowNanos;
+        } else if (turn.isOlderThan(slot.turn)) {
+            slot.turn = turn;
+        }
+        if (!turn.begun) {
+            turn.lastChanceNanos += Math.max(0, slot.lineMovedNanos + LONGEST_WAIT_NANOS - turn.lastChanceNanos);
         }
         return turn.equals(slot.turn);
     }
@@ -66,6 +73,7 @@ final class Turns {
     /// Answers its reads, and starts its clock.
     void begin(Turn turn) {
         turn.waiting = false;
+        turn.begun = true;
         long now = host.nanoTime();
         turn.expiresNanos = now + Math.min(turnNanos, turn.lastChanceNanos + turnNanos - now);
         turn.reads.forEach(Runnable::run);
