@@ -36,6 +36,8 @@ final class Attempts {
 
     private static final long RELEASE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
+    private static final double LEAST_SPARE_SHARE = 0.05;
+    private static final double MOST_SPARE_SHARE = 0.15;
 
     final CompletableFuture<Outcome> result = new CompletableFuture<>();
 
@@ -48,6 +50,14 @@ final class Attempts {
     private final Set<PartOutcome> failedInserts = new HashSet<>();
     private Turn turn = Turn.getDefaultInstance();
     private long deadline;
+
+    /**
+     * When it gives up its place in line and goes to the back. If more ask for a key than it can serve, the oldest are
+     * all about to run out of time, and serving them first would serve nobody. It is random so that the reader at the
+     * front is seldom just leaving.
+     */
+    private long placeDeadline;
+
     private int number = 1;
 
     /** The function must call {@link #run} once each time it is called. */
@@ -65,6 +75,12 @@ final class Attempts {
 
     /** Its age counts from here. Counted from before a wait in the {@link Window}, it would let it take turns from others. */
     void begin() {
+        double spare = ThreadLocalRandom.current().nextDouble(LEAST_SPARE_SHARE, MOST_SPARE_SHARE);
+        startAsNewest(deadline - (long) (spare * (deadline - System.nanoTime())));
+    }
+
+    private void startAsNewest(long keepPlaceUntil) {
+        placeDeadline = keepPlaceUntil;
         Instant now = Instant.now();
         turn = Turn.newBuilder()
                 .setName(name)
@@ -109,7 +125,12 @@ final class Attempts {
         }
         releaseTurns(draft);
         if (error instanceof LandfallException e && e.code() == Status.Code.DEADLINE_EXCEEDED) {
-            settle(outOfTime("A read failed. " + e.getMessage()));
+            long now = System.nanoTime();
+            if (now - placeDeadline >= 0 && now - deadline < 0) {
+                startAsNewest(deadline);
+            } else {
+                settle(outOfTime("A read failed. " + e.getMessage()));
+            }
         } else if (error != null) {
             result.completeExceptionally(error);
         } else if (refusal != null) {
@@ -274,6 +295,7 @@ final class Attempts {
     }
 
     CompletableFuture<Answer> read(ReadRequest request) {
-        return cluster.call(Call.newBuilder().setRead(request), deadline, false);
+        boolean mayLosePlace = request.hasTurn() && System.nanoTime() - placeDeadline < 0;
+        return cluster.call(Call.newBuilder().setRead(request), mayLosePlace ? placeDeadline : deadline, false);
     }
 }

@@ -215,6 +215,21 @@ class LandfallTest {
     }
 
     @Test
+    void aReaderThatIsRunningOutOfTimeGoesToTheBackOfTheLine() {
+        node(call -> {
+            if (!call.hasRead()) {
+                return outcome("b", COMMITTED);
+            }
+            long firstAge = calls().get(0).getRead().getTurn().getSinceMicros();
+            return call.getRead().getTurn().getSinceMicros() > firstAge ? read(call) : failure(Code.UNAVAILABLE);
+        });
+        Landfall landfall = connect().withDeadline(Duration.ofSeconds(10));
+        assertThat(landfall.transact("b", LandfallTest::increment)).isInstanceOf(Outcome.Committed.class);
+        assertThat(submitted()).containsExactly("b");
+        assertThat(calls()).anyMatch(call -> call.getRead().getTurn().getRelease());
+    }
+
+    @Test
     void readsRepeatAndSeeTheFunctionsOwnWrites() {
         answer(outcome("b", COMMITTED));
         connect().transact("b", tx -> {
