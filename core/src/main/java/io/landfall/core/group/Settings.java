@@ -20,6 +20,6 @@ public record Settings(Duration pace, int fullRound, int depth, Duration turn, D
 
     public static Settings defaults() {
         return new Settings(
-                Duration.ofMillis(4), 16, 32, Duration.ofMillis(200), Duration.ofMillis(10), Rivalry.WOUND_WAIT);
+                Duration.ofMillis(5), 20, 32, Duration.ofMillis(200), Duration.ofMillis(10), Rivalry.WOUND_WAIT);
     }
 }

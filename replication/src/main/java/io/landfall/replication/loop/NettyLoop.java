@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /// A [Loop] on one of Netty's threads, which reads sockets between turns.
 public final class NettyLoop implements Loop {
-    /// After this long a turn puts off its remaining tasks, so that its messages leave and sockets are read.
+    /// After this long a turn puts off the tasks that it has made itself, so that its messages leave and sockets are
+    /// read.
     private static final long TURN_NANOS = 2_000_000;
 
-    private static final long BEAT_NANOS = Long.getLong("beat", 500) * 1000;
+    private static final long BEAT_NANOS = 700_000;
     private static final int TASKS_PER_CLOCK_READ = 16;
 
     private record Timer(long dueNanos, long sequence, Runnable task) implements Comparable<Timer> {
@@ -119,6 +120,9 @@ public final class NettyLoop implements Loop {
         try {
             long start = nanoTime();
             collect(start);
+            // All that was waiting runs, however long that takes. Sockets are read without limit, so a limit here would
+            // starve these tasks just when the loop is busiest, and keep its turns too short to batch.
+            runPresent(ready);
             do {
                 runReady(start + TURN_NANOS);
                 runPresent(after);

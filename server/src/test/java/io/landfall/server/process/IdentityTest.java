@@ -35,7 +35,7 @@ class IdentityTest {
     void formingIsHarmlessToRepeatButCannotBeChanged() {
         Membership membership = new Membership(node(2), null);
         membership.form(form("tide", 5).build());
-        membership.form(form("tide", 5).setLedgerShards(15).build());
+        membership.form(form("tide", 5).setLedgerShards(20).build());
         assertThatThrownBy(() -> membership.form(form("other", 5).build())).hasMessageContaining("cluster tide");
         assertThatThrownBy(() -> membership.form(form("tide", 6).build())).hasMessageContaining("other founders");
         assertThat(membership.identity()).isCompletedWithValue(NODE_2);
