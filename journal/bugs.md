@@ -164,3 +164,17 @@ Each was found by a test, a fuzzer, a model or a simulation.
   log, and then the other counted an older durable part.
 - **Fix:** only one count waits at a time.
 - **Test:** `GroupFaultsTest.theSameHoldsWhenALeadersCallsOverlap`, 10 seeds in 150.
+
+## A backlog of adds on one key stopped its collection
+
+- **Symptom:** `bench --workload one-key-add --rate 10000` committed 716 bookings, and then none.
+- **Cause:** admitting an add walked through all the staged ones, so a backlog cost the square of its length.
+- **Fix:** running totals in `Escrow`. See [contention](contention.md).
+- **Test:** `EscrowTest` for the totals, and that benchmark for the cost.
+
+## An overloaded key served nobody
+
+- **Symptom:** `bench --workload one-key-rmw --rate 300` committed nothing after its first seconds.
+- **Cause:** turns go to the oldest reader, which was always just at its deadline.
+- **Fix:** a client that is running out of time goes to the back of the line. See [contention](contention.md).
+- **Test:** `LandfallTest.aReaderThatIsRunningOutOfTimeGoesToTheBackOfTheLine`.
