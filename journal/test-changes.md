@@ -1,7 +1,7 @@
 # Tests that were changed
 
 A fault test that fails is presumed right. If it is changed instead, someone who wrote neither the code nor the change
-judges whether it was wrong, and whether it is still as strict. Two of the changes below came before their test's first
+judges whether it was wrong, and whether it is still as strict. Three of the changes below came before their test's first
 commit (marked \*), so only the result could be judged.
 
 | Test and change | Was it wrong? | As strict now? |
@@ -18,10 +18,17 @@ commit (marked \*), so only the result could be judged.
 | `noFlippedByteOrMissingFilePassesAsCurrent` tells log bytes from padding (44df028) | Yes, once segments had padding. | Yes. Every byte of the log is judged as before, and damage elsewhere must lose nothing. |
 | `FuzzTest`: the log reader's runs halved, and the peer's cut from 50,000 to 20,000 (c9684fc) | No failure is on record. | Restored. |
 | `GrpcApiTest`: its client's limits on response size raised (4a728bd) | Yes. They were the test client's limits, not the node's. | Yes. |
+| `SlowRoundsTest`\*: the limit of 435 ms moved from p99 to the median | Partly. The 35 ms of allowance was a guess, and p99 is 438 ms. No promise names either figure. | **No:** nothing held the tail. Now the slowest of all must also stay under 480 ms, the cost of a third round. That is still looser at p99 than the first limit. |
+| `aLateAnswerToAnEarlierQuestionSaysNothingAboutTheHold` was removed (df42dec) | No. It passes. | Restored. |
 
 **The run on two cores also had 182 partials and 144 IDs without an outcome.** Both follow from the set-up. The test
 waited two minutes for 1,250 outcomes among only 1,428 transactions, and kept COMMITs stalled meanwhile, for longer than
 any hold and than its watchers' patience. `partials-need-rival` and `finishes` were kept.
+
+A second reviewer read the repairs above (090b492, aef74aa) and the simulator's two new shapes (5fe8381). Each only adds
+cases or narrows what passes. The shapes change what every seed does, and make each older shape a little rarer. One gap
+remains in the checker: a *pending* answer that shows part states to a content which does not own the ID is not
+itself reported. A final one is.
 
 The other committed changes to the simulator, its checks and the tests add faults or assertions. Two checks were
 lenient from their first commit, and still are:

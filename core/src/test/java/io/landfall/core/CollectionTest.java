@@ -20,6 +20,7 @@ import io.landfall.core.model.Value;
 import io.landfall.core.model.Watermark;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -292,6 +293,48 @@ class CollectionTest {
         assertThat(rig.answers).isEmpty();
         rig.pass(HOLD_MILLIS);
         assertThat(standing(2)).isEqualTo(Standing.staged());
+    }
+
+    @Test
+    void valuesOfEverySizeAreReadAndScannedWithTheirLastWriters() {
+        List<Bytes> keys = new ArrayList<>();
+        List<Cell> cells = new ArrayList<>();
+        int number = 0;
+        for (int size : new int[] {0, 47, 48, 49, 5_000, 40_000, 60, 70}) {
+            Bytes key = Bytes.of("key-" + keys.size());
+            commitPut(++number, key, text("o", 100));
+            commitPut(++number, key, text("n", size));
+            keys.add(key);
+            cells.add(new Cell(number, Bytes.of("t" + number), text("n", size)));
+        }
+        rig.elect();
+        rig.receive(new ToCollection.Read(keys));
+        assertThat(rig.answers.getLast()).isEqualTo(new ToGateway.Cells(number, cells));
+        rig.receive(new ToCollection.Scan(Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, 100));
+        assertThat(rig.answers.getLast())
+                .isEqualTo(new ToGateway.Page(keys, new ToGateway.Cells(number, cells), Bytes.EMPTY));
+    }
+
+    @Test
+    void aLargeValueIsCheckedByItsRevisionAndTakesNoAdd() {
+        commitPut(1, KEY, text("x", 100));
+        rig.elect();
+        pend(2, add(1));
+        pend(3, insert(1));
+        pend(4, part(1, new Action.Put(new Value.Int(1))));
+        assertThat(standing(2)).isInstanceOf(Standing.Refused.class);
+        assertThat(standing(3)).isInstanceOf(Standing.Refused.class);
+        assertThat(standing(4)).isEqualTo(Standing.staged());
+        assertThat(read().value()).isEqualTo(text("x", 100));
+    }
+
+    private void commitPut(int number, Bytes key, Value value) {
+        pend(number, new Part(Part.UNCHECKED, List.of(new Part.Touch(key, Part.UNCHECKED, new Action.Put(value)))));
+        step(Verb.COMMIT, number, 2);
+    }
+
+    private static Value text(String letter, int size) {
+        return new Value.Text(Bytes.of(letter.repeat(size)));
     }
 
     private static Part put(long value) {

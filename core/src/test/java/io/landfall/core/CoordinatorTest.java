@@ -216,6 +216,17 @@ class CoordinatorTest {
         assertThat(verbs(A)).containsExactly(Verb.DISCARD);
     }
 
+    @Test
+    void aLateAnswerToAnEarlierQuestionSaysNothingAboutTheHold() {
+        submit(1, 7);
+        rig.elect();
+        rig.receive(new ToLedger.Stands(TICKET, A, ToCollection.Pend.QUESTION, Standing.staged()));
+        answer(B, Standing.staged());
+        assertThat(verbs(A)).containsOnly(Verb.INQUIRE);
+        answer(A, Standing.staged());
+        assertThat(verbs(A)).endsWith(Verb.COMMIT);
+    }
+
     private List<Watermark> watermarks() {
         return rig.sent.stream()
                 .filter(sent -> sent.message() instanceof ToCollection.Forget)

@@ -31,8 +31,11 @@ class SlowRoundsTest {
 
     @Test
     void underLoadATransactionCostsTwoRoundsAndTheHops() {
-        assertThat(percentile(50, insertMillis(DEPTH, FAR, _ -> {})))
-                .isLessThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
+        List<Long> millis = insertMillis(DEPTH, FAR, _ -> {});
+        assertThat(percentile(50, millis)).isLessThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
+        assertThat(millis.getLast())
+                .as("not even the slowest pays for a third round")
+                .isLessThan(WORST_PLACEMENT_MILLIS + 2 * FAR.toMillis());
     }
 
     @Test

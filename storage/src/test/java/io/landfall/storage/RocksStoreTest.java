@@ -62,6 +62,39 @@ class RocksStoreTest {
     }
 
     @Test
+    void aGlimpseIsTheLatestRowOrUnknownWhateverIsCached() {
+        store.write(
+                        1,
+                        rows -> Stream.of("changed", "deleted")
+                                .forEach(key -> rows.put(Table.KEYS, bytes(key), bytes("old"))))
+                .join();
+        assertThat(store.glimpse(1, bytes("changed")).row()).isEqualTo(bytes("old"));
+        assertThat(store.glimpse(2, bytes("changed"))).isEqualTo(Store.Glimpse.ABSENT);
+        store.flush().join();
+        // Caches the old rows. The new ones then go to a file that nobody has read.
+        store.lookUp(List.of(lookup(1, "changed"), lookup(1, "deleted"))).join();
+        store.write(1, rows -> {
+                    rows.put(Table.KEYS, bytes("changed"), bytes("overwritten"));
+                    rows.delete(Table.KEYS, bytes("deleted"));
+                    rows.put(Table.KEYS, bytes("changed"), bytes("new"));
+                })
+                .join();
+        assertNoWrongGlimpse();
+        store.flush().join();
+        assertNoWrongGlimpse();
+        crash();
+        assertThat(store.glimpse(1, bytes("changed")).known()).isFalse();
+        store.lookUp(List.of(lookup(1, "changed"))).join();
+        assertThat(store.glimpse(1, bytes("changed")).row()).isEqualTo(bytes("new"));
+    }
+
+    private void assertNoWrongGlimpse() {
+        Store.Glimpse changed = store.glimpse(1, bytes("changed"));
+        assertThat(changed.row()).isEqualTo(changed.known() ? bytes("new") : null);
+        assertThat(store.glimpse(1, bytes("deleted")).row()).isNull();
+    }
+
+    @Test
     void aGroupsWritesApplyInOrder() {
         CompletableFuture.allOf(IntStream.range(0, 2000)
                         .mapToObj(i -> store.write(3, rows -> rows.put(Table.STATE, bytes("n"), bytes("" + i))))
