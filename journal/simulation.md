@@ -67,6 +67,14 @@ Each kind of fault was injected between 21,951 times (replacement) and 104,103 t
 
 Never reached: `overloaded`, `disks_stalled` and `malformed_messages`. The fuzzers cover the last.
 
+## After the work on speed
+
+Seeds 9,000,000 to 9,041,999 at `d776beb`, in about 8 minutes on 6 threads: **none failed.** They injected 969,083
+faults. `overloaded` was still never reached.
+
+The simulator's values are all short. So seeds 9,100,000 to 9,102,999 were run with two texts in three padded by 60 or
+120 bytes, which puts them only in the history. None failed. That change is not committed.
+
 ## Can it fail?
 
 Yes: see [planted bugs](planted-bugs.md), which also says which of them the seeds miss.

@@ -51,6 +51,22 @@ a slow machine cannot make a rightful partial. `crashes` covers the default hold
 | seed 1 | 4,247 | 8,522 | 9,509 | 3,508 | 0 |
 | seed 2 | 4,340 | 11,371 | 8,880 | 4,481 | 0 |
 
+## After the work on speed
+
+Repeated at `d776beb` by someone who wrote none of the code, beside the test suite and a simulation. Each was run once,
+and every promise was kept.
+
+| Scenario | Seed | Seconds | Faults | Operations | Committed | Lost | Partial |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| mixed | 392493 | 90 | 33 | 283,647 | 21,256 | 43,668 | 236 |
+| mixed, 2,000 clients a second, large values | 175461 | 60 | 20 | 681,835 | 21,984 | 133,403 | 248 |
+| coordinator-crash | 377401 | 20 | one kill, after stalls | 67,239 | 14,293 | 3,140 | 4 |
+
+The 5,500 + 495 + 550 stranded transactions were all final 1,193 ms after the kill. The four partials were not among them.
+
+**The torture's values are all short**, so it never reaches values of over 48 bytes, which are kept only in the history.
+For the second run, `Requests.put` padded two texts in three by 60 or 120 bytes. That change is not committed.
+
 ## What we guessed wrong
 
 Early runs failed, for four reasons. Each time the test was changed, and [the change reviewed](test-changes.md).
