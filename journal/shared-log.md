@@ -12,6 +12,7 @@ Measured on ext4: 500 writes of 30 KB, each synced, three times over, on a machi
 
 So trimmed segments are renamed and written over. Filling new segments with zeros first was not tried: it writes every
 byte twice, and delays a new node's start. A young log therefore pays the higher price until its first trim.
+(Later, busy logs did get zeros, and syncs a pace: see [speed.md](speed.md).)
 
 Writing over old bytes means that the end of the log is not the end of the file. Each block's checksum covers its
 position and a random salt of its segment, so neither an old block nor a client's value can pass for a new block.
