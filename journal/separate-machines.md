@@ -105,3 +105,55 @@ The code shows two costs beyond the arithmetic. We have not tried to remove eith
 At this distance `bench` is slow to set up, because it reads collections on a third of the client's cores. A first
 Tidewell run was stopped after over two minutes, before its load began. The run above had
 `LANDFALL_JAVA_OPTS=-XX:ActiveProcessorCount=30`.
+
+## The check repeated, at d776beb
+
+Someone who wrote none of the code made these runs, each once. **The machines were virtual:** five nodes and one client,
+each of 8 cores and 32 GiB, in the same zones as above, with the round trip between zones set to 2 ms. The same cautions
+apply: tunnels took about half a core of each node, and speeds are rough.
+
+`./landfall torture --cluster ALL --seed 4 --rate 3000 --seconds 90`, with `/dev/shm/landfall-*` deleted before each start:
+
+| At | Fault | For |
+| --- | --- | --- |
+| 15 s | node 3 loses power | 5 s |
+| 30 s | zone b, two nodes, loses power | 5 s |
+| 47 s | zone b is cut off | 8 s |
+| 62 s | all five lose power | 1 s |
+| 80 s | all five lose power | 1 s |
+
+**15 of 15 promises were kept,** over 1,328,939 operations, with 50,303 committed and 571 partial. Every partial had a
+rival. Commits went on in every 5 s, and the nodes' logs have no warning.
+
+## Three zones 2 ms apart, at d776beb
+
+The target is 30,000 bookings a second for 10 minutes with p99 of at most 100 ms, on at most 60 server cores. We had 40.
+Each run had a new cluster: `./landfall bench --cluster ALL --rate R --seconds T --warmup 20`.
+
+**The target is missed.** No run kept p99 under 100 ms, and none lasted 10 minutes. The best held 30,000 a second for two
+minutes with a p99 of 167 ms. Starved and shed bookings include the warm-up; "never" means that the percentile fell on one.
+
+| Run | Rate | Seconds | The benchmark's heap | Committed a second | p50 | p99 | p99.9 | Starved | Shed | Server CPU a booking |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 30,000 | 60 | default | 1,107,728 in all | | never | never | 692,517 with shed | | |
+| 2 | 24,000 | 60 | default | 22,611 | 63 ms | never | never | 42,857 | 115,031 | 0.522 ms |
+| 3 | 30,000 | 60 | 3 GiB touched, may grow | 28,807 | 59 ms | never | never | 7,825 | 166,414 | 0.448 ms |
+| 4 | 18,000 | 60 | 3 GiB touched, may grow | 18,180 | 47 ms | 5,181 ms | 9,019 ms | 396 | 0 | 0.648 ms |
+| 5 | 30,000 | 120 | 10 GiB touched, fixed | 29,948 | 63 ms | 167 ms | never | 4,555 | 0 | 0.557 ms |
+
+In run 5, hot bookings had a p50 of 64 ms and a p99 of 536 ms, and six-part ones 66 and 194 ms. Runs 2 to 5 had no partial,
+and every answer agreed with the stored data. Our time limit stopped run 1 at 260 of 300 collections checked, so it has no
+report. To check faster, the benchmark in runs 2 to 5 was told of 30 or 48 processors, which also gives its client five
+network threads instead of two.
+
+- **Runs 1 to 4 probably measure the load generator's machine.** For up to 17 s at a time, commits fell to about 12,000 a
+  second or less, whatever the rate. In run 4 the client's system time rose from 21% to 35% in those stalls, and the nodes' did
+  not. That machine took about 35 s to touch 10 GiB for the first time. With
+  `-Xms10g -Xmx10g -XX:+AlwaysPreTouch` the long stalls were gone, and no booking started over 4.3 ms late, against
+  3,539 ms in run 3. So the 3 GiB of 78e68a3 is not enough at this distance. We had no time to repeat the lower rates
+  with the fixed heap, so **the rate that holds 100 ms is not known.** Between stalls, most seconds' p99 was 50 to 80 ms at
+  18,000, and 76 to 98 ms at 24,000.
+- **Run 5 starved about 45 bookings in every second, without a stall.** After the last offer, the rest drained at about
+  200 a second. That looks like one key whose turns, at these round trips, pass more slowly than its bookings arrive.
+  We did not confirm it.
+- **The median is 47 to 63 ms, though the nodes were 40 to 60% idle** when we looked, in runs 1, 3 and 4. We did not profile it.
