@@ -52,3 +52,11 @@ have the alternating runs.
 - **CPU**, at 0.55 to 0.63 ms a booking, with a flat profile. The most that was committed in a run was 44,500 a second.
 - **Not tried:** answering `transact`'s reads without a quorum and letting the commit confirm them. It would save one
   round of three, but "every later read sees it" would no longer hold inside a function.
+
+## Known gaps
+
+- The torture and the simulator write only short values, so in CI only unit tests aim at values kept in the history. One
+  run of each with padded values kept every promise.
+- By reading, not seen: a member that is removed while it reads such a value finds no history, and stops its node.
+- The benchmark's own growing heap spoiled a five-minute run and several on separate machines. 3 GiB touched in advance
+  was enough on one machine; on the separate client it took 10.
