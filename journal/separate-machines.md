@@ -10,7 +10,7 @@ a factor of two, so take the speeds as rough. A power loss killed the process an
 did not tear disk blocks, and says nothing about a real disk's cache.
 
 ```
-./landfall node --data D --api HOST:7400 --listen 0.0.0.0 --zone Z       # on each of the five
+./landfall node --data D --api HOST:7400 --listen 0.0.0.0 --insecure --zone Z  # on each of the five
 ./landfall init ALL                                                      # ALL is the five addresses
 ./landfall torture --cluster ALL --seed S --rate R --seconds T           # with the faults below, from outside
 ```

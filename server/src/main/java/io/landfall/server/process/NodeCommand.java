@@ -6,6 +6,7 @@ import io.landfall.api.NodeInfo;
 import io.landfall.replication.loop.Halt;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -44,6 +45,9 @@ public final class NodeCommand implements Callable<Integer> {
     @Mixin
     SettingsOptions settings = new SettingsOptions();
 
+    @Mixin
+    SecurityOptions security = new SecurityOptions();
+
     @Option(names = "--test-faults", description = "Lets any client inject faults. Never use it in production.")
     boolean testFaults;
 
@@ -78,6 +82,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (loops < 1 || loops > MOST_LOOPS) {
             throw new CannotStart("--loops must be from 1 to %d", MOST_LOOPS);
         }
+        security.checkExposure(listen != null ? List.of(listen) : List.of(api, peers));
         NodeInfo self =
                 NodeInfo.newBuilder().setApi(api).setPeer(peers).setZone(zone).build();
         return new NodeProcess.Options(data, self, listen, clusterId, loops, testFaults, settings.toSettings());
