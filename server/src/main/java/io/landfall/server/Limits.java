@@ -6,6 +6,10 @@ import java.time.Duration;
 public final class Limits {
     public static final int COLLECTION_NAME_CHARS = 128;
     public static final int ID_BYTES = 256;
+    /// A repair that is itself partial can be repaired, to this depth.
+    public static final int REPAIRS = 16;
+
+    public static final int NOTE_BYTES = 1024;
     public static final int KEY_BYTES = 1024;
     public static final int PARTS = 64;
     /// Checks and actions in one transaction, or keys in one read.

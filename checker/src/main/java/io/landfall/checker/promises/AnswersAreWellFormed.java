@@ -54,9 +54,10 @@ final class AnswersAreWellFormed extends Promise {
             case READ -> answer.hasRead();
             case SCAN -> answer.hasScan();
             case CHANGES -> answer.hasChanges();
-            case SUBMIT, LOOKUP, RESOLVE ->
+            case SUBMIT, LOOKUP, RESOLVE, ACKNOWLEDGE ->
                 answer.getOutcome().getId().equals(operation.id()) && consistent(answer.getOutcome());
             case PARTIALS -> answer.hasPartials();
+            case PARTIAL_FEED -> answer.hasPartialFeed();
             case REQUEST_NOT_SET -> false;
         };
     }
@@ -89,7 +90,7 @@ final class AnswersAreWellFormed extends Promise {
     private static boolean saysWhetherToRetry(Outcome loss) {
         return switch (loss.getReason()) {
             case STALE, EXISTS, BUSY, TIMED_OUT, INTERRUPTED, RESOLVED -> loss.getRetryable();
-            case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW -> !loss.getRetryable();
+            case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW, PARTIAL_CLOSED -> !loss.getRetryable();
             case OTHER_ATTEMPT -> true;
             case NO_ACTIONS, REASON_UNSPECIFIED, UNRECOGNIZED -> false;
         };

@@ -8,6 +8,7 @@ import io.landfall.core.group.Leader;
 import io.landfall.core.group.Mark;
 import io.landfall.core.group.Rounds;
 import io.landfall.core.group.RowCache;
+import io.landfall.core.group.Watchers;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
@@ -38,6 +39,7 @@ final class CollectionLeader implements Leader {
     private final Admission admission;
     private final Turns turns;
     private final Reads reads;
+    private final Watchers watchers;
     private long nextOverdueCheckNanos;
 
     CollectionLeader(Host host, Rounds rounds, CollectionReplica replica) {
@@ -50,6 +52,7 @@ final class CollectionLeader implements Leader {
         turns = new Turns(host, cache, whole);
         admission = new Admission(host, rounds, parts, turns);
         reads = new Reads(host, rounds, replica, cache, whole, turns, admission);
+        watchers = new Watchers(host, replica::revision);
         nextOverdueCheckNanos = host.nanoTime();
     }
 
@@ -64,6 +67,8 @@ final class CollectionLeader implements Leader {
             case ToCollection.EndTurn read -> reads.endTurn(from, read);
             case ToCollection.Scan scan -> reads.scan(from, scan);
             case ToCollection.ListChanges changes -> reads.changes(from, changes);
+            case ToCollection.AwaitChanges(ToCollection.ListChanges changes, int waitMillis) ->
+                watchers.await(from, changes.after(), waitMillis, () -> reads.changes(from, changes));
             default -> {}
         }
     }
@@ -206,7 +211,7 @@ final class CollectionLeader implements Leader {
             rounds.request();
         }
         reportOverdue();
-        return hasTurns || hasRows || !parts.live().isEmpty();
+        return watchers.tick() || hasTurns || hasRows || !parts.live().isEmpty();
     }
 
     /// Only the ledger can tell a part that its transaction is over, so one that hears nothing asks.

@@ -1,9 +1,12 @@
 package io.landfall.core.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Leader;
 import io.landfall.core.group.Mark;
 import io.landfall.core.group.Rounds;
+import io.landfall.core.group.Watchers;
 import io.landfall.core.ledger.Entry;
 import io.landfall.core.ledger.Ledger;
 import io.landfall.core.message.Address;
@@ -12,6 +15,7 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Closure;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Reason;
@@ -32,12 +36,14 @@ public final class Coordinator implements Leader {
     private final Ledger ledger;
     private final Rounds rounds;
     private final Runs runs;
+    private final Watchers watchers;
 
     public Coordinator(Host host, Ledger ledger) {
         this.host = host;
         this.ledger = ledger;
         rounds = ledger.rounds();
         runs = new Runs(host, ledger);
+        watchers = new Watchers(host, ledger::partials);
         ledger.applied().forEach(runs::takeOver);
     }
 
@@ -50,6 +56,9 @@ public final class Coordinator implements Leader {
             case ToLedger.Wound(Ticket ticket) -> runs.ifOpen(ticket, Run::wound);
             case ToLedger.Overdue overdue -> overdue(overdue);
             case ToLedger.ListPartials request -> ledger.listPartials(from, request);
+            case ToLedger.FeedPartials feed ->
+                watchers.await(from, feed.after(), feed.waitMillis(), () -> ledger.feedPartials(from, feed));
+            case ToLedger.Acknowledge request -> withEntry(request.id(), entry -> acknowledge(from, request, entry));
             default -> {}
         }
     }
@@ -60,6 +69,9 @@ public final class Coordinator implements Leader {
         Run open = runs.ofName(header.id().name());
         if (known != null) {
             boolean reused = entry.differsFrom(header);
+            if (!reused && answerIfClosed(from, entry)) {
+                return;
+            }
             answerResend(
                     from, reused ? known : withOtherAttempt(known, entry, open), reused, entry.term() < rounds.term());
         } else if (open != null && open.header().id().equals(header.id())) {
@@ -67,6 +79,11 @@ public final class Coordinator implements Leader {
         } else if (open != null || entry.landedAttempt() != 0) {
             loseToOtherAttempt(
                     from, submit, entry, open != null ? open.header().id().attempt() : entry.landedAttempt());
+        } else if (entry.hasNothingToRepair()) {
+            decline(from, ToGateway.Declined.Why.NOT_PARTIAL, "'" + header.id().repairedName() + "' has no partial");
+        } else if (entry.isTooLateToRepair()) {
+            host.mark(Mark.REPAIRED_TOO_LATE);
+            loseUnbegun(from, submit, entry, Reason.PARTIAL_CLOSED, 0);
         } else if (runs.size() >= MAX_OPEN || runs.bodyBytes() >= MAX_OPEN_BYTES || rounds.isFull()) {
             host.mark(Mark.OVERLOADED);
             host.reply(
@@ -96,11 +113,15 @@ public final class Coordinator implements Leader {
 
     /// A name admits an attempt only while no other is open or has landed, so it lands at most once.
     private void loseToOtherAttempt(Address from, ToLedger.Submit submit, Entry entry, int other) {
+        host.mark(Mark.OTHER_ATTEMPT);
+        loseUnbegun(from, submit, entry, Reason.OTHER_ATTEMPT, other);
+    }
+
+    private void loseUnbegun(Address from, ToLedger.Submit submit, Entry entry, Reason reason, int other) {
         List<Outcome.Share> parts = submit.collections().stream()
                 .map(collection -> new Outcome.Share(collection, Standing.absent()))
                 .toList();
-        Outcome loss = new Outcome(Outcome.Kind.LOST, Reason.OTHER_ATTEMPT, other, parts);
-        host.mark(Mark.OTHER_ATTEMPT);
+        Outcome loss = new Outcome(Outcome.Kind.LOST, reason, other, parts);
         ledger.lose(entry, submit.header(), loss);
         rounds.answer(from, new ToGateway.Verdict(loss, false));
     }
@@ -109,6 +130,9 @@ public final class Coordinator implements Leader {
         Run open = runs.ofId(lookup.id());
         if (open != null) {
             open.callers().add(from, lookup.waitMillis());
+            return;
+        }
+        if (answerIfClosed(from, entry)) {
             return;
         }
         if (entry.outcome() == null && lookup.resolve()) {
@@ -124,6 +148,42 @@ public final class Coordinator implements Leader {
                                         outcome, entry, runs.ofName(lookup.id().name())),
                                 false)
                         : new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, ""));
+    }
+
+    /// An open repair may already have landed, so it keeps the partial from being closed any other way. A successor
+    /// inherits that repair's ticket, and with it this rule.
+    private void acknowledge(Address from, ToLedger.Acknowledge request, Entry entry) {
+        Run repair = runs.ofName(request.id().repairName());
+        if (entry.closure() == null) {
+            boolean unknown = entry.outcome() == null && runs.ofId(request.id()) == null;
+            decline(
+                    from,
+                    unknown ? ToGateway.Declined.Why.UNKNOWN_ID : ToGateway.Declined.Why.NOT_PARTIAL,
+                    "'" + request.id() + "' is not a partial");
+        } else if (repair != null) {
+            host.mark(Mark.ACKNOWLEDGED_DURING_REPAIR);
+            decline(
+                    from,
+                    ToGateway.Declined.Why.BEING_REPAIRED,
+                    "'" + repair.header().id() + "' is under way");
+        } else if (!answerIfClosed(from, entry)) {
+            host.mark(Mark.ACKNOWLEDGED);
+            ledger.acknowledge(entry, request.note());
+            answerIfClosed(from, entry);
+        }
+    }
+
+    private boolean answerIfClosed(Address from, Entry entry) {
+        Closure closure = entry.closure();
+        if (closure == null || closure instanceof Closure.Open) {
+            return false;
+        }
+        rounds.answer(from, new ToGateway.Closed(requireNonNull(entry.outcome()), closure));
+        return true;
+    }
+
+    private void decline(Address from, ToGateway.Declined.Why why, String message) {
+        rounds.answer(from, new ToGateway.Declined(why, message));
     }
 
     /// A loss that is asked for again names the attempt that has gone on since, lest it be taken for the name's end.
@@ -166,7 +226,8 @@ public final class Coordinator implements Leader {
     @Override
     public boolean tick() {
         boolean hasRuns = runs.tick();
-        return ledger.trim() || hasRuns;
+        boolean hasWatchers = watchers.tick();
+        return ledger.trim() || hasRuns || hasWatchers;
     }
 
     @Override

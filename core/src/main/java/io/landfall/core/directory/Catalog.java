@@ -109,6 +109,9 @@ public final class Catalog {
     public int shardOf(Bytes name) {
         long hash = 0xCBF29CE484222325L; // FNV-1a, then folded
         for (byte next : name.array()) {
+            if (next == '~') {
+                break; // A repair lives with its partial, so that one log orders them.
+            }
             hash = (hash ^ (next & 0xFF)) * 0x100000001B3L;
         }
         return 1 + Math.floorMod(hash ^ (hash >>> 32), ledgerShards);

@@ -26,6 +26,11 @@ public enum Mark {
     ID_REUSED,
     OTHER_ATTEMPT,
     RESOLVED,
+    ACKNOWLEDGED,
+    REPAIRED,
+    /// The loser of a race between acknowledging a partial and repairing it.
+    ACKNOWLEDGED_DURING_REPAIR,
+    REPAIRED_TOO_LATE,
     OVERLOADED,
     GAVE_UP,
     WOUNDED,

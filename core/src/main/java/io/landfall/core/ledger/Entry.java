@@ -1,5 +1,6 @@
 package io.landfall.core.ledger;
 
+import io.landfall.core.model.Closure;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.TransactionId;
@@ -13,7 +14,11 @@ public final class Entry {
 
     final IdRow name;
 
-    Entry(TransactionId id, IdRow own, IdRow name) {
+    /// For a repair, the row of the name that it repairs.
+    final @Nullable IdRow repaired;
+
+    Entry(TransactionId id, IdRow own, IdRow name, @Nullable IdRow repaired) {
+        this.repaired = repaired;
         this.id = id;
         this.own = own;
         this.name = name;
@@ -36,6 +41,21 @@ public final class Entry {
     /// The attempt of this name that is committed or partial, or 0.
     public int landedAttempt() {
         return name.outcome != null && name.outcome.landed() ? 1 : name.landedAttempt;
+    }
+
+    /// Null unless this very ID is a partial.
+    public @Nullable Closure closure() {
+        return own.outcome != null && own.outcome.kind() == Outcome.Kind.PARTIAL ? name.closure : null;
+    }
+
+    /// Whether this is a repair, of a name that has no partial.
+    public boolean hasNothingToRepair() {
+        return repaired != null && repaired.closure == null;
+    }
+
+    /// Whether this is a repair, of a partial that has been dealt with.
+    public boolean isTooLateToRepair() {
+        return repaired != null && repaired.closure != null && !(repaired.closure instanceof Closure.Open);
     }
 
     /// A retry is as old as the first attempt.

@@ -1,6 +1,7 @@
 package io.landfall.core.ledger;
 
 import io.landfall.core.group.CachedRow;
+import io.landfall.core.model.Closure;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
@@ -23,6 +24,10 @@ final class IdRow extends CachedRow {
     /// The term in which the outcome was recorded.
     int term;
 
+    /// Null unless an attempt of this name is partial.
+    @Nullable
+    Closure closure;
+
     IdRow(Bytes key) {
         super(key);
     }
@@ -31,7 +36,9 @@ final class IdRow extends CachedRow {
     protected void load(byte @Nullable [] row) {
         if (row != null) {
             Decoder in = new Decoder(row);
-            landedAttempt = in.integer();
+            long head = in.number();
+            landedAttempt = (int) (head >> 1);
+            closure = (head & 1) == 0 ? null : Closure.read(in);
             if (in.hasMore()) {
                 fingerprint = in.fixed();
                 sinceMicros = in.number();
@@ -42,7 +49,10 @@ final class IdRow extends CachedRow {
     }
 
     byte[] encode() {
-        Encoder out = new Encoder().number(landedAttempt);
+        Encoder out = new Encoder().number(2L * landedAttempt + (closure == null ? 0 : 1));
+        if (closure != null) {
+            closure.write(out);
+        }
         if (outcome != null) {
             outcome.write(out.fixed(fingerprint).number(sinceMicros).number(term));
         }

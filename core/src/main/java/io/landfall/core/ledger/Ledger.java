@@ -1,23 +1,19 @@
 package io.landfall.core.ledger;
 
-import static java.util.Objects.requireNonNull;
-
 import io.landfall.core.group.Host;
-import io.landfall.core.group.PageBudget;
+import io.landfall.core.group.Mark;
 import io.landfall.core.group.Rounds;
 import io.landfall.core.group.RowCache;
-import io.landfall.core.group.Rows;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Closure;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 /// A ledger shard as its leader of one term writes it. Every write is logged in that term or not at all, which is why
 /// no successor can begin or give up a ticket that is not its own.
 public final class Ledger {
-    /// Partials are also listed under this prefix, which no ID can have.
-    private static final Bytes PARTIALS = new Bytes(new byte[] {0});
 
     private final Host host;
     private final Rounds rounds;
@@ -58,17 +52,29 @@ public final class Ledger {
     /// The entry may be used once [#whenLoaded] says so, and until it is released.
     public Entry pin(TransactionId id) {
         IdRow name = cache.pin(id.name());
-        return new Entry(id, id.attempt() == 1 ? name : cache.pin(id.bytes()), name);
+        Bytes repaired = id.repairedName();
+        return new Entry(
+                id,
+                id.attempt() == 1 ? name : cache.pin(id.bytes()),
+                name,
+                repaired == null ? null : cache.pin(repaired));
     }
 
     public void whenLoaded(Entry entry, Runnable task) {
-        cache.whenLoaded(List.of(entry.name, entry.own), task);
+        cache.whenLoaded(
+                entry.repaired == null
+                        ? List.of(entry.name, entry.own)
+                        : List.of(entry.name, entry.own, entry.repaired),
+                task);
     }
 
     public void release(Entry entry) {
         cache.unpin(entry.name);
         if (entry.id.attempt() > 1) {
             cache.unpin(entry.own);
+        }
+        if (entry.repaired != null) {
+            cache.unpin(entry.repaired);
         }
     }
 
@@ -94,7 +100,27 @@ public final class Ledger {
     }
 
     public void listPartials(Address from, ToLedger.ListPartials request) {
-        rounds.hold(() -> replica.answerFromRows(from, rows -> partials(rows, request)));
+        rounds.hold(() -> replica.answerFromRows(from, rows -> PartialRows.open(rows, request)));
+    }
+
+    /// How many partials the applied state has recorded.
+    public long partials() {
+        return replica.partials();
+    }
+
+    public void feedPartials(Address from, ToLedger.FeedPartials request) {
+        rounds.hold(() -> {
+            if (request.after() == replica.partials()) {
+                host.reply(from, new ToGateway.PartialFeed(List.of(), request.after(), false));
+            } else {
+                replica.answerFromRows(from, rows -> PartialRows.feed(rows, request));
+            }
+        });
+    }
+
+    /// Closes the open partial that this entry is. No repair of it may be open.
+    public void acknowledge(Entry entry, String note) {
+        closePartial(rounds.decide(), entry.name, new Closure.Acknowledged(note));
     }
 
     /// Lets go of rows that are saved, and says whether any remain.
@@ -110,52 +136,33 @@ public final class Ledger {
         entry.own.fingerprint = fingerprint;
         entry.own.sinceMicros = outcome.landed() ? 0 : sinceMicros;
         entry.own.term = rounds.term();
+        if (outcome.kind() == Outcome.Kind.PARTIAL) {
+            entry.name.closure = Closure.open();
+            entry.id.write(decision.choice(LedgerReplica.Decision.OPEN_PARTIAL));
+        }
         put(decision, entry.own);
         if (outcome.landed() && entry.id.attempt() > 1) {
             entry.name.landedAttempt = entry.id.attempt();
             put(decision, entry.name);
         }
-        if (outcome.kind() == Outcome.Kind.PARTIAL) {
-            decision.choice(LedgerReplica.Decision.PUT)
-                    .array(partialKey(entry.own.key))
-                    .array(new byte[0]);
+        if (outcome.landed() && entry.repaired != null) {
+            host.mark(Mark.REPAIRED);
+            closePartial(decision, entry.repaired, new Closure.Repaired(entry.id.attempt()));
         }
+    }
+
+    private void closePartial(Encoder decision, IdRow name, Closure closure) {
+        if (!(name.closure instanceof Closure.Open)) {
+            throw new IllegalStateException(name.key + " has no open partial to close");
+        }
+        name.closure = closure;
+        put(decision, name);
+        new TransactionId(name.key, Math.max(1, name.landedAttempt))
+                .write(decision.choice(LedgerReplica.Decision.CLOSE_PARTIAL));
     }
 
     private void put(Encoder decision, IdRow row) {
         decision.choice(LedgerReplica.Decision.PUT).bytes(row.key).array(row.encode());
         cache.written(row);
-    }
-
-    private static byte[] partialKey(Bytes id) {
-        return new Encoder()
-                .raw(PARTIALS.array(), 0, 1)
-                .raw(id.array(), 0, id.array().length)
-                .toArray();
-    }
-
-    private static ToGateway.Partials partials(Rows.View rows, ToLedger.ListPartials request) {
-        List<Bytes> ids = new ArrayList<>();
-        List<Outcome> outcomes = new ArrayList<>();
-        PageBudget budget = new PageBudget(request.limit());
-        rows.scan(Rows.Table.KEYS, partialKey(request.after()), (key, _) -> {
-            if (!new Bytes(key).startsWith(PARTIALS)) {
-                return false;
-            }
-            IdRow row = new IdRow(new Bytes(Arrays.copyOfRange(key, 1, key.length)));
-            if (row.key.equals(request.after())) {
-                return true;
-            }
-            ids.add(row.key);
-            if (budget.isSpent()) {
-                return false;
-            }
-            byte[] stored = requireNonNull(rows.get(Rows.Table.KEYS, row.key.array()));
-            row.load(stored);
-            outcomes.add(requireNonNull(row.outcome));
-            budget.spend(stored.length);
-            return true;
-        });
-        return new ToGateway.Partials(ids.subList(0, outcomes.size()), outcomes, ids.size() > outcomes.size());
     }
 }

@@ -9,6 +9,7 @@ import io.landfall.core.group.Rounds;
 import io.landfall.core.group.Rows;
 import io.landfall.core.group.SavedSet;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.List;
@@ -22,7 +23,9 @@ public final class LedgerReplica extends Replica {
     enum Decision {
         BEGIN,
         CLOSE,
-        PUT;
+        PUT,
+        OPEN_PARTIAL,
+        CLOSE_PARTIAL;
 
         private static final List<Decision> ALL = List.of(values());
     }
@@ -34,6 +37,7 @@ public final class LedgerReplica extends Replica {
 
     private final Coordinators coordinators;
     private final SavedSet<Binding> open;
+    private final PartialRows partials;
     private Encoder unsavedRows = new Encoder();
     private @Nullable Ticket lastBegun;
 
@@ -41,6 +45,7 @@ public final class LedgerReplica extends Replica {
         super(host, saved);
         this.coordinators = coordinators;
         open = new SavedSet<>('o', saved, Binding::read, Binding::write);
+        partials = new PartialRows(saved);
     }
 
     @Override
@@ -49,6 +54,8 @@ public final class LedgerReplica extends Replica {
             case BEGIN -> begin(Ticket.read(entry), Binding.read(entry));
             case CLOSE -> requireNonNull(open.items().remove(Ticket.read(entry)));
             case PUT -> unsavedRows.array(entry.array()).array(entry.array());
+            case OPEN_PARTIAL -> partials.opened(TransactionId.read(entry));
+            case CLOSE_PARTIAL -> partials.closed(TransactionId.read(entry));
         }
     }
 
@@ -65,7 +72,7 @@ public final class LedgerReplica extends Replica {
     protected Consumer<Rows.Writer> takeUnsaved() {
         Encoder taken = unsavedRows;
         unsavedRows = new Encoder(Math.min(taken.size(), 64 << 10));
-        return open.takeUnsaved().andThen(rows -> {
+        return open.takeUnsaved().andThen(partials.takeUnsaved()).andThen(rows -> {
             for (Decoder in = new Decoder(taken.buffer(), taken.size()); in.hasMore(); ) {
                 rows.put(Rows.Table.KEYS, in.array(), in.array());
             }
@@ -75,6 +82,10 @@ public final class LedgerReplica extends Replica {
     @Override
     protected Leader lead(Rounds rounds) {
         return coordinators.lead(host, new Ledger(host, rounds, this));
+    }
+
+    long partials() {
+        return partials.count();
     }
 
     Map<Ticket, Binding> open() {

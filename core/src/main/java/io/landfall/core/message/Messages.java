@@ -41,7 +41,12 @@ public final class Messages {
             new Kind(ToGateway.Declined.class, ToGateway.Declined::read),
             new Kind(ToGateway.Done.class, _ -> new ToGateway.Done()),
             new Kind(ToGateway.CatalogChanged.class, _ -> new ToGateway.CatalogChanged()),
-            new Kind(ToGateway.NotLeader.class, ToGateway.NotLeader::read));
+            new Kind(ToGateway.NotLeader.class, ToGateway.NotLeader::read),
+            new Kind(ToCollection.AwaitChanges.class, ToCollection.AwaitChanges::read),
+            new Kind(ToLedger.FeedPartials.class, ToLedger.FeedPartials::read),
+            new Kind(ToGateway.PartialFeed.class, ToGateway.PartialFeed::read),
+            new Kind(ToLedger.Acknowledge.class, ToLedger.Acknowledge::read),
+            new Kind(ToGateway.Closed.class, ToGateway.Closed::read));
 
     private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
 

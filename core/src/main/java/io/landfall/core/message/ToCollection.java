@@ -114,6 +114,19 @@ public sealed interface ToCollection extends Message {
         }
     }
 
+    /// Waits for a change, if there is none to list yet.
+    record AwaitChanges(ListChanges changes, int waitMillis) implements ToCollection {
+        @Override
+        public void write(Encoder out) {
+            changes.write(out);
+            out.number(waitMillis);
+        }
+
+        static AwaitChanges read(Decoder in) {
+            return new AwaitChanges(ListChanges.read(in), in.integer());
+        }
+    }
+
     /// @param local answered by whichever member gets it, from its own copy
     record ListChanges(long after, int limit, boolean local) implements ToCollection {
         @Override

@@ -3,7 +3,9 @@ package io.landfall.core.message;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.model.Cell;
 import io.landfall.core.model.Change;
+import io.landfall.core.model.Closure;
 import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Partial;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
@@ -59,6 +61,31 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /// A [Verdict] on a partial that has been dealt with.
+    record Closed(Outcome outcome, Closure closure) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            outcome.write(out);
+            closure.write(out);
+        }
+
+        static Closed read(Decoder in) {
+            return new Closed(Outcome.read(in), Closure.read(in));
+        }
+    }
+
+    /// @param reached the position that the next page follows
+    record PartialFeed(List<Partial> partials, long reached, boolean more) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            out.list(partials, Partial::write).number(reached).flag(more);
+        }
+
+        static PartialFeed read(Decoder in) {
+            return new PartialFeed(in.list(Partial::read), in.number(), in.flag());
+        }
+    }
+
     /// @param more whether the shard has others after these
     record Partials(List<Bytes> ids, List<Outcome> outcomes, boolean more) implements ToGateway {
         @Override
@@ -88,7 +115,9 @@ public sealed interface ToGateway extends Message {
         public enum Why {
             UNKNOWN_ID,
             OVERLOADED,
-            INVALID
+            INVALID,
+            NOT_PARTIAL,
+            BEING_REPAIRED
         }
 
         private static final List<Why> WHYS = List.of(Why.values());

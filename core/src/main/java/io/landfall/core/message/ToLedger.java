@@ -63,6 +63,30 @@ public sealed interface ToLedger extends Message {
         }
     }
 
+    /// @param after a position in the shard's feed, or 0
+    /// @param waitMillis how long to wait for a partial, if there is none yet
+    record FeedPartials(long after, int limit, boolean onlyOpen, int waitMillis) implements ToLedger {
+        @Override
+        public void write(Encoder out) {
+            out.number(after).number(limit).flag(onlyOpen).number(waitMillis);
+        }
+
+        static FeedPartials read(Decoder in) {
+            return new FeedPartials(in.number(), in.integer(), in.flag(), in.integer());
+        }
+    }
+
+    record Acknowledge(TransactionId id, String note) implements ToLedger {
+        @Override
+        public void write(Encoder out) {
+            id.write(out).text(note);
+        }
+
+        static Acknowledge read(Decoder in) {
+            return new Acknowledge(TransactionId.read(in), in.text());
+        }
+    }
+
     /// A collection's answer. It is sent only once the collection's committed log says so.
     record Stands(Ticket ticket, int collection, long question, Standing standing) implements ToLedger {
         @Override

@@ -15,7 +15,8 @@ public enum Reason {
     INTERRUPTED,
     RESOLVED,
     OTHER_ATTEMPT,
-    NO_ACTIONS;
+    NO_ACTIONS,
+    PARTIAL_CLOSED;
 
     static final List<Reason> ALL = List.of(values());
 }

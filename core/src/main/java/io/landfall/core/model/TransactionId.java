@@ -3,9 +3,29 @@ package io.landfall.core.model;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// One attempt of a named transaction: `booking-81` is the first, and `booking-81~2` the second.
 public record TransactionId(Bytes name, int attempt) {
+    /// Added to a name, it gives the name of the repair of that name's partial.
+    public static final String REPAIR = "~repair";
+
+    private static final byte[] REPAIR_BYTES = Bytes.of(REPAIR).array();
+
+    public Bytes repairName() {
+        return Bytes.of(name + REPAIR);
+    }
+
+    /// The name whose partial this repairs, or null if it is no repair.
+    public @Nullable Bytes repairedName() {
+        byte[] all = name.array();
+        int end = all.length - REPAIR_BYTES.length;
+        boolean isRepair =
+                end > 0 && all[end] == '~' && Arrays.equals(all, end, all.length, REPAIR_BYTES, 0, REPAIR_BYTES.length);
+        return isRepair ? new Bytes(Arrays.copyOf(all, end)) : null;
+    }
+
     /// The ID as clients write it.
     public Bytes bytes() {
         return attempt == 1 ? name : Bytes.of(name + "~" + attempt);

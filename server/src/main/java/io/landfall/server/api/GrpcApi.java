@@ -17,6 +17,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.landfall.api.AdminGrpc;
@@ -39,10 +40,10 @@ final class GrpcApi {
 
     void addTo(ServerBuilder server, BindableService health) {
         server.service(GrpcService.builder()
-                .addService(unaryMethodsOf(LandfallGrpc.getServiceDescriptor())
+                .addService(methodsOf(LandfallGrpc.getServiceDescriptor())
                         .addMethod(LandfallGrpc.getSessionMethod(), (stream, _) -> startSession(stream))
                         .build())
-                .addService(unaryMethodsOf(AdminGrpc.getServiceDescriptor()).build())
+                .addService(methodsOf(AdminGrpc.getServiceDescriptor()).build())
                 .addService(health)
                 .addService(ProtoReflectionServiceV1.newInstance())
                 .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
@@ -58,7 +59,7 @@ final class GrpcApi {
     }
 
     @SuppressWarnings("unchecked")
-    private ServerServiceDefinition.Builder unaryMethodsOf(ServiceDescriptor service) {
+    private ServerServiceDefinition.Builder methodsOf(ServiceDescriptor service) {
         ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(service);
         for (MethodDescriptor<?, ?> method : service.getMethods()) {
             if (method.getType() == MethodDescriptor.MethodType.UNARY) {
@@ -66,6 +67,10 @@ final class GrpcApi {
                 definition.addMethod(
                         (MethodDescriptor<Message, Message>) method,
                         ServerCalls.asyncUnaryCall((request, caller) -> serve(name, request, caller)));
+            } else if (method.getType() == MethodDescriptor.MethodType.SERVER_STREAMING) {
+                definition.addMethod(
+                        (MethodDescriptor<Message, Message>) method,
+                        ServerCalls.asyncServerStreamingCall(this::follow));
             }
         }
         return definition;
@@ -88,6 +93,19 @@ final class GrpcApi {
                             }
                         },
                         context.eventLoop());
+    }
+
+    private void follow(Message request, StreamObserver<Message> caller) {
+        ServiceRequestContext context = ServiceRequestContext.current();
+        if (!context.request().headers().contains("grpc-timeout")) {
+            context.clearRequestTimeout();
+        }
+        GrpcSink sink = new GrpcSink((ServerCallStreamObserver<Message>) caller);
+        try {
+            new Follower(methods, context, sink).follow(Feed.of(request));
+        } catch (Refusal refusal) {
+            sink.fail(refusal.toFailure());
+        }
     }
 
     private ServerCall.Listener<Calls> startSession(ServerCall<Calls, Answers> stream) {

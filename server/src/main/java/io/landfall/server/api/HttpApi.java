@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The two services as HTTP/JSON, at the routes that the `.proto` files give. An error's body is its [Failure].
 final class HttpApi implements ServerErrorHandler {
-    record Route(String method, HttpMethod verb, String path, Message prototype) {
+    record Route(String method, HttpMethod verb, String path, Message prototype, boolean streams) {
         /// Fields come from the body, the path and the query. One that is given twice must agree.
         Message parse(byte[] body, Iterable<Map.Entry<String, String>> parameters) {
             if (body.length > ApiServer.MOST_REQUEST_BYTES) {
@@ -85,9 +85,20 @@ final class HttpApi implements ServerErrorHandler {
                 new ArrayList<>(context.pathParams().entrySet());
         context.queryParams().forEach((name, value) -> parameters.add(Map.entry(name, value)));
         Message request = route.parse(body.array(), parameters);
+        if (route.streams()) {
+            return follow(Feed.of(request), context);
+        }
         return HttpResponse.of(
                 methods.invoke(route.method(), request, context.request().headers())
                         .thenApplyAsync(response -> respond(response).toHttpResponse(), context.eventLoop()));
+    }
+
+    /// A browser that reconnects keeps its URL, and says in a header how far it got.
+    private HttpResponse follow(Feed feed, ServiceRequestContext context) {
+        String resume = context.request().headers().get(HttpHeaderNames.LAST_EVENT_ID, "");
+        EventSink sink = new EventSink();
+        new Follower(methods, context, sink).follow(resume.isEmpty() ? feed : feed.resume(resume));
+        return sink.response();
     }
 
     @Override
@@ -124,7 +135,7 @@ final class HttpApi implements ServerErrorHandler {
         return json(ResponseHeaders.builder(status), refusal.toFailure());
     }
 
-    private static AggregatedHttpResponse respond(Message response) {
+    static AggregatedHttpResponse respond(Message response) {
         if (!(response instanceof Failure failure)) {
             return json(ResponseHeaders.builder(HttpStatus.OK), response);
         }
@@ -164,10 +175,11 @@ final class HttpApi implements ServerErrorHandler {
                         && marshaller.getMessagePrototype() instanceof Message prototype) {
                     String name = schema.getMethodDescriptor().getName();
                     HttpRule rule = schema.getMethodDescriptor().getOptions().getExtension(AnnotationsProto.http);
+                    boolean streams = method.getType() == MethodDescriptor.MethodType.SERVER_STREAMING;
                     switch (rule.getPatternCase()) {
-                        case GET -> routes.add(new Route(name, HttpMethod.GET, rule.getGet(), prototype));
-                        case PUT -> routes.add(new Route(name, HttpMethod.PUT, rule.getPut(), prototype));
-                        case POST -> routes.add(new Route(name, HttpMethod.POST, rule.getPost(), prototype));
+                        case GET -> routes.add(new Route(name, HttpMethod.GET, rule.getGet(), prototype, streams));
+                        case PUT -> routes.add(new Route(name, HttpMethod.PUT, rule.getPut(), prototype, streams));
+                        case POST -> routes.add(new Route(name, HttpMethod.POST, rule.getPost(), prototype, streams));
                         default -> {}
                     }
                 }

@@ -2,6 +2,7 @@ package io.landfall.server.api;
 
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.RequestHeaders;
+import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
@@ -10,6 +11,7 @@ import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
 import io.landfall.api.ListCollectionsRequest;
 import io.landfall.api.OutcomeRequest;
+import io.landfall.api.PartialFeedRequest;
 import io.landfall.api.PartialsRequest;
 import io.landfall.api.ProceedWithoutRequest;
 import io.landfall.api.ReadRequest;
@@ -75,6 +77,8 @@ final class Methods {
             case Transaction transaction -> call.setSubmit(transaction);
             case OutcomeRequest id -> method.equals("Resolve") ? call.setResolve(id) : call.setLookup(id);
             case PartialsRequest partials -> call.setPartials(partials);
+            case PartialFeedRequest feed -> call.setPartialFeed(feed);
+            case AcknowledgeRequest acknowledge -> call.setAcknowledge(acknowledge);
             default -> throw new IllegalStateException("no call for " + method);
         };
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.ChangesRequest;
 import io.landfall.api.ListCollectionsResponse;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.ReplaceRequest;
@@ -15,7 +16,9 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
+import io.landfall.server.Limits;
 import io.landfall.server.Refusal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -132,6 +135,8 @@ public final class Calls {
             case LOOKUP -> ledger.lookUp(call.getLookup(), false);
             case RESOLVE -> ledger.lookUp(call.getResolve(), true);
             case PARTIALS -> ledger.partials(call.getPartials());
+            case PARTIAL_FEED -> FeedPage.plan(call.getPartialFeed(), shards, ledger);
+            case ACKNOWLEDGE -> ledger.acknowledge(call.getAcknowledge());
             case READ -> {
                 List<ByteString> keys = call.getRead().getKeysList().asByteStringList();
                 yield ask(
@@ -146,12 +151,7 @@ public final class Calls {
                         Names.collection(call.getScan().getCollection(), known),
                         ToGateway.Page.class,
                         page -> Answer.newBuilder().setScan(Responses.scan(page)));
-            case CHANGES ->
-                ask(
-                        Requests.changes(call.getChanges()),
-                        Names.collection(call.getChanges().getCollection(), known),
-                        ToGateway.Changes.class,
-                        changes -> Answer.newBuilder().setChanges(Responses.changes(changes)));
+            case CHANGES -> changes(call.getChanges(), known);
             case CREATE_COLLECTION ->
                 create(Names.collectionName(call.getCreateCollection().getName()));
             case LIST_COLLECTIONS ->
@@ -165,6 +165,28 @@ public final class Calls {
         return new Plan(
                 group,
                 exchange -> exchange.ask(group, request, expected, answer -> exchange.answer(respond.apply(answer))));
+    }
+
+    private static Plan changes(ChangesRequest request, Catalog known) {
+        ToCollection.ListChanges list = Requests.changes(request);
+        int waitMillis = Requests.millis("wait", request.getWait(), Duration.ZERO, Limits.DEADLINE);
+        if (waitMillis > 0 && list.local()) {
+            throw Refusal.invalid("a node's own copy cannot be waited for or followed; leave out \"local\"");
+        }
+        int group = Names.collection(request.getCollection(), known);
+        return new Plan(group, exchange -> awaitChanges(exchange, group, list, new Wait(exchange, waitMillis)));
+    }
+
+    private static void awaitChanges(Exchange exchange, int group, ToCollection.ListChanges list, Wait wait) {
+        int millis = wait.nextMillis();
+        Message request = millis == 0 ? list : new ToCollection.AwaitChanges(list, millis);
+        exchange.ask(group, request, ToGateway.Changes.class, changes -> {
+            if (changes.changes().isEmpty() && wait.nextMillis() > 0) {
+                awaitChanges(exchange, group, list, wait);
+            } else {
+                exchange.answer(Answer.newBuilder().setChanges(Responses.changes(changes)));
+            }
+        });
     }
 
     /// A collection serves once it answers a read. One that this node knows of needs no directory.

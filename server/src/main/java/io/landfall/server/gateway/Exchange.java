@@ -108,6 +108,9 @@ final class Exchange {
         switch (declined.why()) {
             case INVALID -> fail(Status.Code.INVALID_ARGUMENT, declined.message());
             case OVERLOADED -> overloaded(declined.message());
+            case NOT_PARTIAL -> fail(Status.Code.FAILED_PRECONDITION, declined.message() + "; look it up");
+            case BEING_REPAIRED ->
+                fail(Status.Code.ABORTED, "the repair " + declined.message() + "; send this again once that has ended");
             case UNKNOWN_ID ->
                 fail(
                         Status.Code.NOT_FOUND,

@@ -1,6 +1,7 @@
 package io.landfall.server.gateway;
 
 import io.grpc.Status;
+import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Answer;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.api.PartialsRequest;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
-/// The calls that ledger shards answer: submit, lookup, resolve and partials.
+/// The calls that ledger shards answer: submit, lookup, resolve, acknowledge and partials.
 final class LedgerCalls {
     private final CatalogCache catalog;
 
@@ -48,6 +49,14 @@ final class LedgerCalls {
         TransactionId id = Names.id(request.getIdBytes());
         int asked = Requests.millis("wait", request.getWait(), Duration.ZERO, Limits.DEADLINE);
         return askAbout(id, wait -> new ToLedger.Lookup(id, resolve, Math.min(wait, asked)), Exchange::timedOut);
+    }
+
+    Calls.Plan acknowledge(AcknowledgeRequest request) {
+        TransactionId id = Names.id(request.getIdBytes());
+        if (request.getNoteBytes().size() > Limits.NOTE_BYTES) {
+            throw Refusal.invalid("a note may have " + Limits.NOTE_BYTES + " bytes at most; shorten it");
+        }
+        return askAbout(id, _ -> new ToLedger.Acknowledge(id, request.getNote()), Exchange::timedOut);
     }
 
     /// Goes through the shards in order. A page token is the last ID given out, which also names its shard.
@@ -106,8 +115,12 @@ final class LedgerCalls {
 
                             @Override
                             public void answered(ToGateway answer) {
-                                exchange.expect(
-                                        answer, ToGateway.Verdict.class, verdict -> respond(exchange, id, verdict));
+                                if (answer instanceof ToGateway.Closed closed) {
+                                    respond(exchange, id, closed);
+                                } else {
+                                    exchange.expect(
+                                            answer, ToGateway.Verdict.class, verdict -> respond(exchange, id, verdict));
+                                }
                             }
 
                             @Override
@@ -134,6 +147,14 @@ final class LedgerCalls {
         });
     }
 
+    private void respond(Exchange exchange, TransactionId id, ToGateway.Closed closed) {
+        named(
+                exchange,
+                List.of(closed.outcome()),
+                known -> exchange.answer(
+                        Answer.newBuilder().setOutcome(Outcomes.of(id, closed.outcome(), closed.closure(), known))));
+    }
+
     /// An outcome never changes, so what the ledger adds about a loss's later attempts goes beside it.
     private static Answer.Builder withNews(Answer.Builder answer, TransactionId id, Outcome outcome) {
         boolean news = outcome.otherAttempt() > 0 && outcome.reason() != Reason.OTHER_ATTEMPT;
@@ -141,7 +162,7 @@ final class LedgerCalls {
     }
 
     /// Continues with a catalog that can name the outcomes' collections.
-    private void named(Exchange exchange, List<Outcome> outcomes, Consumer<Catalog> next) {
+    void named(Exchange exchange, List<Outcome> outcomes, Consumer<Catalog> next) {
         Catalog known = catalog.get();
         for (Outcome outcome : outcomes) {
             if (!Outcomes.canName(outcome, known)) {

@@ -25,7 +25,8 @@ final class Names {
 
     private static final Pattern COLLECTION =
             Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0," + (Limits.COLLECTION_NAME_CHARS - 1) + "}");
-    private static final Pattern LATER_ATTEMPT = Pattern.compile("([^~]+)~([2-9]|[1-9][0-9]{1,8})");
+    private static final Pattern MARKED_ID = Pattern.compile(
+            "([^~]+)((?:" + TransactionId.REPAIR + "){0," + Limits.REPAIRS + "})(?:~([2-9]|[1-9][0-9]{1,8}))?");
 
     private Names() {}
 
@@ -55,11 +56,11 @@ final class Names {
             }
             hasAttempt |= next == '~';
         }
-        TransactionId parsed = hasAttempt ? laterAttempt(text.toStringUtf8()) : new TransactionId(new Bytes(id), 1);
-        if (parsed.name().isEmpty() || parsed.name().array().length > Limits.ID_BYTES) {
-            throw Refusal.invalid("choose an ID of 1 to " + Limits.ID_BYTES + " bytes, such as a UUID");
+        if (hasAttempt) {
+            return markedId(text.toStringUtf8());
         }
-        return parsed;
+        requireIdSize(id.length);
+        return new TransactionId(new Bytes(id), 1);
     }
 
     static Bytes key(ByteString key) {
@@ -94,11 +95,20 @@ final class Names {
         return Refusal.invalid("the page token is not one that was given out; start again without it");
     }
 
-    private static TransactionId laterAttempt(String id) {
-        Matcher parts = LATER_ATTEMPT.matcher(id);
-        if (!parts.matches()) {
-            throw Refusal.invalid("'~' in an ID marks a later attempt: use NAME first, then NAME~2, NAME~3 and so on");
+    private static void requireIdSize(int bytes) {
+        if (bytes == 0 || bytes > Limits.ID_BYTES) {
+            throw Refusal.invalid("choose an ID of 1 to " + Limits.ID_BYTES + " bytes, such as a UUID");
         }
-        return new TransactionId(Bytes.of(parts.group(1)), Integer.parseInt(parts.group(2)));
+    }
+
+    private static TransactionId markedId(String id) {
+        Matcher parts = MARKED_ID.matcher(id);
+        if (!parts.matches()) {
+            throw Refusal.invalid("'~' in an ID marks a later attempt or a repair: use NAME first, then NAME~2, NAME~3"
+                    + " and so on, and NAME~repair for its partial");
+        }
+        requireIdSize(Bytes.of(parts.group(1)).array().length);
+        int attempt = parts.group(3) == null ? 1 : Integer.parseInt(parts.group(3));
+        return new TransactionId(Bytes.of(parts.group(1) + parts.group(2)), attempt);
     }
 }

@@ -9,6 +9,7 @@ import io.landfall.api.PartOutcome;
 import io.landfall.api.Put;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.model.Action;
+import io.landfall.core.model.Closure;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.Reason;
@@ -51,8 +52,9 @@ final class Outcomes {
                         .setMessage("not finished yet; send it again or look it up, under the same ID");
             case PARTIAL ->
                 out.setOutcome(io.landfall.api.Outcome.Kind.PARTIAL)
-                        .setMessage(
-                                "only the LANDED parts took effect; do not retry, but repair it with a new transaction");
+                        .setRepairNameBytes(Responses.wrap(id.repairName()))
+                        .setMessage("only the LANDED parts took effect; do not retry it, but acknowledge it, or submit"
+                                + " a repair as '" + id.repairName() + "'");
             case LOST -> {
                 out.setOutcome(io.landfall.api.Outcome.Kind.LOST)
                         .setReason(reason(outcome.reason()))
@@ -61,6 +63,24 @@ final class Outcomes {
                 if (outcome.reason() == Reason.OTHER_ATTEMPT) {
                     out.setOtherAttempt(new TransactionId(id.name(), outcome.otherAttempt()).toString());
                 }
+            }
+        }
+        return out.build();
+    }
+
+    static io.landfall.api.Outcome of(TransactionId id, Outcome partial, Closure closure, Catalog catalog) {
+        io.landfall.api.Outcome.Builder out = of(id, partial, catalog).toBuilder();
+        switch (closure) {
+            case Closure.Open _ -> {}
+            case Closure.Acknowledged(String note) ->
+                out.setMessage("only the LANDED parts took effect, which has been acknowledged")
+                        .getClosureBuilder()
+                        .setAcknowledged(note);
+            case Closure.Repaired(int attempt) -> {
+                String repair = new TransactionId(id.repairName(), attempt).toString();
+                out.setMessage("only the LANDED parts took effect, which '" + repair + "' has repaired")
+                        .getClosureBuilder()
+                        .setRepair(repair);
             }
         }
         return out.build();
@@ -133,6 +153,7 @@ final class Outcomes {
             case TIMED_OUT -> "a collection did not stage it in time; check `landfall status`, and retry as " + next;
             case RESOLVED -> "it was resolved before it arrived; retry as " + next;
             case OTHER_ATTEMPT -> "another attempt of this name was open or had landed; look that one up";
+            case PARTIAL_CLOSED -> "its partial had already been closed; look that up to see how";
             case NONE, NO_ACTIONS, INTERRUPTED -> "its coordinator failed before it was staged; retry as " + next;
         };
     }

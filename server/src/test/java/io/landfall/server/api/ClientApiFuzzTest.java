@@ -25,6 +25,8 @@ public final class ClientApiFuzzTest {
             {"changes": {"collection": "a", "after": "7", "local": true}}""", """
             {"lookup": {"id": "t", "wait": "1s"}}""", """
             {"resolve": {"id": "t~3"}}""", """
+            {"acknowledge": {"id": "t~repair~2", "note": "n"}}""", """
+            {"partialFeed": {"cursor": "AQEC", "onlyOpen": true}}""", """
             {"partials": {"pageToken": "eA"}}""");
 
     @Test

@@ -49,6 +49,9 @@ public final class RequestChecks {
             case RESOLVE -> Names.id(call.getResolve().getIdBytes());
             case PARTIALS ->
                 Names.id(Responses.wrap(Names.fromToken(call.getPartials().getPageToken())));
+            case PARTIAL_FEED ->
+                Cursor.parse(call.getPartialFeed().getCursor(), 3).toString();
+            case ACKNOWLEDGE -> Names.id(call.getAcknowledge().getIdBytes());
             case LIST_COLLECTIONS, REQUEST_NOT_SET -> call;
         };
     }

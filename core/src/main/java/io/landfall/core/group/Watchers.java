@@ -1,0 +1,61 @@
+package io.landfall.core.group;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.core.message.Address;
+import io.landfall.core.message.ToGateway;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/// Readers who wait for a leader's applied state to pass a position. They are looked at on the leader's tick, so that
+/// a commit does nothing for them. Losing one loses nothing: its gateway asks again, from the same position.
+public final class Watchers {
+    /// Shorter than a gateway's patience, so that waiting is not taken for silence.
+    public static final int LONGEST_WAIT_MILLIS = 500;
+
+    private static final int MOST = 10_000;
+
+    private record Watcher(long after, long deadlineNanos, Runnable answer) {}
+
+    private final Host host;
+    private final LongSupplier position;
+    private final List<Watcher> watchers = new ArrayList<>();
+
+    public Watchers(Host host, LongSupplier position) {
+        this.host = host;
+        this.position = position;
+    }
+
+    /// Runs `answer` once the position is past `after`, or the wait is over.
+    public void await(Address from, long after, int waitMillis, Runnable answer) {
+        if (waitMillis == 0 || position.getAsLong() > after) {
+            answer.run();
+        } else if (watchers.size() >= MOST) {
+            host.mark(Mark.OVERLOADED);
+            host.reply(from, new ToGateway.Declined(ToGateway.Declined.Why.OVERLOADED, "too many readers wait here"));
+        } else {
+            long waitNanos = MILLISECONDS.toNanos(Math.min(waitMillis, LONGEST_WAIT_MILLIS));
+            watchers.add(new Watcher(after, host.nanoTime() + waitNanos, answer));
+        }
+    }
+
+    /// Answers those who are due, and says whether any still wait.
+    public boolean tick() {
+        if (watchers.isEmpty()) {
+            return false;
+        }
+        long now = host.nanoTime();
+        long reached = position.getAsLong();
+        List<Watcher> all = List.copyOf(watchers);
+        watchers.clear();
+        for (Watcher watcher : all) {
+            if (reached > watcher.after || now - watcher.deadlineNanos >= 0) {
+                watcher.answer.run();
+            } else {
+                watchers.add(watcher);
+            }
+        }
+        return !watchers.isEmpty();
+    }
+}

@@ -1,0 +1,138 @@
+package io.landfall.core.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.core.group.PageBudget;
+import io.landfall.core.group.Rows;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Closure;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Partial;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// A shard's two indexes of partials: the open ones by ID, and the feed of all of them by position.
+///
+/// A position is given when the log is applied, so every member agrees on it, and a reader's cursor is good under any
+/// leader. Both indexes lie in [Rows.Table#KEYS], under first bytes that no ID can have.
+final class PartialRows {
+    private static final byte OPEN = 0;
+    private static final byte FEED = 1;
+    private static final Bytes COUNT_ROW = Bytes.of("partials");
+
+    private List<Consumer<Rows.Writer>> unsaved = new ArrayList<>();
+    private long count;
+
+    PartialRows(Rows.View saved) {
+        count = count(saved);
+    }
+
+    long count() {
+        return count;
+    }
+
+    void opened(TransactionId id) {
+        long position = ++count;
+        unsaved.add(rows -> {
+            rows.put(Rows.Table.KEYS, openKey(id.bytes()), new byte[0]);
+            rows.put(Rows.Table.KEYS, feedKey(position), id.write(new Encoder()).toArray());
+            rows.put(
+                    Rows.Table.STATE,
+                    COUNT_ROW.array(),
+                    new Encoder().number(position).toArray());
+        });
+    }
+
+    void closed(TransactionId id) {
+        unsaved.add(rows -> rows.delete(Rows.Table.KEYS, openKey(id.bytes())));
+    }
+
+    Consumer<Rows.Writer> takeUnsaved() {
+        List<Consumer<Rows.Writer>> taken = unsaved;
+        unsaved = new ArrayList<>();
+        return rows -> taken.forEach(write -> write.accept(rows));
+    }
+
+    static ToGateway.Partials open(Rows.View rows, ToLedger.ListPartials request) {
+        List<Bytes> ids = new ArrayList<>();
+        List<Outcome> outcomes = new ArrayList<>();
+        PageBudget budget = new PageBudget(request.limit());
+        rows.scan(Rows.Table.KEYS, openKey(request.after()), (key, _) -> {
+            if (key[0] != OPEN) {
+                return false;
+            }
+            Bytes id = new Bytes(Arrays.copyOfRange(key, 1, key.length));
+            if (id.equals(request.after())) {
+                return true;
+            }
+            ids.add(id);
+            if (budget.isSpent()) {
+                return false;
+            }
+            outcomes.add(requireNonNull(requireNonNull(load(rows, id, budget)).outcome));
+            return true;
+        });
+        return new ToGateway.Partials(ids.subList(0, outcomes.size()), outcomes, ids.size() > outcomes.size());
+    }
+
+    static ToGateway feed(Rows.View rows, ToLedger.FeedPartials request) {
+        long count = count(rows);
+        if (request.after() > count) {
+            return new ToGateway.Declined(
+                    ToGateway.Declined.Why.INVALID, "the cursor is not from this cluster; start again without it");
+        }
+        List<Partial> partials = new ArrayList<>();
+        PageBudget budget = new PageBudget(request.limit());
+        long position = request.after();
+        while (position < count && !budget.isSpent()) {
+            Partial partial = at(rows, ++position, budget);
+            if (partial != null && (partial.closure() instanceof Closure.Open || !request.onlyOpen())) {
+                partials.add(partial);
+            }
+        }
+        return new ToGateway.PartialFeed(partials, position, position < count);
+    }
+
+    /// Null if retention has taken it, which it may do only to a closed one.
+    private static @Nullable Partial at(Rows.View rows, long position, PageBudget budget) {
+        TransactionId id =
+                TransactionId.read(new Decoder(requireNonNull(rows.get(Rows.Table.KEYS, feedKey(position)))));
+        IdRow own = load(rows, id.bytes(), budget);
+        IdRow name = id.attempt() == 1 ? own : load(rows, id.name(), new PageBudget(1));
+        return own == null || own.outcome == null || name == null || name.closure == null
+                ? null
+                : new Partial(position, id, own.outcome, name.closure);
+    }
+
+    private static @Nullable IdRow load(Rows.View rows, Bytes id, PageBudget budget) {
+        byte[] stored = rows.get(Rows.Table.KEYS, id.array());
+        budget.spend(stored == null ? 0 : stored.length);
+        if (stored == null) {
+            return null;
+        }
+        IdRow row = new IdRow(id);
+        row.load(stored);
+        return row;
+    }
+
+    private static long count(Rows.View rows) {
+        byte[] row = rows.get(Rows.Table.STATE, COUNT_ROW.array());
+        return row == null ? 0 : new Decoder(row).number();
+    }
+
+    private static byte[] openKey(Bytes id) {
+        return new Encoder().number(OPEN).raw(id.array(), 0, id.array().length).toArray();
+    }
+
+    private static byte[] feedKey(long position) {
+        return new Encoder().number(FEED).fixed(position).toArray();
+    }
+}

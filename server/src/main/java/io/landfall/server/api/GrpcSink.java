@@ -1,0 +1,42 @@
+package io.landfall.server.api;
+
+import com.google.protobuf.Message;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.landfall.api.Failure;
+import org.jspecify.annotations.Nullable;
+
+/// A stream's pages as gRPC messages.
+final class GrpcSink implements Follower.Sink {
+    private final ServerCallStreamObserver<Message> caller;
+    private @Nullable Runnable more;
+
+    GrpcSink(ServerCallStreamObserver<Message> caller) {
+        this.caller = caller;
+        caller.setOnCancelHandler(() -> more = null);
+        caller.setOnReadyHandler(this::goOnIfReady);
+    }
+
+    @Override
+    public void send(Feed from, Message page, Runnable more) {
+        if (!caller.isCancelled()) {
+            caller.onNext(page);
+            this.more = more;
+            goOnIfReady();
+        }
+    }
+
+    @Override
+    public void fail(Failure failure) {
+        if (!caller.isCancelled()) {
+            caller.onError(Failures.toStatus(failure));
+        }
+    }
+
+    private void goOnIfReady() {
+        Runnable next = more;
+        if (next != null && caller.isReady()) {
+            more = null;
+            next.run();
+        }
+    }
+}

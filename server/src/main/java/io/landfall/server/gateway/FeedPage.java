@@ -1,0 +1,149 @@
+package io.landfall.server.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.api.Answer;
+import io.landfall.api.PartialEvent;
+import io.landfall.api.PartialFeedRequest;
+import io.landfall.api.PartialFeedResponse;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Partial;
+import io.landfall.server.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/// Gathers one page of the feed of partials, from all ledger shards at once.
+///
+/// Invariant: the cursor passes a partial only as that is put on the page. So whatever is left out, because the page
+/// is full or a shard is late, is on a later one.
+final class FeedPage {
+    /// How long the others' news is kept back for a shard that has not answered.
+    private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(1_000);
+    /// Bounds what the shards send together.
+    private static final int MOST_FROM_A_SHARD = 100;
+
+    private record Query(Cursor cursor, int limit, int waitMillis, boolean onlyOpen, int shards) {}
+
+    private final Exchange exchange;
+    private final LedgerCalls ledger;
+    private final Query query;
+    private final Wait wait;
+    private final Set<Integer> heard = new HashSet<>();
+    private final Map<Integer, ToGateway.PartialFeed> news = new LinkedHashMap<>();
+    private boolean patient = true;
+    private boolean ended;
+
+    private FeedPage(Exchange exchange, LedgerCalls ledger, Query query) {
+        this.exchange = exchange;
+        this.ledger = ledger;
+        this.query = query;
+        wait = new Wait(exchange, query.waitMillis);
+    }
+
+    static Calls.Plan plan(PartialFeedRequest request, int shards, LedgerCalls ledger) {
+        Query query = new Query(
+                Cursor.parse(request.getCursor(), shards),
+                Requests.limit(request.getLimit(), Limits.DEFAULT_PARTIALS_PAGE, Limits.PARTIALS_PAGE),
+                Requests.millis("wait", request.getWait(), Duration.ZERO, Limits.DEADLINE),
+                request.getOnlyOpen(),
+                shards);
+        return new Calls.Plan(Catalog.DIRECTORY, exchange -> new FeedPage(exchange, ledger, query).start());
+    }
+
+    private void start() {
+        long halfNanos = (exchange.deadlineNanos - exchange.startNanos) / 2;
+        exchange.gateway.loop().schedule(Math.min(PATIENCE_NANOS, halfNanos), () -> {
+            patient = false;
+            endIfReady();
+        });
+        for (int shard = 1; shard <= query.shards; shard++) {
+            ask(shard, 0);
+        }
+    }
+
+    private void ask(int shard, int waitMillis) {
+        int limit = Math.min(query.limit, MOST_FROM_A_SHARD);
+        exchange.gateway.ask(
+                shard,
+                new ToLedger.FeedPartials(query.cursor.position(shard), limit, query.onlyOpen, waitMillis),
+                exchange.deadlineNanos,
+                answer -> hear(shard, answer),
+                this::end);
+    }
+
+    private void hear(int shard, ToGateway answer) {
+        if (ended) {
+            return;
+        }
+        if (!(answer instanceof ToGateway.PartialFeed feed)) {
+            ended = true;
+            exchange.expect(answer, ToGateway.PartialFeed.class, _ -> {});
+            return;
+        }
+        heard.add(shard);
+        if (feed.reached() > query.cursor.position(shard)) {
+            news.put(shard, feed);
+        } else if (news.isEmpty() && wait.nextMillis() > 0) {
+            ask(shard, wait.nextMillis());
+        }
+        endIfReady();
+    }
+
+    private void endIfReady() {
+        boolean heardEnough = heard.size() == query.shards || (!patient && !heard.isEmpty());
+        if (heardEnough && (!news.isEmpty() || wait.nextMillis() == 0)) {
+            end();
+        }
+    }
+
+    private void end() {
+        if (ended) {
+            return;
+        }
+        ended = true;
+        if (heard.isEmpty()) {
+            exchange.timedOut();
+            return;
+        }
+        List<Outcome> outcomes = new ArrayList<>();
+        news.values().forEach(feed -> feed.partials().forEach(partial -> outcomes.add(partial.outcome())));
+        ledger.named(
+                exchange, outcomes, known -> exchange.answer(Answer.newBuilder().setPartialFeed(page(known))));
+    }
+
+    /// Takes from the shards in turn, so that a busy one does not crowd out the rest.
+    private PartialFeedResponse.Builder page(Catalog catalog) {
+        PartialFeedResponse.Builder page = PartialFeedResponse.newBuilder();
+        Cursor cursor = query.cursor;
+        int bytes = 0;
+        for (int i = 0; i < MOST_FROM_A_SHARD; i++) {
+            for (Map.Entry<Integer, ToGateway.PartialFeed> shard : news.entrySet()) {
+                if (i >= shard.getValue().partials().size()) {
+                    continue;
+                }
+                if (page.getEventsCount() == query.limit || bytes >= Limits.TRANSACTION_BYTES) {
+                    return page.setCursor(cursor.toString());
+                }
+                Partial partial = shard.getValue().partials().get(i);
+                cursor.advance(shard.getKey(), partial.position());
+                PartialEvent event = PartialEvent.newBuilder()
+                        .setPartial(Outcomes.of(partial.id(), partial.outcome(), partial.closure(), catalog))
+                        .setCursor(cursor.toString())
+                        .build();
+                page.addEvents(event);
+                bytes += event.getSerializedSize();
+            }
+        }
+        news.forEach((shard, feed) -> cursor.advance(shard, feed.reached()));
+        boolean more = news.values().stream().anyMatch(ToGateway.PartialFeed::more);
+        return page.setCursor(cursor.toString()).setCaughtUp(heard.size() == query.shards && !more);
+    }
+}
