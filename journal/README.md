@@ -13,6 +13,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [Storage](storage.md) | Every group's state in one RocksDB |
 | [The API and the process](api.md) | How a node is started and spoken to |
 | [The Java client](client.md) | Fail-over, resending and retrying |
+| [Closing a partial](repair.md) | Why a repair lands at most once, and how streams resume |
 | [Contention](contention.md) | Naive, wait-die, turns and `add` on the same traffic, and three collapses that were fixed |
 | [Checking a benchmark](benchmark-check.md) | How every answer of a load run is verified |
 | [The launcher and the local cluster](local-cluster.md) | When to build, whose pid, and tests on real processes |
