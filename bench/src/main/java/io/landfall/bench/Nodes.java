@@ -2,11 +2,11 @@ package io.landfall.bench;
 
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.landfall.api.AdminGrpc;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.StatusRequest;
+import io.landfall.client.Credentials;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,16 +53,16 @@ final class Nodes implements AutoCloseable {
 
     private Optional<NodeStatus> status(String address, int seconds) {
         ManagedChannel channel = channels.computeIfAbsent(
-                address,
-                _ -> NettyChannelBuilder.forTarget("dns:///" + address)
-                        .usePlaintext()
-                        .proxyDetector(_ -> null)
-                        .build());
+                address, _ -> Credentials.defaults().channelTo(address).build());
         try {
             return Optional.of(AdminGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(seconds, TimeUnit.SECONDS)
                     .status(StatusRequest.getDefaultInstance()));
-        } catch (StatusRuntimeException down) {
+        } catch (StatusRuntimeException e) {
+            Optional<String> refusal = Credentials.refusalIn(e.getStatus());
+            if (refusal.isPresent()) {
+                throw new IllegalStateException(address + ": " + refusal.get(), e);
+            }
             return Optional.empty();
         }
     }

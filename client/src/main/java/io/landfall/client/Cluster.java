@@ -72,10 +72,20 @@ final class Cluster implements AutoCloseable {
         Link link = chooser.choose(exchange.call(), avoid);
         if (link != null) {
             link.send(exchange);
+        } else if (2 * links.stream().filter(Link::isRefused).count() >= links.size()) {
+            // One node that is set up wrongly must not fail calls that the others are about to take.
+            exchange.fail(new LandfallException(Status.Code.UNAUTHENTICATED, problems()));
         } else {
-            exchange.onNotSent(
-                    null, links.stream().map(Link::problem).distinct().collect(Collectors.joining("; ")));
+            exchange.onNotSent(null, problems());
         }
+    }
+
+    private String problems() {
+        return links.stream().map(Link::problem).distinct().collect(Collectors.joining("; "));
+    }
+
+    Credentials credentials() {
+        return settings.credentials;
     }
 
     /** Runs the task after the pause, or as soon as the client is closed. Only for what must be tried again. */

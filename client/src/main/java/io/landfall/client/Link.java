@@ -62,6 +62,7 @@ final class Link implements Session.Listener {
     private volatile int node = -1;
     private volatile int silentTicks;
     private volatile String problem;
+    private volatile boolean refused;
 
     Link(String address, EventLoop loop, Duration linger, Cluster cluster) {
         this.address = address;
@@ -138,6 +139,9 @@ final class Link implements Session.Listener {
     @Override
     public void onAnswers(Answers answers) {
         silentTicks = 0;
+        if (refused) {
+            refused = false;
+        }
         for (Answer answer : answers.getAnswersList()) {
             Exchange exchange = unanswered.remove(answer.getTag());
             if (exchange != null) {
@@ -151,14 +155,25 @@ final class Link implements Session.Listener {
         }
     }
 
+    /** A token that ran out during a session may have a successor, so only a new session's refusal counts. */
+    @Override
+    public void onRefused(String why) {
+        lose(why, !up);
+    }
+
     @Override
     public void onBroken(String why) {
+        lose(why, false);
+    }
+
+    private void lose(String why, boolean byRefusal) {
         if (session != null) {
             session.close();
             session = null;
         }
         up = false;
         problem = address + ": " + why;
+        refused = byRefusal;
         silentTicks = 0;
         List<Exchange> stranded = new ArrayList<>(unanswered.values());
         unanswered.clear();
@@ -206,7 +221,7 @@ final class Link implements Session.Listener {
     private void connect() {
         silentTicks = 0;
         if (!closed) {
-            session = new Session(address, loop, this);
+            session = new Session(address, cluster.credentials(), loop, this);
             session.send(PING);
         }
     }
@@ -225,6 +240,11 @@ final class Link implements Session.Listener {
 
     boolean isUp() {
         return up;
+    }
+
+    /** Whether its last try to connect failed on the credentials. */
+    boolean isRefused() {
+        return refused;
     }
 
     /** Up, and heard from a moment ago. */

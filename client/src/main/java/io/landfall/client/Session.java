@@ -5,7 +5,6 @@ import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.epoll.Epoll;
 import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
@@ -13,6 +12,7 @@ import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.landfall.api.Answers;
 import io.landfall.api.Calls;
 import io.landfall.api.LandfallGrpc;
+import java.util.Optional;
 
 /** One connection and the one gRPC stream on it. It is used, and calls its listener, on its event loop alone. */
 final class Session {
@@ -23,6 +23,9 @@ final class Session {
         void onReady();
 
         void onBroken(String why);
+
+        /** The credentials do not work here. The session is broken too. */
+        void onRefused(String why);
     }
 
     private static final int MAX_ANSWERS_BYTES = 256 << 20;
@@ -32,13 +35,12 @@ final class Session {
     private final ClientCall<Calls, Answers> stream;
     private boolean closed;
 
-    Session(String address, EventLoop loop, Listener listener) {
-        channel = NettyChannelBuilder.forTarget("dns:///" + address)
+    Session(String address, Credentials credentials, EventLoop loop, Listener listener) {
+        channel = credentials
+                .channelTo(address)
                 .eventLoopGroup(loop)
                 .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .directExecutor()
-                .usePlaintext()
-                .proxyDetector(target -> null)
                 .disableRetry()
                 .flowControlWindow(WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_ANSWERS_BYTES)
@@ -62,7 +64,9 @@ final class Session {
 
                     @Override
                     public void onClose(Status status, Metadata trailers) {
-                        later(() -> listener.onBroken(describe(status)));
+                        Optional<String> refusal = Credentials.refusalIn(status);
+                        later(() -> refusal.ifPresentOrElse(
+                                listener::onRefused, () -> listener.onBroken(describe(status))));
                     }
 
                     private void later(Runnable event) {

@@ -32,6 +32,7 @@ public final class Settings implements Cloneable {
     @Nullable
     Duration timeout;
 
+    Credentials credentials = Credentials.defaults();
     boolean waitOutOverload = true;
     int maxOpenCalls = 400_000;
     int streamsPerNode = 1;
@@ -41,6 +42,13 @@ public final class Settings implements Cloneable {
 
     public static Settings defaults() {
         return new Settings();
+    }
+
+    /** For a secured cluster. By default, {@link Credentials#defaults()}. */
+    public Settings withCredentials(Credentials credentials) {
+        Settings copy = clone();
+        copy.credentials = credentials;
+        return copy;
     }
 
     /** How long a call, or a whole {@code transact}, keeps trying. 30 s by default. */

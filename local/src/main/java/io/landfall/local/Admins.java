@@ -3,20 +3,20 @@ package io.landfall.local;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.ConnectivityState;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.landfall.api.AdminGrpc;
 import io.landfall.api.AdminGrpc.AdminBlockingStub;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.StatusRequest;
+import io.landfall.client.Credentials;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /// Connections to the Admin service of any nodes, by API address.
 public final class Admins implements AutoCloseable {
@@ -24,19 +24,33 @@ public final class Admins implements AutoCloseable {
     private static final int STATUS_SECONDS = 5;
 
     private final Map<String, ManagedChannel> channels = new HashMap<>();
+    private final Supplier<Credentials> credentials;
+
+    public Admins() {
+        this(Credentials::defaults);
+    }
+
+    /// @param credentials asked for each new connection
+    public Admins(Supplier<Credentials> credentials) {
+        this.credentials = credentials;
+    }
 
     /// A stub with a deadline that starts now: get one for each call.
     public AdminBlockingStub at(String address) {
         return AdminGrpc.newBlockingStub(channel(address)).withDeadlineAfter(CALL_SECONDS, SECONDS);
     }
 
-    /// Empty if the node does not answer.
+    /// Empty if the node does not answer. Fails if the credentials do not work there.
     public Optional<NodeStatus> status(String address, boolean withGroups) {
         try {
             return Optional.of(AdminGrpc.newBlockingStub(channel(address))
                     .withDeadlineAfter(STATUS_SECONDS, SECONDS)
                     .status(StatusRequest.newBuilder().setGroups(withGroups).build()));
-        } catch (StatusRuntimeException silent) {
+        } catch (StatusRuntimeException e) {
+            Optional<String> refusal = Credentials.refusalIn(e.getStatus());
+            if (refusal.isPresent()) {
+                throw new ClusterException(address + ": " + refusal.get());
+            }
             return Optional.empty();
         }
     }
@@ -65,7 +79,9 @@ public final class Admins implements AutoCloseable {
                 throw new ClusterException(
                         "'" + address + "' is not an address; write HOST:PORT, as in 127.0.0.1:7400");
             }
-            channel = Grpc.newChannelBuilder("dns:///" + address, InsecureChannelCredentials.create())
+            channel = credentials
+                    .get()
+                    .channelTo(address)
                     .maxInboundMessageSize(Integer.MAX_VALUE)
                     .build();
             channels.put(address, channel);

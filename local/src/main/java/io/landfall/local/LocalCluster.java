@@ -3,6 +3,7 @@ package io.landfall.local;
 import io.landfall.api.AdminGrpc.AdminBlockingStub;
 import io.landfall.api.Faults;
 import io.landfall.api.NodeStatus;
+import io.landfall.client.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Path dir;
     private final ClusterFile file;
     private final NodeProcesses processes;
-    private final Admins admins = new Admins();
+    private final Admins admins = new Admins(this::credentials);
     private final Startup startup;
 
     private LocalCluster(Path dir) {
@@ -250,6 +251,19 @@ public final class LocalCluster implements AutoCloseable {
 
     public Path dir() {
         return dir;
+    }
+
+    /// Where a secured cluster keeps its authority. A cluster without that folder needs no credentials.
+    public static Path authorityIn(Path dir) {
+        return dir.resolve("authority");
+    }
+
+    /// Those of its administrator.
+    public Credentials credentials() {
+        Path authority = authorityIn(dir);
+        return Files.exists(authority)
+                ? Credentials.fromFiles(authority.resolve("ca.crt"), authority.resolve("admin.token"))
+                : Credentials.none();
     }
 
     public Settings settings() {

@@ -21,6 +21,12 @@ public interface Front {
     /// Fails with a [Refusal] if the request is wrong or the directory does not answer.
     CompletableFuture<Void> replace(ReplaceRequest request);
 
+    /// Completes once the directory has recorded it, and this node refuses the token.
+    CompletableFuture<Void> revoke(String tokenId);
+
+    /// As far as this node has heard. Asks nobody.
+    boolean isRevoked(String tokenId);
+
     void proceedWithout(Set<Integer> nodes);
 
     /// Replaces the stalls, and steps down if asked to. Faults on links are the network's business.

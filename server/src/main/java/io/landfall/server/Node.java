@@ -5,6 +5,7 @@ import io.landfall.api.Call;
 import io.landfall.api.Faults;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
+import io.landfall.core.message.ToDirectory;
 import io.landfall.replication.Groups;
 import io.landfall.replication.RaftGroups;
 import io.landfall.replication.net.Network;
@@ -24,13 +25,14 @@ import java.util.function.Consumer;
 
 /// One node of a cluster: members of many groups, and gateways for clients' calls. This class only joins them up.
 public final class Node implements Front {
+    private final CatalogCache catalog;
     private final Groups groups;
     private final Stalls stalls;
     private final Calls calls;
     private final StatusReport report;
 
     private Node(Identity identity, Platform platform, NodeSettings settings) {
-        CatalogCache catalog = new CatalogCache(identity, platform);
+        catalog = new CatalogCache(identity, platform);
         Routes routes = new Routes(catalog::get);
         stalls = new Stalls(catalog::get);
         Marks marks = new Marks();
@@ -78,6 +80,16 @@ public final class Node implements Front {
     @Override
     public CompletableFuture<Void> replace(ReplaceRequest request) {
         return calls.replace(request);
+    }
+
+    @Override
+    public CompletableFuture<Void> revoke(String tokenId) {
+        return calls.changeDirectory(new ToDirectory.Revoke(tokenId));
+    }
+
+    @Override
+    public boolean isRevoked(String tokenId) {
+        return catalog.get().isRevoked(tokenId);
     }
 
     @Override

@@ -6,8 +6,10 @@ import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The cluster's nodes and groups at one version. It is the sum of the directory's events, which every node caches.
@@ -21,7 +23,7 @@ public final class Catalog {
         default void write(Encoder out) {
             switch (this) {
                 case Node node ->
-                    out.flag(true)
+                    out.number(1)
                             .number(node.id)
                             .number(node.seat)
                             .text(node.api)
@@ -29,19 +31,23 @@ public final class Catalog {
                             .text(node.zone)
                             .flag(node.retired);
                 case Group group ->
-                    out.flag(false)
+                    out.number(0)
                             .number(group.id)
                             .text(group.name)
                             .integers(group.founders)
                             .integers(group.members)
                             .number(group.home);
+                case Revocation revocation -> out.number(2).text(revocation.tokenId);
             }
         }
 
         static Event read(Decoder in) {
-            return in.flag()
-                    ? new Node(in.integer(), in.integer(), in.text(), in.text(), in.text(), in.flag())
-                    : new Group(in.integer(), in.text(), in.integers(), in.integers(), in.integer());
+            return switch (in.integer()) {
+                case 0 -> new Group(in.integer(), in.text(), in.integers(), in.integers(), in.integer());
+                case 1 -> new Node(in.integer(), in.integer(), in.text(), in.text(), in.text(), in.flag());
+                case 2 -> new Revocation(in.text());
+                default -> throw new Decoder.Malformed("unknown kind of event");
+            };
         }
     }
 
@@ -53,11 +59,15 @@ public final class Catalog {
     public record Group(int id, String name, List<Integer> founders, List<Integer> members, int home)
             implements Event {}
 
+    /// The token with this ID is refused from now on.
+    public record Revocation(String tokenId) implements Event {}
+
     private final int ledgerShards;
     private final int version;
     private final List<Node> nodes;
     private final List<Group> groups;
     private final Map<String, Group> collections;
+    private final Set<String> revokedTokens = new HashSet<>();
 
     private Catalog(
             int ledgerShards, int version, List<Node> nodes, List<Group> groups, Map<String, Group> collections) {
@@ -82,8 +92,10 @@ public final class Catalog {
                 new ArrayList<>(nodes),
                 new ArrayList<>(groups),
                 new HashMap<>(collections));
+        next.revokedTokens.addAll(revokedTokens);
         for (Event event : events) {
             switch (event) {
+                case Revocation revocation -> next.revokedTokens.add(revocation.tokenId);
                 case Node node -> set(next.nodes, node.id, node);
                 case Group group -> {
                     set(next.groups, group.id, group);
@@ -139,6 +151,10 @@ public final class Catalog {
 
     public @Nullable Group collection(String name) {
         return collections.get(name);
+    }
+
+    public boolean isRevoked(String tokenId) {
+        return revokedTokens.contains(tokenId);
     }
 
     private static <T> void set(List<T> items, int index, T item) {

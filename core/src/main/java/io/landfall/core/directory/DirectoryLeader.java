@@ -41,6 +41,7 @@ final class DirectoryLeader implements Leader {
     public void receive(Address from, Message message) {
         switch (message) {
             case ToDirectory.Fetch(int version) -> fetch(from, version);
+            case ToDirectory.Revoke(String tokenId) -> rounds.answer(from, revoke(tokenId));
             case ToDirectory.Create(String name) -> rounds.answer(from, create(name));
             case ToDirectory.Replace request -> rounds.answer(from, replace(request));
             default -> {}
@@ -52,6 +53,13 @@ final class DirectoryLeader implements Leader {
             behind.remove(from.node());
             rounds.answer(from, new ToGateway.Events(version, List.copyOf(events.subList(version, events.size()))));
         }
+    }
+
+    private ToGateway revoke(String tokenId) {
+        if (!catalog.isRevoked(tokenId)) {
+            decide(List.of(new Catalog.Revocation(tokenId)));
+        }
+        return new ToGateway.Done();
     }
 
     private ToGateway create(String name) {

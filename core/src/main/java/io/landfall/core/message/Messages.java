@@ -46,7 +46,8 @@ public final class Messages {
             new Kind(ToLedger.FeedPartials.class, ToLedger.FeedPartials::read),
             new Kind(ToGateway.PartialFeed.class, ToGateway.PartialFeed::read),
             new Kind(ToLedger.Acknowledge.class, ToLedger.Acknowledge::read),
-            new Kind(ToGateway.Closed.class, ToGateway.Closed::read));
+            new Kind(ToGateway.Closed.class, ToGateway.Closed::read),
+            new Kind(ToDirectory.Revoke.class, ToDirectory.Revoke::read));
 
     private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
 

@@ -28,6 +28,17 @@ public sealed interface ToDirectory extends Message {
         }
     }
 
+    record Revoke(String tokenId) implements ToDirectory {
+        @Override
+        public void write(Encoder out) {
+            out.text(tokenId);
+        }
+
+        static Revoke read(Decoder in) {
+            return new Revoke(in.text());
+        }
+    }
+
     record Replace(int dead, String api, String peer, String zone) implements ToDirectory {
         @Override
         public void write(Encoder out) {

@@ -16,6 +16,7 @@ import io.landfall.api.PartialsRequest;
 import io.landfall.api.ProceedWithoutRequest;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.ReplaceRequest;
+import io.landfall.api.RevokeRequest;
 import io.landfall.api.ScanRequest;
 import io.landfall.api.StatusRequest;
 import io.landfall.api.Transaction;
@@ -58,12 +59,20 @@ final class Methods {
                 host.front().proceedWithout(Set.copyOf(proceed.getNodesList()));
                 yield host.status(false);
             }
+            case RevokeRequest revoke -> host.front().revoke(tokenId(revoke)).thenCompose(_ -> host.status(false));
             case Faults faults -> {
                 host.setFaults(faults);
                 yield host.status(false);
             }
             default -> call(toCall(method, request).setDeadlineMillis(deadlineMillis(headers)));
         };
+    }
+
+    private static String tokenId(RevokeRequest request) {
+        if (!request.getTokenId().matches("[0-9a-f]{16}")) {
+            throw Refusal.invalid("give the token's ID, which is 16 hexadecimal digits: `landfall token list` has it");
+        }
+        return request.getTokenId();
     }
 
     private static Call.Builder toCall(String method, Message request) {

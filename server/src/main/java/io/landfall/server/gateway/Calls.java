@@ -71,6 +71,12 @@ public final class Calls {
             return CompletableFuture.failedFuture(
                     Refusal.invalid("name the dead node, and both addresses of an empty one"));
         }
+        return changeDirectory(
+                new ToDirectory.Replace(request.getDead(), node.getApi(), node.getPeer(), node.getZone()));
+    }
+
+    /// Completes once the directory has granted the request, and this node's catalog shows it.
+    public CompletableFuture<Void> changeDirectory(ToDirectory request) {
         CompletableFuture<Void> done = new CompletableFuture<>();
         Consumer<Answer> finish = answer -> {
             if (answer.hasFailure()) {
@@ -82,11 +88,9 @@ public final class Calls {
             }
         };
         Gateway gateway = gateways.getFirst();
-        ToDirectory.Replace replace =
-                new ToDirectory.Replace(request.getDead(), node.getApi(), node.getPeer(), node.getZone());
         gateway.loop().execute(() -> {
             Exchange exchange = new Exchange(Call.getDefaultInstance(), finish, gateway, shards);
-            changeDirectory(exchange, replace, _ -> exchange.answer(Answer.newBuilder()));
+            changeDirectory(exchange, request, _ -> exchange.answer(Answer.newBuilder()));
         });
         return done;
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -31,6 +32,7 @@ final class ScriptedNode implements Host, Front, AutoCloseable {
             .setGroupsLed(7)
             .putCounters("parts revoked", 3)
             .build();
+    private final Set<String> revoked = ConcurrentHashMap.newKeySet();
     private final ApiServer server;
     private int port;
 
@@ -81,6 +83,17 @@ final class ScriptedNode implements Host, Front, AutoCloseable {
     @Override
     public CompletableFuture<Void> form(FormRequest request) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> revoke(String tokenId) {
+        revoked.add(tokenId);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public boolean isRevoked(String tokenId) {
+        return revoked.contains(tokenId);
     }
 
     @Override

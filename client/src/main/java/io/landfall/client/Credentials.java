@@ -1,0 +1,150 @@
+package io.landfall.client;
+
+import io.grpc.CallCredentials;
+import io.grpc.ChannelCredentials;
+import io.grpc.CompositeChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.NotSslRecordException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** How a client knows its cluster, and proves who it is. A token is only ever sent over TLS. */
+public final class Credentials {
+    private static final Credentials NONE = new Credentials(InsecureChannelCredentials.create());
+    private static volatile @Nullable Credentials chosen;
+
+    private final ChannelCredentials channel;
+
+    private Credentials(ChannelCredentials channel) {
+        this.channel = channel;
+    }
+
+    /** No TLS and no token, as a local cluster expects. */
+    public static Credentials none() {
+        return NONE;
+    }
+
+    /**
+     * @param ca the cluster's {@code ca.crt}, or null to trust the JDK's authorities
+     * @param token asked whenever a connection opens, so that it can give the successor of a token that has run out.
+     *     It must not block for long.
+     */
+    public static Credentials of(@Nullable Path ca, Supplier<String> token) {
+        return new Credentials(CompositeChannelCredentials.create(trusting(ca), new Bearer(token)));
+    }
+
+    /** The token is read again whenever a connection opens, so the file can be replaced while the client runs. */
+    public static Credentials fromFiles(@Nullable Path ca, Path tokenFile) {
+        read(tokenFile);
+        return of(ca, () -> read(tokenFile));
+    }
+
+    /** What was given to {@link #setDefaults}, or else {@link #fromEnvironment}. */
+    public static Credentials defaults() {
+        Credentials given = chosen;
+        return given != null ? given : fromEnvironment(null, null);
+    }
+
+    /** For a program that talks to one cluster: all its later connections use these, unless told otherwise. */
+    public static void setDefaults(Credentials credentials) {
+        chosen = credentials;
+    }
+
+    /**
+     * Takes what is not given from {@code LANDFALL_CA}, and from {@code LANDFALL_TOKEN_FILE} or {@code
+     * LANDFALL_TOKEN}. With nothing at all, it is {@link #none()}.
+     */
+    public static Credentials fromEnvironment(@Nullable Path givenCa, @Nullable Path givenTokenFile) {
+        Path ca = givenCa != null
+                ? givenCa
+                : variable("LANDFALL_CA").map(Path::of).orElse(null);
+        return Optional.ofNullable(givenTokenFile)
+                .or(() -> variable("LANDFALL_TOKEN_FILE").map(Path::of))
+                .map(file -> fromFiles(ca, file))
+                .or(() -> variable("LANDFALL_TOKEN").map(token -> of(ca, () -> token)))
+                .orElseGet(() -> ca == null ? NONE : new Credentials(trusting(ca)));
+    }
+
+    /** For calling a node at {@code HOST:PORT} through a generated stub. */
+    public NettyChannelBuilder channelTo(String address) {
+        return NettyChannelBuilder.forTarget("dns:///" + address, channel).proxyDetector(target -> null);
+    }
+
+    /** What is wrong with the credentials, if that is why a call ended. Trying again will not mend it. */
+    public static Optional<String> refusalIn(Status status) {
+        if (status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED) {
+            return Optional.of(String.valueOf(status.getDescription()));
+        }
+        for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
+            if (cause instanceof CertificateException) {
+                return Optional.of("its certificate is not trusted (" + cause.getMessage()
+                        + "): give this cluster's ca.crt, and a host that the certificate names");
+            }
+            if (cause instanceof NotSslRecordException) {
+                return Optional.of("it does not use TLS: leave out the CA and the token, or secure the cluster");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<String> variable(String name) {
+        return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
+    }
+
+    private static ChannelCredentials trusting(@Nullable Path ca) {
+        if (ca == null) {
+            return TlsChannelCredentials.create();
+        }
+        try (InputStream in = Files.newInputStream(ca)) {
+            CertificateFactory.getInstance("X.509").generateCertificate(in);
+            return TlsChannelCredentials.newBuilder().trustManager(ca.toFile()).build();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (CertificateException e) {
+            throw new IllegalArgumentException(ca + " is not a certificate: give the cluster's ca.crt", e);
+        }
+    }
+
+    private static String read(Path tokenFile) {
+        try {
+            return Files.readString(tokenFile);
+        } catch (IOException e) {
+            if (tokenFile.toString().startsWith("eyJ")) {
+                // The cause would repeat it.
+                throw new IllegalArgumentException("a token was given in place of the name of its file");
+            }
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static final class Bearer extends CallCredentials {
+        private static final Metadata.Key<String> HEADER =
+                Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+        private final Supplier<String> token;
+
+        Bearer(Supplier<String> token) {
+            this.token = token;
+        }
+
+        @Override
+        public void applyRequestMetadata(RequestInfo request, Executor executor, MetadataApplier applier) {
+            Metadata headers = new Metadata();
+            headers.put(HEADER, "Bearer " + token.get().strip());
+            applier.apply(headers);
+        }
+    }
+}
