@@ -4,6 +4,7 @@ import io.landfall.bench.traffic.Arrivals;
 import io.landfall.bench.traffic.Crossing;
 import io.landfall.bench.traffic.OneKey;
 import io.landfall.bench.traffic.Op;
+import io.landfall.bench.traffic.Small;
 import io.landfall.bench.traffic.Tidewell;
 import io.landfall.bench.traffic.Tidewell.Heat;
 import io.landfall.bench.traffic.Trace;
@@ -29,7 +30,7 @@ final class TrafficOptions {
             names = "--workload",
             paramLabel = "NAME",
             description =
-                    "tidewell (the default), hot-parts, moving-hot, one-key-add, one-key-rmw, crossing or sell-out.")
+                    "tidewell (the default), hot-parts, moving-hot, one-key-add, one-key-rmw, crossing, sell-out or small.")
     String workload = "tidewell";
 
     @Option(names = "--rate", paramLabel = "R", description = "Bookings a second, on average (default: 1000).")
@@ -96,6 +97,7 @@ final class TrafficOptions {
             case "moving-hot" -> new Tidewell(arrivals, collections, new Heat.Moving(moveEvery), reservation);
             case "one-key-add" -> new OneKey(workload, arrivals, Op.Kind.ADD, ENDLESS_STOCK, false);
             case "one-key-rmw" -> new OneKey(workload, arrivals, Op.Kind.RMW, ENDLESS_STOCK, false);
+            case "small" -> new Small(arrivals);
             case "crossing" -> new Crossing(arrivals, keys);
             case "sell-out" ->
                 new OneKey(
