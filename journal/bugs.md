@@ -178,3 +178,12 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** turns go to the oldest reader, which was always just at its deadline.
 - **Fix:** a client that is running out of time goes to the back of the line. See [contention](contention.md).
 - **Test:** `LandfallTest.aReaderThatIsRunningOutOfTimeGoesToTheBackOfTheLine`.
+
+## A removed member read rows that were gone
+
+- **Symptom:** found by reading. A member removed while it fetched a large value found no history, and stopped its node.
+  Worse, a scan or a list of changes that was under way could be answered from the emptied rows, as if nothing were there.
+- **Cause:** rows are read on another thread, and a member that closed did not wait for its reads.
+- **Fix:** a read's result is dropped if the member closed meanwhile, and the gateway asks the next leader. The torture and
+  the simulator now make half of their values long.
+- **Test:** `CollectionTest.aMemberThatIsRemovedWhileItReadsItsRowsAnswersNothingAndDoesNotFail`.

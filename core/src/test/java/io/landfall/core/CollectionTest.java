@@ -328,6 +328,21 @@ class CollectionTest {
         assertThat(read().value()).isEqualTo(text("x", 100));
     }
 
+    @Test
+    void aMemberThatIsRemovedWhileItReadsItsRowsAnswersNothingAndDoesNotFail() {
+        commitPut(1, KEY, text("x", 100));
+        rig.elect();
+        rig.answers.clear();
+        rig.slowReads(100);
+        rig.receive(new ToCollection.Read(List.of(KEY)));
+        rig.receive(new ToCollection.Scan(Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, 100));
+        rig.receive(new ToCollection.ListChanges(0, 100, false));
+        rig.pass(20);
+        rig.remove();
+        rig.pass(200);
+        assertThat(rig.answers).isEmpty();
+    }
+
     private void commitPut(int number, Bytes key, Value value) {
         pend(number, new Part(Part.UNCHECKED, List.of(new Part.Touch(key, Part.UNCHECKED, new Action.Put(value)))));
         step(Verb.COMMIT, number, 2);

@@ -52,6 +52,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     private Term leadership;
     private boolean hasMajority = true;
     private long lookUpNanos;
+    private long readNanos;
     private int term = 1;
     private long nowNanos;
     private long order;
@@ -86,6 +87,16 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     void slowLookUps(long millis) {
         lookUpNanos = MILLISECONDS.toNanos(millis);
+    }
+
+    void slowReads(long millis) {
+        readNanos = MILLISECONDS.toNanos(millis);
+    }
+
+    /// Takes the member out of its group, which drops its rows.
+    void remove() {
+        leadership.end();
+        replica.close(tables::clear);
     }
 
     /// Loses the rounds in flight, and starts the next term.
@@ -199,7 +210,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     @Override
     public <T> void read(Function<View, T> reader, Consumer<T> result) {
-        soon(() -> result.accept(reader.apply(this)));
+        schedule(readNanos, () -> result.accept(reader.apply(this)));
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.time.Duration;
 /// @param heapLogEntries the most committed entries that one group keeps on the heap
 /// @param checkpointBytes how much the shared log grows between flushes of the state
 /// @param keptLogBytes how much of the shared log is kept for members that fall behind
+/// @param pinnedLogBytes the most of the shared log that is kept for a copy that is under way
 /// @param copyBytesPerSecond the most state that this node sends to members that need a copy
 public record RaftSettings(
         Duration heartbeat,
@@ -16,15 +17,16 @@ public record RaftSettings(
         int heapLogEntries,
         long checkpointBytes,
         long keptLogBytes,
+        long pinnedLogBytes,
         long copyBytesPerSecond) {
     private static final long MIB = 1 << 20;
 
     public static RaftSettings defaults() {
-        return new RaftSettings(Duration.ofMillis(250), 192 * MIB, 2048, 256 * MIB, 1024 * MIB, 64 * MIB);
+        return new RaftSettings(Duration.ofMillis(250), 192 * MIB, 2048, 256 * MIB, 1024 * MIB, 8192 * MIB, 64 * MIB);
     }
 
     /// So little log that a short test trims it, and makes members catch up from disk and by copy.
     public static RaftSettings tiny() {
-        return new RaftSettings(Duration.ofMillis(250), 64 << 10, 16, 32 << 10, 128 << 10, 4 * MIB);
+        return new RaftSettings(Duration.ofMillis(250), 64 << 10, 16, 32 << 10, 128 << 10, 8192 * MIB, 4 * MIB);
     }
 }

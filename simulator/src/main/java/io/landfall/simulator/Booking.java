@@ -152,8 +152,13 @@ final class Booking {
                     .build();
         }
         return Action.newBuilder()
-                .setPut(key.startsWith("stock/") ? put.setInt(world.random().nextInt(8)) : put.setText(id))
+                .setPut(key.startsWith("stock/") ? put.setInt(world.random().nextInt(8)) : put.setText(text(id)))
                 .build();
+    }
+
+    /// Half are long enough to be kept apart from their keys.
+    private static String text(String id) {
+        return id.hashCode() % 2 == 0 ? id : id + ".".repeat(48);
     }
 
     private void submit(Transaction transaction) {

@@ -64,6 +64,7 @@ record Plan(
                         world.pick(List.of(16, 2048)),
                         checkpointBytes,
                         (long) checkpointBytes * world.pick(List.of(1, 4)),
+                        usual.raft().pinnedLogBytes(),
                         world.pick(List.of(32 << 10, 4 << 20))),
                 usual.maxTimeout(),
                 usual.maxHold());

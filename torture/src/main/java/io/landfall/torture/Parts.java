@@ -88,10 +88,10 @@ final class Parts {
             Entry owed = readAndCheck(part, account(random));
             return part.addActions(put(owed.getKey(), owed.getInt() + 1));
         } else if (dice < 75) {
-            return part.mergeFrom(insert(part.getCollection(), "order/" + id, "2 pallets"));
+            return part.mergeFrom(insert(part.getCollection(), "order/" + id, text(id)));
         } else if (dice < 83) {
             Entry item = readAndCheck(part, item(random));
-            return part.addActions(item.getRevision() == 0 ? put(item.getKey(), id) : delete(item.getKey()));
+            return part.addActions(item.getRevision() == 0 ? put(item.getKey(), text(id)) : delete(item.getKey()));
         } else if (dice < 93) {
             var _ = readAndCheck(part, random.nextBoolean() ? account(random) : item(random));
             return part;
@@ -102,16 +102,21 @@ final class Parts {
     /// No check protects these. They also make adds meet text, bytes and the end of 64 bits.
     private Action blind(String id) {
         return switch (random.nextInt(6)) {
-            case 0 -> put(item(random), id);
+            case 0 -> put(item(random), text(id));
             case 1 ->
                 Action.newBuilder()
-                        .setPut(Put.newBuilder().setKey(item(random)).setBytes(ByteString.copyFromUtf8(id)))
+                        .setPut(Put.newBuilder().setKey(item(random)).setBytes(ByteString.copyFromUtf8(text(id))))
                         .build();
             case 2 -> delete(item(random));
             case 3 -> add(item(random), 1);
             case 4 -> put("seats/" + random.nextInt(2), SEATS / 2);
             default -> add("huge", Long.MAX_VALUE / 2 * (random.nextBoolean() ? 1 : -1));
         };
+    }
+
+    /// Half are long enough to be kept apart from their keys.
+    private static String text(String id) {
+        return id.hashCode() % 2 == 0 ? id : id + ".".repeat(48);
     }
 
     /// If the read fails, the key is taken to be absent, which the check then tests.

@@ -15,6 +15,7 @@ import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// A collection's commit order, and the keys that follow from it.
 ///
@@ -83,20 +84,23 @@ final class History {
         return new ToGateway.Changes(revision(rows), changes);
     }
 
-    /// The commit at a revision that has been saved.
-    static Change change(Rows.View rows, long revision) {
+    /// The commit at a revision that has been saved, or null if the rows no longer hold it.
+    static @Nullable Change change(Rows.View rows, long revision) {
         List<Change> found = new ArrayList<>(1);
         rows.scan(Rows.Table.HISTORY, key(revision), (_, commits) -> {
             Decoder in = new Decoder(commits);
-            while (in.number() != revision) {
+            long next = in.number();
+            for (; next < revision; next = in.number()) {
                 in.skipArray();
                 in.skipArray();
                 in.skipArray();
             }
-            found.add(readCommit(revision, in));
+            if (next == revision) {
+                found.add(readCommit(revision, in));
+            }
             return false;
         });
-        return found.getFirst();
+        return found.isEmpty() ? null : found.getFirst();
     }
 
     private void closeRow() {

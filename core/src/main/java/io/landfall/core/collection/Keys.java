@@ -1,5 +1,7 @@
 package io.landfall.core.collection;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.core.group.PageBudget;
 import io.landfall.core.group.Rows;
 import io.landfall.core.message.ToCollection;
@@ -72,7 +74,7 @@ final class Keys {
             if (budget.isSpent()) {
                 return false;
             }
-            cells.add(large.complete(key, cell(row)));
+            cells.add(requireNonNull(large.complete(key, cell(row))));
             budget.spend(stored.length + cells.getLast().size());
             return true;
         });

@@ -5,6 +5,7 @@ import io.landfall.core.group.Mark;
 import io.landfall.core.group.Replica;
 import io.landfall.core.group.Rounds;
 import io.landfall.core.group.RowCache;
+import io.landfall.core.group.Rows;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
@@ -12,7 +13,7 @@ import io.landfall.core.model.Cell;
 import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Optional;
 
 /// Up-to-date reads. Each sees all that the leader has decided, and is answered once that has committed.
 final class Reads {
@@ -90,29 +91,46 @@ final class Reads {
         }
         long revision = whole.cell.revision();
         if (anyElsewhere) {
-            // Such a cell came from the rows, so the history has its value, and that never changes.
             List<Bytes> keys = slots.stream().map(slot -> slot.key).toList();
-            rounds.hold(() -> host.rows()
-                    .read(
-                            rows -> {
-                                LargeValues large = new LargeValues(rows);
-                                return withinLimit(revision, cells, i -> large.complete(keys.get(i), cells.get(i)));
-                            },
-                            answer -> host.reply(to, answer)));
+            rounds.hold(() -> replica.read(
+                    rows -> withLargeValues(rows, revision, keys, cells),
+                    answer -> answer.ifPresentOrElse(whole -> host.reply(to, whole), () -> readAgain(to, keys))));
         } else {
-            rounds.answer(to, withinLimit(revision, cells, cells::get));
+            rounds.answer(to, withinLimit(revision, cells));
         }
     }
 
-    private static ToGateway withinLimit(long revision, List<Cell> cells, IntFunction<Cell> complete) {
+    /// A value was overwritten and pruned while it was being fetched, so a later moment has to be read.
+    private void readAgain(Address to, List<Bytes> keys) {
+        if (!rounds.hasEnded()) {
+            read(to, new ToCollection.Read(keys));
+        }
+    }
+
+    /// Empty if one of them is gone.
+    private static Optional<ToGateway> withLargeValues(
+            Rows.View rows, long revision, List<Bytes> keys, List<Cell> cells) {
+        LargeValues large = new LargeValues(rows);
         long bytes = 0;
-        for (int i = 0; i < cells.size(); i++) {
-            cells.set(i, complete.apply(i));
-            bytes += cells.get(i).size();
-            if (bytes > MAX_ANSWER_BYTES) {
-                String advice = "these keys hold more than " + (MAX_ANSWER_BYTES >> 20) + " MiB; read fewer at a time";
-                return new ToGateway.Declined(ToGateway.Declined.Why.INVALID, advice);
+        for (int i = 0; i < cells.size() && bytes <= MAX_ANSWER_BYTES; i++) {
+            Cell whole = large.complete(keys.get(i), cells.get(i));
+            if (whole == null) {
+                return Optional.empty();
             }
+            cells.set(i, whole);
+            bytes += whole.size();
+        }
+        return Optional.of(withinLimit(revision, cells));
+    }
+
+    private static ToGateway withinLimit(long revision, List<Cell> cells) {
+        long bytes = 0;
+        for (Cell cell : cells) {
+            bytes += cell.size();
+        }
+        if (bytes > MAX_ANSWER_BYTES) {
+            String advice = "these keys hold more than " + (MAX_ANSWER_BYTES >> 20) + " MiB; read fewer at a time";
+            return new ToGateway.Declined(ToGateway.Declined.Why.INVALID, advice);
         }
         return new ToGateway.Cells(revision, cells);
     }

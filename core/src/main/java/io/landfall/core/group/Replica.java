@@ -94,7 +94,17 @@ public abstract class Replica {
 
     /// Reads rows that hold all that has been applied so far, and sends the result.
     public final void answerFromRows(Address to, Function<Rows.View, Message> reader) {
-        save(() -> host.rows().read(reader, answer -> host.reply(to, answer)));
+        save(() -> read(reader, answer -> host.reply(to, answer)));
+    }
+
+    /// Reads the rows on another thread. If this member closes meanwhile there is no result, since the rows that
+    /// were read may already have been dropped or replaced.
+    public final <T> void read(Function<Rows.View, T> reader, Consumer<T> result) {
+        host.rows().read(reader, found -> {
+            if (!closed) {
+                result.accept(found);
+            }
+        });
     }
 
     public final void close(Runnable done) {

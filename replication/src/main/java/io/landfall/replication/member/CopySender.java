@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /// Serves pages of this member's state to members that ask for a copy, whoever leads meanwhile.
 ///
 /// A copy pins the entries that follow it until well after its last page, so it is of use however long it takes.
+/// Only if that would fill this node's disk is it ended, and then its receiver starts again.
 final class CopySender {
     private final Member member;
     private final Host host;
@@ -35,18 +36,13 @@ final class CopySender {
 
     void tick() {
         if (!copies.isEmpty()) {
-            List.copyOf(copies.values()).stream()
-                    .filter(copy -> host.now() - copy.askedAt > Ticks.COPY_TIMEOUT)
-                    .forEach(Copy::end);
+            List.copyOf(copies.values()).forEach(Copy::tick);
         }
     }
 
     /// The position from which the shared log must be kept.
     long pin() {
-        return copies.values().stream()
-                .mapToLong(copy -> member.log().index().positionAfter(copy.pinnedAfter))
-                .min()
-                .orElse(Long.MAX_VALUE);
+        return copies.values().stream().mapToLong(Copy::pin).min().orElse(Long.MAX_VALUE);
     }
 
     void close() {
@@ -66,6 +62,19 @@ final class CopySender {
         Copy(long id, int receiver) {
             this.id = id;
             this.receiver = receiver;
+        }
+
+        long pin() {
+            return member.log().index().positionAfter(pinnedAfter);
+        }
+
+        void tick() {
+            if (host.now() - askedAt > Ticks.COPY_TIMEOUT) {
+                end();
+            } else if (host.sharedLog().end() - pin() > host.settings().pinnedLogBytes()) {
+                host.count(Event.COPIES_OUTRUN);
+                end();
+            }
         }
 
         void open() {

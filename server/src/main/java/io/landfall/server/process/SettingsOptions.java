@@ -38,6 +38,12 @@ final class SettingsOptions {
     Long keptLogMiB;
 
     @Option(
+            names = "--pinned-log",
+            paramLabel = "MIB",
+            description = "A copy starts again rather than keep more log than this (${DEFAULT-VALUE} MiB).")
+    long pinnedLogMiB = USUAL.raft().pinnedLogBytes() >> MIB_SHIFT;
+
+    @Option(
             names = "--copy-rate",
             paramLabel = "MIB",
             description = "The most state sent each second to members that need a copy (${DEFAULT-VALUE} MiB).")
@@ -79,6 +85,7 @@ final class SettingsOptions {
                 sizes.heapLogEntries(),
                 sizes.checkpointBytes(),
                 keptLogMiB == null ? sizes.keptLogBytes() : within("--kept-log", keptLogMiB, 1, 1 << 20) << MIB_SHIFT,
+                within("--pinned-log", pinnedLogMiB, 1, 1 << 24) << MIB_SHIFT,
                 within("--copy-rate", copyMiBPerSecond, 1, 1 << 20) << MIB_SHIFT);
         return new NodeSettings(
                 protocol,

@@ -131,6 +131,34 @@ class GroupsTest {
         assertThat(cluster.count("copies_abandoned")).isZero();
     }
 
+    @Test
+    void aCopyThatCannotKeepUpDoesNotFillItsSendersDisk() {
+        RaftSettings tiny = RaftSettings.tiny();
+        long most = 4 * tiny.keptLogBytes();
+        Cluster cluster = settled(
+                1,
+                new RaftSettings(
+                        tiny.heartbeat(),
+                        tiny.heapLogBytes(),
+                        tiny.heapLogEntries(),
+                        tiny.checkpointBytes(),
+                        tiny.keptLogBytes(),
+                        most,
+                        tiny.copyBytesPerSecond()));
+        cluster.machine(4).crash();
+        cluster.world.runFor(Duration.ofSeconds(60));
+        cluster.pageDelay = Duration.ofSeconds(10);
+        cluster.boot(4);
+        for (int second = 0; second < 200; second++) {
+            cluster.world.runFor(Duration.ofSeconds(1));
+            SharedLog log = cluster.machine(0).process().log();
+            assertThat(log.end() - log.start()).isLessThan(most + tiny.keptLogBytes());
+        }
+        assertThat(cluster.count("copies_outrun")).isPositive();
+        cluster.pageDelay = Duration.ZERO;
+        cluster.awaitConvergence();
+    }
+
     /// The copy's source is deposed while it is asked, and the receiver hears of the new leader only through the copy.
     @Test
     void aCopyBringsItsSendersTerm() {
