@@ -10,6 +10,8 @@ import io.landfall.api.ListCollectionsRequest;
 import io.landfall.api.Outcome;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.api.PartOutcome;
+import io.landfall.api.PartialFeedRequest;
+import io.landfall.api.PartialFeedResponse;
 import io.landfall.api.PartialsRequest;
 import io.landfall.api.ScanRequest;
 import java.util.ArrayList;
@@ -104,6 +106,7 @@ public final class Census {
         if (stage == Stage.COLLECTIONS) {
             questions.add(anyNode(Call.newBuilder().setListCollections(ListCollectionsRequest.getDefaultInstance())));
             questions.add(anyNode(Call.newBuilder().setPartials(PartialsRequest.getDefaultInstance())));
+            questions.add(anyNode(Call.newBuilder().setPartialFeed(PartialFeedRequest.getDefaultInstance())));
         }
         for (Collection collection : collections) {
             var changes = ChangesRequest.newBuilder().setCollection(collection.getName());
@@ -135,6 +138,14 @@ public final class Census {
                 String token = answer.getPartials().getNextPageToken();
                 call.getPartialsBuilder().setPageToken(token);
                 yield token.isEmpty() ? List.of() : List.of(anyNode(call));
+            }
+            case PARTIAL_FEED -> {
+                PartialFeedResponse page = answer.getPartialFeed();
+                call.getPartialFeedBuilder().setCursor(page.getCursor());
+                if (page.getCaughtUp()) {
+                    yield List.of();
+                }
+                yield page.getEventsCount() == 0 ? repeat(anyNode(call)) : List.of(anyNode(call));
             }
             case SCAN -> {
                 String token = answer.getScan().getNextPageToken();

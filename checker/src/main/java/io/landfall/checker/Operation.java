@@ -3,6 +3,9 @@ package io.landfall.checker;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.Outcome;
+import io.landfall.api.PartialEvent;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// One call to one node. All times in a history come from one clock.
@@ -43,8 +46,18 @@ public record Operation(
             case SUBMIT -> call.getSubmit().getId();
             case LOOKUP -> call.getLookup().getId();
             case RESOLVE -> call.getResolve().getId();
+            case ACKNOWLEDGE -> call.getAcknowledge().getId();
             default -> "";
         };
+    }
+
+    /// What a page of the list of partials, or of their feed, showed.
+    public List<Outcome> partials() {
+        return heard().hasPartialFeed()
+                ? heard().getPartialFeed().getEventsList().stream()
+                        .map(PartialEvent::getPartial)
+                        .toList()
+                : heard().getPartials().getPartialsList();
     }
 
     /// Enough to find the operation in a history file.

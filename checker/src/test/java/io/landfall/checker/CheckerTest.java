@@ -64,6 +64,7 @@ class CheckerTest {
                         "id-reuse",
                         "a resend rejected",
                         s -> s.answer("book", "{failure:{code:6, message:'reused', first:{outcome:'PENDING'}}}")),
+                new Lie("id-reuse", "other content shown as staged", s -> s.reuseWhilePending("STAGED")),
                 new Lie("id-reuse", "no first outcome", s -> s.answer("reuse", "{failure:{code:6, message:'reused'}}")),
                 new Lie(
                         "checks-held",
@@ -143,6 +144,46 @@ class CheckerTest {
                         s -> s.raceForThePartialAfter("partials")
                                 .answer("half", null)
                                 .giveBack(9)),
+                new Lie(
+                        "closed-once",
+                        "repaired and acknowledged",
+                        s -> s.acknowledge().repair()),
+                new Lie(
+                        "closed-once",
+                        "a repair that closed nothing",
+                        s -> s.repair().answer("repaired", null)),
+                new Lie(
+                        "closed-once",
+                        "a repair of no partial",
+                        s -> s.repair().answer("repaired", null).change("repair", "half~", "book~")),
+                new Lie(
+                        "closed-once",
+                        "a repair that never landed",
+                        s -> s.repair().answer("repair", null)),
+                new Lie(
+                        "closed-once",
+                        "another's note",
+                        s -> s.acknowledge().change("acknowledge", "note:'ok'", "note:'no'")),
+                new Lie(
+                        "closed-once",
+                        "open again",
+                        s -> s.acknowledge().change("acknowledged", "closure:{acknowledged:'ok'}, ", "")),
+                new Lie(
+                        "closed-once",
+                        "a partial denied",
+                        s -> s.acknowledge().answer("acknowledge", "{failure:{code:9, message:'no'}}")),
+                new Lie(
+                        "closed-once",
+                        "refused for no repair",
+                        s -> s.acknowledge().answer("acknowledge", "{failure:{code:10, message:'no'}}")),
+                new Lie("partials-feed", "a gap", s -> s.answer("feed", "{partialFeed:{cursor:'1'}}")),
+                new Lie(
+                        "partials-feed",
+                        "a repeat",
+                        s -> s.answer(
+                                "feed end",
+                                "{partialFeed:{events:[{cursor:'2', partial:{id:'half', outcome:'PARTIAL'}}], cursor:'2', caughtUp:true}}")),
+                new Lie("partials-feed", "never read to its end", s -> s.answer("feed end", null)),
                 new Lie("well-formed", "a collection forgotten", s -> s.answer("early read", NOT_FOUND)),
                 new Lie(
                         "well-formed",
@@ -172,6 +213,19 @@ class CheckerTest {
     @Test
     void aReadMayMissACommitThatNobodyWasToldOf() {
         assertThat(Checker.check(new Story().moveAfter("book", "early read").history())
+                        .broken())
+                .isEmpty();
+    }
+
+    @Test
+    void aPartialMayBeRepairedOrAcknowledged() {
+        assertThat(Checker.check(new Story().repair().history()).broken()).isEmpty();
+        assertThat(Checker.check(new Story().acknowledge().history()).broken()).isEmpty();
+    }
+
+    @Test
+    void silenceMayLeaveOtherContentPending() {
+        assertThat(Checker.check(new Story().reuseWhilePending("UNKNOWN").history())
                         .broken())
                 .isEmpty();
     }

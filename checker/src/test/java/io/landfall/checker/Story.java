@@ -72,6 +72,7 @@ final class Story {
                 "{outcome:" + RIVAL_WON + "}");
         add("late", "{submit:{id:'late', parts:[" + TAKE_SEAT + "]}}", "{outcome:" + SOLD_OUT + "}");
         add("ghost", "{resolve:{id:'ghost'}}", "{outcome:" + RESOLVED + "}");
+        add("too early", "{acknowledge:{id:'book'}}", "{failure:{code:9, message:'not a partial'}}");
         add(
                 "list",
                 "{listCollections:{}}",
@@ -81,6 +82,8 @@ final class Story {
             add("final " + id, "{lookup:{id:'" + id + "'}}", "{outcome:" + outcome + "}");
         }
         add("partials", "{partials:{}}", "{partials:{partials:[" + HALF + "]}}");
+        add("feed", "{partialFeed:{}}", "{partialFeed:{events:[{cursor:'1', partial:" + HALF + "}], cursor:'1'}}");
+        add("feed end", "{partialFeed:{cursor:'1'}}", "{partialFeed:{cursor:'1', caughtUp:true}}");
         add(
                 "scan a",
                 "{scan:{collection:'a'}}",
@@ -134,6 +137,33 @@ final class Story {
     Story giveBack(int max) {
         String given = "key:'seats', actions:[{add:{";
         return changeAll(given, given + "max:" + max + ", ");
+    }
+
+    /// Adds a repair of the partial, which has checks alone and commits.
+    Story repair() {
+        String landed = "{outcome:{id:'half~repair', outcome:'COMMITTED', parts:[{collection:'b', state:'LANDED'}]}}";
+        add("repair", "{submit:{id:'half~repair', parts:[{collection:'b', revision:2}]}}", landed);
+        add("repaired", "{lookup:{id:'half'}}", closedBy("repair:'half~repair'"));
+        return this;
+    }
+
+    Story acknowledge() {
+        add("acknowledge", "{acknowledge:{id:'half', note:'ok'}}", closedBy("acknowledged:'ok'"));
+        add("acknowledged", "{lookup:{id:'half'}}", closedBy("acknowledged:'ok'"));
+        return this;
+    }
+
+    /// Adds a submit of the first booking's ID with other content, which is told that it is pending.
+    Story reuseWhilePending(String state) {
+        String answer = "{outcome:{id:'book', outcome:'PENDING', parts:[{collection:'a', state:'" + state + "'}]}}";
+        steps.add(
+                indexOf("book") + 1,
+                new Step("stranger", 0, steps.get(indexOf("reuse")).call(), answer));
+        return this;
+    }
+
+    private static String closedBy(String closure) {
+        return "{outcome:{closure:{" + closure + "}, " + HALF.substring(1) + "}";
     }
 
     Story under(Conditions other) {

@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.landfall.api.Faults;
 import io.landfall.api.Faults.Stall.Step;
 import io.landfall.simulator.world.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /// Faults of several steps, aimed at moments that chance alone seldom finds. Healing cuts them short.
 final class Ambushes {
@@ -45,6 +48,27 @@ final class Ambushes {
             stallEverywhere(Step.COMMIT, collection);
         });
         after(3500, () -> cluster.running().forEach(each -> each.front().setFaults(Faults.getDefaultInstance())));
+    }
+
+    /// See [Fault#STRAND]. A rival needs the stranded part's key, but its own COMMIT must get through. So the stall
+    /// is lifted from one node after another.
+    void strand(Runnable anotherFault) {
+        List<String> collections = new ArrayList<>(workload.collections());
+        if (collections.size() < 2) {
+            return;
+        }
+        Collections.shuffle(collections, world.random());
+        stallEverywhere(Step.COMMIT, collections.get(1));
+        for (int i = 0; i < 3; i++) {
+            workload.bookAgainstARival(collections.get(0), collections.get(1));
+        }
+        cluster.running()
+                .forEach(host -> after(world.random().nextInt(100, 400), () -> {
+                    if (host.isUp()) {
+                        host.front().setFaults(Faults.getDefaultInstance());
+                    }
+                }));
+        after(world.random().nextInt(200, 1200), anotherFault);
     }
 
     private void stallEverywhere(Step step, String collection) {

@@ -59,6 +59,7 @@ final class Booking {
     private final Runnable done;
     private final List<String> collections;
     private int attempts;
+    private int firstAttempt = 1;
 
     Booking(World world, Plan plan, Calls calls, Workload workload, String name, Runnable done) {
         this.world = world;
@@ -73,12 +74,19 @@ final class Booking {
         this.collections = all.subList(0, Math.min(all.size(), world.pick(List.of(1, 2, 2, 2, 3, 4))));
     }
 
+    /// Keeps its IDs apart from those of other bookings of the same name.
+    Booking after(int otherBookings) {
+        firstAttempt += otherBookings * MAX_ATTEMPTS;
+        return this;
+    }
+
     void attempt() {
         if (workload.hasStopped() || ++attempts > MAX_ATTEMPTS) {
             done.run();
             return;
         }
-        Transaction.Builder transaction = Transaction.newBuilder().setId(attempts == 1 ? name : name + "~" + attempts);
+        int number = firstAttempt + attempts - 1;
+        Transaction.Builder transaction = Transaction.newBuilder().setId(number == 1 ? name : name + "~" + number);
         if (world.chance(plan.shortHolds())) {
             transaction.setHold(Durations.fromMillis(world.pick(List.of(0, 0, 5, 50, 500))));
         }

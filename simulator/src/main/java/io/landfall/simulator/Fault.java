@@ -30,5 +30,7 @@ enum Fault {
     /// The others replace a node's leaders at once, while it is cut off and still believes that it leads.
     DEPOSE,
     /// A coordinator sleeps with parts staged, and wakes while its successor is half-way through committing them.
-    OVERSLEEP
+    OVERSLEEP,
+    /// Makes partials on purpose, and fails a node just as they are being repaired.
+    STRAND
 }

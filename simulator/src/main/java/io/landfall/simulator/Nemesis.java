@@ -109,6 +109,7 @@ final class Nemesis {
             case BAD_WEATHER -> spoilWeather();
             case PARTITION, ONE_WAY_CUTS, SLOW_LINKS -> spoilLinks(fault, host);
             case DEPOSE -> ambushes.depose(host);
+            case STRAND -> ambushes.strand(() -> inject(world.pick(plan.faults()), world.pick(cluster.members())));
             case OVERSLEEP -> ambushes.oversleep(host);
             case FALSE_DISCONNECT ->
                 cluster.members().stream()

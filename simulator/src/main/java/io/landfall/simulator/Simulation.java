@@ -29,6 +29,8 @@ public final class Simulation {
     /// Longer than any message straggles, or any node goes on with a call.
     private static final Duration AFTERMATH = Duration.ofSeconds(5);
 
+    private static final int REPAIRERS = 2;
+
     /// @param trace equal for two runs only if they did the same things at the same times
     /// @param counts how often each fault was injected, and each notable path was reached
     public record Result(
@@ -87,6 +89,9 @@ public final class Simulation {
         Nemesis nemesis = new Nemesis(world, plan, cluster, workload, diary);
         workload.start();
         nemesis.start();
+        for (int i = 0; i < REPAIRERS; i++) {
+            new Repairer(world, calls, workload).start();
+        }
         world.after(
                 world.random().nextLong(plan.length().toNanos() / 2),
                 () -> workload.create(plan.collections().getFirst()));

@@ -1,7 +1,10 @@
 package io.landfall.simulator;
 
+import com.google.protobuf.util.Durations;
+import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
+import io.landfall.api.Check;
 import io.landfall.api.CreateCollectionRequest;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.api.PartialsRequest;
@@ -12,7 +15,9 @@ import io.landfall.api.Transaction;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /// The clients. They book in bursts, so that a cheap run still has rivals, and they read and meddle in between.
 final class Workload {
@@ -21,6 +26,7 @@ final class Workload {
     private final Calls calls;
     private final List<String> collections = new ArrayList<>();
     private final List<Transaction> submitted = new ArrayList<>();
+    private final Map<String, Integer> repairs = new HashMap<>();
     private int names;
     private int booking;
     private boolean stopped;
@@ -60,6 +66,36 @@ final class Workload {
             world.after(world.random().nextLong(15_000_000), this::book);
         }
         world.after(world.random().nextLong(50_000_000), this::look);
+    }
+
+    /// A repair is booked like any other name, and may be partial in its turn.
+    void repair(String name) {
+        int earlier = repairs.merge(name, 1, Integer::sum) - 1;
+        new Booking(world, plan, calls, this, name, () -> {}).after(earlier).attempt();
+    }
+
+    /// Books a key of each of two collections with no hold, and then sends a rival for the second.
+    void bookAgainstARival(String first, String second) {
+        String name = "b" + names++;
+        Transaction.Builder victim = Transaction.newBuilder().setId(name).setHold(Durations.ZERO);
+        victim.addPartsBuilder()
+                .setCollection(first)
+                .addActionsBuilder()
+                .setPut(Put.newBuilder().setKey("own/" + name).setText(name));
+        victim.addPartsBuilder()
+                .setCollection(second)
+                .addChecks(Check.newBuilder().setKey("own/" + name))
+                .addActionsBuilder()
+                .setPut(Put.newBuilder().setKey("own/" + name).setText(name));
+        Transaction.Builder rival =
+                Transaction.newBuilder().setId("b" + names++).addParts(victim.getParts(1));
+        remember(victim.build());
+        calls.send(Call.newBuilder().setSubmit(victim), _ -> {});
+        world.after(60_000_000, () -> {
+            if (!stopped) {
+                calls.send(Call.newBuilder().setSubmit(rival), _ -> {});
+            }
+        });
     }
 
     /// No new call starts after this, except to create collections.
@@ -138,6 +174,20 @@ final class Workload {
         calls.send(call, _ -> {});
         if (!submitted.isEmpty() && world.chance(0.3)) {
             meddleWith(world.pick(submitted));
+        }
+        if (!submitted.isEmpty() && world.chance(0.1)) {
+            closeWhatMayBeNoPartial(world.pick(submitted).getId());
+        }
+    }
+
+    private void closeWhatMayBeNoPartial(String id) {
+        if (world.chance(0.5)) {
+            calls.send(
+                    Call.newBuilder()
+                            .setAcknowledge(AcknowledgeRequest.newBuilder().setId(id)),
+                    _ -> {});
+        } else {
+            repair(id.replaceFirst("~[0-9]+$", "") + "~repair");
         }
     }
 }

@@ -9,6 +9,10 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     private static final List<String> RARE_PATHS = List.of(
             "partial",
+            "acknowledged",
+            "repaired",
+            "acknowledged_during_repair",
+            "repaired_too_late",
             "committed_after_revocation",
             "cancelled_by_successor",
             "orphan_lost",

@@ -8,6 +8,7 @@ import io.landfall.checker.Operation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class Dossier {
     /// An outcome that an operation reported, final or pending.
     public record Told(Operation by, Outcome outcome) {}
+
+    private static final String REPAIR = "~repair";
 
     private final String id;
     private final List<Operation> calls = new ArrayList<>(2);
@@ -74,10 +77,22 @@ public final class Dossier {
 
     public String name() {
         int mark = id.lastIndexOf('~');
-        return mark < 0 ? id : id.substring(0, mark);
+        return mark < 0 || id.endsWith(REPAIR) ? id : id.substring(0, mark);
     }
 
-    /// Every submit, lookup and resolve of the ID.
+    /// The name whose partial this repairs, or "".
+    public String repairedName() {
+        return name().endsWith(REPAIR) ? name().substring(0, name().length() - REPAIR.length()) : "";
+    }
+
+    /// The first answer that showed the partial closed.
+    public Optional<Told> closed() {
+        return told.stream()
+                .filter(each -> each.outcome().hasClosure())
+                .min(Comparator.comparingLong(each -> each.by().endNanos()));
+    }
+
+    /// Every submit, lookup, resolve and acknowledgement of the ID.
     public List<Operation> calls() {
         return calls;
     }
@@ -132,7 +147,7 @@ public final class Dossier {
     }
 
     /// Silence leaves every part unknown. Only the content that has the ID is told more.
-    private static boolean wasTakenUp(Operation submit) {
+    public static boolean wasTakenUp(Operation submit) {
         return submit.heard().getOutcome().getPartsList().stream()
                 .anyMatch(part -> part.getState() != PartOutcome.State.UNKNOWN);
     }

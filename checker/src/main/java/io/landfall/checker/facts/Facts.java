@@ -121,7 +121,7 @@ public final class Facts {
             }
         }
         for (Operation operation : operations()) {
-            for (Outcome listed : operation.heard().getPartials().getPartialsList()) {
+            for (Outcome listed : operation.partials()) {
                 Dossier dossier = dossiers.get(listed.getId());
                 if (dossier != null) {
                     dossier.heard(operation, listed);

@@ -44,7 +44,7 @@ final class AnswersAreWellFormed extends Promise {
     private static boolean fits(Operation operation, Map<String, Long> createdNanos) {
         Answer answer = operation.heard();
         if (answer.hasFailure()) {
-            return ERRORS.stream().anyMatch(operation::failedWith)
+            return (ERRORS.stream().anyMatch(operation::failedWith) || ClosedOnce.judgesTheError(operation))
                     && !answer.getFailure().getMessage().isEmpty()
                     && (!operation.failedWith(Status.Code.NOT_FOUND) || mayBeMissing(operation, createdNanos));
         }
@@ -66,7 +66,7 @@ final class AnswersAreWellFormed extends Promise {
     private static boolean mayBeMissing(Operation operation, Map<String, Long> createdNanos) {
         Predicate<String> unknown = name -> createdNanos.getOrDefault(name, Long.MAX_VALUE) >= operation.startNanos();
         return switch (operation.call().getRequestCase()) {
-            case LOOKUP -> true;
+            case LOOKUP, ACKNOWLEDGE -> true;
             case READ, SCAN -> unknown.test(operation.collection());
             case CHANGES -> operation.call().getChanges().getLocal() || unknown.test(operation.collection());
             case SUBMIT ->

@@ -30,8 +30,12 @@ final class OneOutcome extends Promise {
         }
     }
 
-    /// Only the words for people may differ.
+    /// Only the words for people may differ, and a partial's closure, which [ClosedOnce] judges.
     private static boolean same(Outcome a, Outcome b) {
-        return a.equals(b) || a.toBuilder().setMessage(b.getMessage()).build().equals(b);
+        return a.equals(b) || lasting(a).equals(lasting(b));
+    }
+
+    private static Outcome lasting(Outcome outcome) {
+        return outcome.toBuilder().clearMessage().clearClosure().build();
     }
 }

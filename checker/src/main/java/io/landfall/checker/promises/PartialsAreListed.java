@@ -13,7 +13,9 @@ import java.util.List;
 
 final class PartialsAreListed extends Promise {
     PartialsAreListed() {
-        super("partials-listed", "Partials lists every partial and nothing else, with the actions that did not land.");
+        super(
+                "partials-listed",
+                "Partials lists every open partial and nothing else, with the actions that did not land.");
     }
 
     @Override
@@ -22,6 +24,7 @@ final class PartialsAreListed extends Promise {
         for (Operation operation : facts.operations()) {
             for (Outcome listed : operation.heard().getPartials().getPartialsList()) {
                 findings.require(listed.getOutcome() == Outcome.Kind.PARTIAL, "%s lists %s", operation, listed);
+                findings.require(!listed.hasClosure(), "%s lists the closed %s", operation, listed);
                 if (facts.afterHealing(operation)) {
                     listedAfterHealing.add(listed.getId());
                 }
@@ -32,7 +35,8 @@ final class PartialsAreListed extends Promise {
                 continue;
             }
             findings.require(
-                    listedAfterHealing.contains(dossier.id()),
+                    listedAfterHealing.contains(dossier.id())
+                            || dossier.closed().isPresent(),
                     "the partial %s is not listed after healing",
                     dossier.id());
             for (Part part : dossier.parts()) {

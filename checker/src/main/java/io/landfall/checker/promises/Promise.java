@@ -28,6 +28,8 @@ public abstract class Promise {
                 new ReplicasAgree(),
                 new PartialsNeedARival(),
                 new PartialsAreListed(),
+                new ClosedOnce(),
+                new FeedHasEachPartialOnce(),
                 new AnswersAreWellFormed(),
                 new EverythingFinishes());
     }

@@ -36,6 +36,11 @@ final class ReuseIsAnError extends Promise {
                             "%s reused the ID with other content, and got %s",
                             call,
                             outcome);
+                    findings.require(
+                            Dossier.isFinal(outcome) || !Dossier.wasTakenUp(call),
+                            "%s reused the ID with other content, and was shown parts under way: %s",
+                            call,
+                            outcome);
                 }
             }
         }
