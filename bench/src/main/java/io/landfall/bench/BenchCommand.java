@@ -1,5 +1,6 @@
 package io.landfall.bench;
 
+import io.landfall.bench.team.Team;
 import io.landfall.bench.traffic.Workload;
 import io.landfall.client.Landfall;
 import io.landfall.client.Settings;
@@ -54,6 +55,17 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Prints the result as one JSON object.")
     boolean json;
 
+    @Option(
+            names = "--generators",
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description =
+                    "Shares the run among these machines. Run the same command on each, with its own --generator.")
+    List<String> generators = new ArrayList<>();
+
+    @Option(names = "--generator", paramLabel = "I", description = "Which of --generators this is, from 0.")
+    int generator;
+
     @Mixin
     ClientOptions client = new ClientOptions();
 
@@ -65,20 +77,26 @@ public final class BenchCommand implements Callable<Integer> {
         try {
             traffic.validate();
             TrafficOptions.require(
+                    generator >= 0 && generator < Math.max(1, generators.size()),
+                    "--generator counts --generators from 0");
+            TrafficOptions.require(
                     warmup >= 0 && warmup < traffic.seconds(), "--warmup is part of --seconds, and must be less");
             settings = client.settings();
-            workload = traffic.open();
+            workload = traffic.open(generator, Math.max(1, generators.size()));
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command, e.getMessage(), e);
         }
         var plan = new Run.Plan(traffic.seconds(), warmup, traffic.clients(), maxInFlight, timeline);
         try (workload;
-                Nodes nodes = new Nodes(seeds);
+                Team team = generators.isEmpty()
+                        ? Team.alone()
+                        : Team.join(generators, generator, traffic.describe() + " " + warmup);
+                Nodes nodes = new Nodes(seeds, team);
                 Landfall landfall = Landfall.connect(nodes.addresses(), settings)) {
             if (traffic.trace == null) {
                 command.getErr().println("Seed " + traffic.seed + ".");
             }
-            Report report = new Run(landfall, nodes, workload, plan, command.getErr()).execute();
+            Report report = new Run(landfall, nodes, team, workload, plan, command.getErr()).execute();
             PrintWriter out = command.getOut();
             if (json) {
                 out.println(report.toJson());

@@ -1,5 +1,6 @@
 package io.landfall.bench;
 
+import io.landfall.bench.team.Team;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.landfall.api.AdminGrpc;
@@ -15,14 +16,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/// The nodes of a cluster, found through any one of them, and the CPU time that each has used.
+/// The nodes of a cluster, found through any one of them, and what each has used.
 final class Nodes implements AutoCloseable {
+    /// All but the connections are totals since the node started.
+    record Meters(long cpuMillis, long connections, long messages, long frames) {
+        static Meters of(NodeStatus status) {
+            return new Meters(
+                    status.getCpuMillis(),
+                    status.getCountersOrDefault("peer_connections_opened", 0) - status.getCountersOrDefault("peer_connections_closed", 0),
+                    status.getCountersOrDefault("peer_messages", 0),
+                    status.getCountersOrDefault("peer_frames", 0));
+        }
+    }
+
     private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
     private final List<String> addresses;
+    /// This generator's share.
+    private final List<String> metered;
 
-    Nodes(List<String> seeds) {
+    Nodes(List<String> seeds, Team team) {
         addresses = seeds.stream()
-                .flatMap(seed -> status(seed, 10).stream())
+                .flatMap(seed -> status(seed, 10, true).stream())
                 .filter(status -> status.getNodesCount() > 0)
                 .findFirst()
                 .orElseThrow(() -> new IllegalStateException("no cluster answers at " + String.join(",", seeds)
@@ -32,6 +46,7 @@ final class Nodes implements AutoCloseable {
                 .filter(node -> !node.getRetired())
                 .map(NodeInfo::getApi)
                 .toList();
+        metered = addresses.stream().filter(team::owns).toList();
     }
 
     List<String> addresses() {
@@ -39,25 +54,25 @@ final class Nodes implements AutoCloseable {
     }
 
     /// Asks all at once, and leaves out those that do not answer.
-    Map<String, Long> cpuMillis() {
-        var statuses = addresses.stream()
-                .map(node -> CompletableFuture.supplyAsync(() -> status(node, 2), Thread::startVirtualThread))
+    Map<String, Meters> meters() {
+        var statuses = metered.stream()
+                .map(node -> CompletableFuture.supplyAsync(() -> status(node, 2, false), Thread::startVirtualThread))
                 .toList();
-        Map<String, Long> used = new HashMap<>();
-        for (int i = 0; i < addresses.size(); i++) {
-            String node = addresses.get(i);
-            statuses.get(i).join().ifPresent(status -> used.put(node, status.getCpuMillis()));
+        Map<String, Meters> used = new HashMap<>();
+        for (int i = 0; i < metered.size(); i++) {
+            String node = metered.get(i);
+            statuses.get(i).join().ifPresent(status -> used.put(node, Meters.of(status)));
         }
         return used;
     }
 
-    private Optional<NodeStatus> status(String address, int seconds) {
+    private Optional<NodeStatus> status(String address, int seconds, boolean withNodes) {
         ManagedChannel channel = channels.computeIfAbsent(
                 address, _ -> Credentials.defaults().channelTo(address).build());
         try {
             return Optional.of(AdminGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(seconds, TimeUnit.SECONDS)
-                    .status(StatusRequest.getDefaultInstance()));
+                    .status(StatusRequest.newBuilder().setWithoutNodes(!withNodes).build()));
         } catch (StatusRuntimeException e) {
             Optional<String> refusal = Credentials.refusalIn(e.getStatus());
             if (refusal.isPresent()) {

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.landfall.bench.audit.Problems;
 import java.io.PrintWriter;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +37,7 @@ record Report(
         double serverCpuMsPerBooking,
         int nodesMeasured,
         double benchCpuMsPerBooking,
+        Usage.PerNode perNode,
         double longestStartLagMs,
         Rivals.@Nullable Summary rivals,
         @Nullable Sale sale,
@@ -52,11 +52,8 @@ record Report(
             @Nullable Sale sale,
             @Nullable List<Tally.Second> timeline) {}
 
-    static Report of(String workload, Tally tally, Mark from, Mark to, Extras extras, Problems wrong, Problems errors) {
+    static Report of(String workload, Tally tally, Usage usage, Extras extras, Problems wrong, Problems errors) {
         Waits.Summary all = tally.all.summary();
-        double seconds = Math.max(1e-3, (to.nanos() - from.nanos()) / 1e9);
-        double bookings = (double) Math.max(1, to.ended() - from.ended());
-        long[] nodeCpu = to.nodeCpuMillisSince(from);
         return new Report(
                 workload,
                 tally.ended(),
@@ -68,8 +65,8 @@ record Report(
                 tally.count(Fate.PARTIAL),
                 tally.count(Fate.FAILED),
                 wrong.count(),
-                rounded(seconds),
-                rounded((to.committed() - from.committed()) / seconds),
+                rounded(usage.seconds()),
+                rounded(usage.committedPerSecond()),
                 all.p50Ms(),
                 all.p99Ms(),
                 all.p999Ms(),
@@ -79,9 +76,10 @@ record Report(
                 tally.sixPart.summary(),
                 tally.reads.summary(),
                 rounded(tally.attemptsPerBooking()),
-                rounded(Arrays.stream(nodeCpu).sum() / bookings),
-                nodeCpu.length,
-                rounded((to.ownCpuMillis() - from.ownCpuMillis()) / bookings),
+                rounded(usage.serverCpuMsPerBooking()),
+                usage.nodes(),
+                rounded(usage.ownCpuMsPerBooking()),
+                usage.perNode(),
                 rounded(tally.longestLagMs()),
                 extras.rivals,
                 extras.sale,
@@ -90,7 +88,7 @@ record Report(
                 errors.examples());
     }
 
-    private static double rounded(double value) {
+    static double rounded(double value) {
         return Math.round(value * 1e3) / 1e3;
     }
 
@@ -137,6 +135,15 @@ record Report(
                 serverCpuMsPerBooking,
                 nodesMeasured,
                 benchCpuMsPerBooking);
+        out.printf(
+                Locale.ROOT,
+                "A node used %.2f cores (the busiest %.2f), had %.0f connections to peers (at most %d), and sent them %,.0f messages a second in %,.0f frames.%n",
+                perNode.cores(),
+                perNode.mostCores(),
+                perNode.connections(),
+                perNode.mostConnections(),
+                perNode.messagesPerSecond(),
+                perNode.framesPerSecond());
         out.println("The benchmark started a booking at most " + Waits.format(longestStartLagMs) + " late.");
         if (rivals != null) {
             out.printf(

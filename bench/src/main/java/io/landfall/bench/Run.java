@@ -1,11 +1,15 @@
 package io.landfall.bench;
 
 import io.landfall.bench.audit.Audit;
+import io.landfall.bench.audit.Problems;
+import io.landfall.bench.team.Team;
 import io.landfall.bench.traffic.OneKey;
 import io.landfall.bench.traffic.Workload;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -22,14 +26,16 @@ final class Run {
 
     private final Landfall landfall;
     private final Nodes nodes;
+    private final Team team;
     private final Workload workload;
     private final Plan plan;
     private final PrintWriter progress;
     private long lastSaid = System.nanoTime();
 
-    Run(Landfall landfall, Nodes nodes, Workload workload, Plan plan, PrintWriter progress) {
+    Run(Landfall landfall, Nodes nodes, Team team, Workload workload, Plan plan, PrintWriter progress) {
         this.landfall = landfall;
         this.nodes = nodes;
+        this.team = team;
         this.workload = workload;
         this.plan = plan;
         this.progress = progress;
@@ -37,9 +43,10 @@ final class Run {
 
     Report execute() throws InterruptedException {
         say("Setting up " + workload.collections().size() + " collections for " + workload.name() + ".");
-        Setup.run(landfall, workload, keys -> sayNowAndThen(String.format(Locale.ROOT, "Loaded %,d keys.", keys)));
+        Setup.run(
+                landfall, workload, team, keys -> sayNowAndThen(String.format(Locale.ROOT, "Loaded %,d keys.", keys)));
         say("Noting what the collections hold.");
-        Audit audit = new Audit(landfall, workload);
+        Audit audit = new Audit(landfall, workload, team);
         try (ReadAhead lines = new ReadAhead(workload)) {
             if (lines.firstId().map(audit::noticeEarlierRun).orElse(false)) {
                 say("An earlier run used the same IDs. What it finished counts as repeated, and must have no effect.");
@@ -50,7 +57,9 @@ final class Run {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private Report measure(ReadAhead lines, Audit audit) throws InterruptedException {
+        team.meet();
         Mark start = Mark.start(nodes);
+        team.meet();
         Tally tally = new Tally(plan.warmup, plan.timeline);
         Driver driver = new Driver(landfall.async(), audit.witness(), tally, plan.maxInFlight);
         CompletableFuture<Mark> warm = new CompletableFuture<>();
@@ -81,9 +90,29 @@ final class Run {
         }
 
         check(audit, tally);
+        Usage usage = merge(Usage.between(warm.getNow(start), end), tally, audit.problems(), driver.errors);
         var extras = new Report.Extras(
                 rivals == null ? null : rivals.summary(), sale(audit, tally), plan.timeline ? tally.timeline() : null);
-        return Report.of(workload.name(), tally, warm.getNow(start), end, extras, audit.problems(), driver.errors);
+        return Report.of(workload.name(), tally, usage, extras, audit.problems(), driver.errors);
+    }
+
+    /// Adds the other generators' figures to this one's, so that each reports the whole run.
+    private Usage merge(Usage own, Tally tally, Problems wrong, Problems errors) {
+        List<Usage> usages = new ArrayList<>(List.of(own));
+        team.exchange(
+                (_, out) -> {
+                    own.write(out);
+                    tally.write(out);
+                    wrong.write(out);
+                    errors.write(out);
+                },
+                in -> {
+                    usages.add(Usage.read(in));
+                    tally.addFrom(in);
+                    wrong.addFrom(in);
+                    errors.addFrom(in);
+                });
+        return usages.stream().reduce(Usage::plus).orElseThrow();
     }
 
     private void check(Audit audit, Tally tally) {
@@ -93,8 +122,8 @@ final class Run {
                 tally.starvedWasPartial();
             }
         });
-        audit.check(done -> sayNowAndThen(
-                "Checked " + done + " of " + workload.collections().size() + " collections."));
+        audit.check(done -> sayNowAndThen("Checked " + done + " of "
+                + workload.collections().stream().filter(team::owns).count() + " collections."));
     }
 
     /// The audit has already tied every unit that left the stock to one booking. What remains is the total.

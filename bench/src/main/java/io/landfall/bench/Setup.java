@@ -1,5 +1,6 @@
 package io.landfall.bench;
 
+import io.landfall.bench.team.Team;
 import io.landfall.bench.traffic.Values;
 import io.landfall.bench.traffic.Workload;
 import io.landfall.bench.traffic.Workload.Load;
@@ -43,12 +44,20 @@ final class Setup {
     }
 
     /// Reports how many keys have been loaded.
-    static void run(Landfall landfall, Workload workload, LongConsumer progress) {
+    static void run(Landfall landfall, Workload workload, Team team, LongConsumer progress) {
         Setup setup = new Setup(landfall, progress);
-        setup.create(workload.collections());
-        workload.forEachLoad(setup::add);
+        if (team.self() == 0) {
+            setup.create(workload.collections());
+        }
+        team.meet();
+        workload.forEachLoad(load -> {
+            if (team.owns(load.collection())) {
+                setup.add(load);
+            }
+        });
         List.copyOf(setup.filling.keySet()).forEach(setup::send);
         setup.awaitAllBut(0);
+        team.meet();
     }
 
     private void create(List<String> collections) {

@@ -1,6 +1,9 @@
 package io.landfall.bench;
 
 import io.landfall.bench.traffic.Line.Booking;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -132,5 +135,39 @@ final class Tally {
                             second, waits.count(), timeline.get(second).committed, waits.p50Ms(), waits.p99Ms());
                 })
                 .toList();
+    }
+
+    synchronized void write(DataOutput out) throws IOException {
+        for (long count : fates) {
+            out.writeLong(count);
+        }
+        out.writeLong(attempts);
+        out.writeLong(longestLag);
+        for (Waits waits : List.of(all, hot, sixPart, reads)) {
+            waits.write(out);
+        }
+        out.writeInt(timeline.size());
+        for (OpenSecond second : timeline) {
+            out.writeLong(second.committed);
+            second.waits.write(out);
+        }
+    }
+
+    /// Adds another generator's figures. Histograms are added, so percentiles are those of all bookings together.
+    synchronized void addFrom(DataInput in) throws IOException {
+        for (int fate = 0; fate < fates.length; fate++) {
+            fates[fate] += in.readLong();
+        }
+        attempts += in.readLong();
+        longestLag = Math.max(longestLag, in.readLong());
+        for (Waits waits : List.of(all, hot, sixPart, reads)) {
+            waits.addFrom(in);
+        }
+        int seconds = in.readInt();
+        for (int second = 0; second < seconds; second++) {
+            OpenSecond ours = secondOf(second * SECOND);
+            ours.committed += in.readLong();
+            ours.waits.addFrom(in);
+        }
     }
 }

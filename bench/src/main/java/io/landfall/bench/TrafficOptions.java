@@ -18,6 +18,8 @@ import picocli.CommandLine.Option;
 /// Says what traffic to offer.
 final class TrafficOptions {
     private static final long ENDLESS_STOCK = 1_000_000_000_000L;
+    /// Far apart, so that runs with neighbouring seeds share no IDs.
+    private static final long SEED_STRIDE = 1L << 40;
 
     @Option(
             names = "--trace",
@@ -84,11 +86,15 @@ final class TrafficOptions {
                 "a trace has its own times: leave out --rate and --clients");
     }
 
-    Workload open() throws IOException {
+    /// One generator's share. Random arrivals at a share of the rate each add up to random arrivals at the whole.
+    Workload open(int generator, int generators) throws IOException {
+        require(
+                generators == 1 || (trace == null && clients() == 0 && !workload.equals("sell-out")),
+                "several generators share only made-up traffic at a --rate, other than sell-out");
         if (trace != null) {
             return new Trace(trace);
         }
-        Arrivals arrivals = new Arrivals(rate(), seed);
+        Arrivals arrivals = new Arrivals(rate() / generators, seed + generator * SEED_STRIDE);
         Op.Kind reservation = add ? Op.Kind.ADD : Op.Kind.RMW;
         return switch (workload) {
             case "tidewell" ->
@@ -104,6 +110,11 @@ final class TrafficOptions {
                         workload, arrivals, reservation, stock != null ? stock : (long) (rate() * seconds() / 2), true);
             default -> throw new IllegalArgumentException("there is no workload called " + workload);
         };
+    }
+
+    /// What the generators of one run must agree on.
+    String describe() {
+        return "%s %s %s %d %b %b".formatted(workload, rate(), seconds(), collections, uniform, add);
     }
 
     double seconds() {

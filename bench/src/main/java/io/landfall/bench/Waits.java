@@ -1,5 +1,9 @@
 package io.landfall.bench;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
 
@@ -20,6 +24,19 @@ final class Waits {
 
     void record(boolean served, long nanos) {
         micros.recordValue(served ? Math.clamp(nanos / 1_000, 0, INFINITE_MICROS) : INFINITE_MICROS);
+    }
+
+    void write(DataOutput out) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
+        int length = micros.encodeIntoByteBuffer(bytes);
+        out.writeInt(length);
+        out.write(bytes.array(), 0, length);
+    }
+
+    void addFrom(DataInput in) throws IOException {
+        byte[] bytes = new byte[in.readInt()];
+        in.readFully(bytes);
+        micros.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes), INFINITE_MICROS));
     }
 
     Summary summary() {

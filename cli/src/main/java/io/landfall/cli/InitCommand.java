@@ -1,5 +1,8 @@
 package io.landfall.cli;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.landfall.local.Hosts;
 import io.landfall.api.NodeStatus;
 import io.landfall.local.Admins;
 import io.landfall.local.ClusterException;
@@ -25,6 +28,10 @@ final class InitCommand implements Callable<Integer> {
     @Option(names = "--cluster", split = ",", paramLabel = "HOST:PORT", description = "The same, as an option.")
     List<String> named = new ArrayList<>();
 
+    @Option(names = "--hosts", paramLabel = "FILE", description = "The same, from the file of `landfall host up`.")
+    @Nullable
+    Path hosts;
+
     @Option(names = "--cluster-id", paramLabel = "ID", description = "If the nodes were given one (default: random).")
     String clusterId = UUID.randomUUID().toString();
 
@@ -39,14 +46,14 @@ final class InitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        List<String> founders = Stream.concat(named.stream(), listed.stream()).toList();
+        List<String> founders = Stream.of(named, listed, hosts == null ? List.<String>of() : Hosts.read(hosts).apis())
+.flatMap(List::stream).toList();
         if (founders.isEmpty()) {
             throw new ClusterException("name every node's API address, as in: init a:7400 b:7400 c:7400 d:7400 e:7400");
         }
         Duration limit = Duration.ofSeconds(waitSeconds);
         try (Admins admins = new Admins()) {
-            var _ = Poll.until(
-                    limit, () -> admins.statuses(founders, false).keySet().containsAll(founders));
+            var _ = admins.awaitAll(founders, limit, _ -> true);
             Map<String, NodeStatus> statuses = admins.statuses(founders, false);
             for (String founder : founders) {
                 if (!statuses.containsKey(founder)) {
@@ -58,7 +65,7 @@ final class InitCommand implements Callable<Integer> {
             }
             boolean formed = Formation.formIfEmpty(admins, statuses, clusterId, ledgerShards);
             System.err.println(formed ? "Formed a new cluster." : "The cluster was formed already.");
-            boolean serving = Poll.until(limit, () -> founders.stream().allMatch(founder -> serves(admins, founder)));
+            boolean serving = admins.awaitAll(founders, limit, status -> status.getState() == NodeStatus.State.SERVING);
             new StatusReport(Health.ask(admins, founders)).print(json);
             if (!serving) {
                 throw new ClusterException("not every node serves; check that they can reach each other's peer ports."
@@ -66,11 +73,5 @@ final class InitCommand implements Callable<Integer> {
             }
             return 0;
         }
-    }
-
-    private static boolean serves(Admins admins, String address) {
-        return admins.status(address, false)
-                .filter(status -> status.getState() == NodeStatus.State.SERVING)
-                .isPresent();
     }
 }

@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             DemoCommand.class,
             ClusterCommand.class,
+            HostCommand.class,
             NodeCommand.class,
             InitCommand.class,
             StatusCommand.class,

@@ -1,5 +1,9 @@
 package io.landfall.local;
 
+import java.util.function.Predicate;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.time.Duration;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.ConnectivityState;
@@ -22,6 +26,7 @@ import java.util.function.Supplier;
 public final class Admins implements AutoCloseable {
     private static final int CALL_SECONDS = 30;
     private static final int STATUS_SECONDS = 5;
+    private static final int NODE_LISTS = 10;
 
     private final Map<String, ManagedChannel> channels = new HashMap<>();
     private final Supplier<Credentials> credentials;
@@ -42,10 +47,14 @@ public final class Admins implements AutoCloseable {
 
     /// Empty if the node does not answer. Fails if the credentials do not work there.
     public Optional<NodeStatus> status(String address, boolean withGroups) {
+        return status(address, StatusRequest.newBuilder().setGroups(withGroups).build());
+    }
+
+    private Optional<NodeStatus> status(String address, StatusRequest request) {
         try {
             return Optional.of(AdminGrpc.newBlockingStub(channel(address))
                     .withDeadlineAfter(STATUS_SECONDS, SECONDS)
-                    .status(StatusRequest.newBuilder().setGroups(withGroups).build()));
+                    .status(request));
         } catch (StatusRuntimeException e) {
             Optional<String> refusal = Credentials.refusalIn(e.getStatus());
             if (refusal.isPresent()) {
@@ -55,17 +64,35 @@ public final class Admins implements AutoCloseable {
         }
     }
 
-    /// Asks all at once. Those that do not answer are left out; the others keep their order.
+    /// Asks all at once. Those that do not answer are left out; the others keep their order. Only a few are asked
+    /// for the list of all nodes, or the answers would grow with the square of the cluster.
     public Map<String, NodeStatus> statuses(Collection<String> addresses, boolean withGroups) {
         Map<String, CompletableFuture<Optional<NodeStatus>>> asked = new LinkedHashMap<>();
         for (String address : addresses) {
+            StatusRequest request = StatusRequest.newBuilder().setGroups(withGroups).setWithoutNodes(asked.size() >= NODE_LISTS).build();
             asked.put(
                     address,
-                    CompletableFuture.supplyAsync(() -> status(address, withGroups), Thread::startVirtualThread));
+                    CompletableFuture.supplyAsync(() -> status(address, request), Thread::startVirtualThread));
         }
         Map<String, NodeStatus> answers = new LinkedHashMap<>();
         asked.forEach((address, answer) -> answer.join().ifPresent(status -> answers.put(address, status)));
+        if (asked.size() > NODE_LISTS && answers.values().stream().allMatch(status -> status.getNodesCount() == 0)) {
+            answers.keySet().stream().findFirst().ifPresent(first -> status(first, withGroups).ifPresent(status -> answers.put(first, status)));
+        }
         return answers;
+    }
+
+    /// Whether each of them has had such a status, at some time within the limit.
+    public boolean awaitAll(Collection<String> addresses, Duration limit, Predicate<NodeStatus> wanted) {
+        Set<String> awaited = new LinkedHashSet<>(addresses);
+        return Poll.until(limit, () -> {
+            statuses(awaited, false).forEach((address, status) -> {
+                if (wanted.test(status)) {
+                    awaited.remove(address);
+                }
+            });
+            return awaited.isEmpty();
+        });
     }
 
     /// A channel that has failed would fail calls until its backoff ends, even if the node is back. So it is replaced.

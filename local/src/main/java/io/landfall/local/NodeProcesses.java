@@ -37,7 +37,19 @@ final class NodeProcesses {
     }
 
     long launch(LocalNode node, String cluster, Settings settings) {
-        NodeJvm jvm = NodeJvm.onThisMachine(Math.max(settings.jvms(), settings.nodes()));
+        List<String> options = new ArrayList<>(List.of("--cluster-id", cluster));
+        if (settings.testFaults()) {
+            options.add("--test-faults");
+        }
+        options.addAll(settings.nodeOptions());
+        return launch(
+                node,
+                NodeJvm.onThisMachine(Math.max(settings.jvms(), settings.nodes())),
+                settings.jvmOptions(),
+                options);
+    }
+
+    long launch(LocalNode node, NodeJvm jvm, List<String> jvmOptions, List<String> nodeOptions) {
         List<String> command = new ArrayList<>();
         // In a session of its own, a node outlives the terminal and its Ctrl-C.
         Stream.of("/usr/bin/setsid", "/bin/setsid")
@@ -47,16 +59,13 @@ final class NodeProcesses {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(marker(node));
         command.addAll(jvm.flags());
-        command.addAll(settings.jvmOptions());
+        command.addAll(jvmOptions);
         command.addAll(List.of("io.landfall.cli.Main", "node", "--data", node.data()));
-        command.addAll(List.of("--api", node.api(), "--peer", node.peer(), "--cluster-id", cluster));
-        if (!settings.nodeOptions().contains("--loops")) {
+        command.addAll(List.of("--api", node.api(), "--peer", node.peer()));
+        if (!nodeOptions.contains("--loops")) {
             command.addAll(List.of("--loops", Integer.toString(jvm.loops())));
         }
-        if (settings.testFaults()) {
-            command.add("--test-faults");
-        }
-        command.addAll(settings.nodeOptions());
+        command.addAll(nodeOptions);
 
         File log = new File(node.log());
         ProcessBuilder builder = new ProcessBuilder(command)

@@ -1,5 +1,9 @@
 package io.landfall.system;
 
+import io.landfall.local.FreePorts;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.List;
 import static io.landfall.system.TestCluster.unique;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,6 +102,43 @@ class BenchTest {
         assertThat(result.exit()).isEqualTo(1);
         assertThat(result.json().path("wrong").asInt()).isEqualTo(1);
         assertThat(result.json().path("problems").toString()).contains("rogue");
+    }
+
+    @Test
+    void generatorsShareARunAndEachReportsTheWhole() {
+        List<JsonNode> results = together("--rate 300 --collections 15 --seconds 1.5 --timeline", () -> {}).stream()
+                .map(result -> result.succeeded().json())
+                .toList();
+
+        assertThat(results.getFirst().path("committed").asLong()).isPositive();
+        assertThat(results.getFirst().path("nodes_measured").asInt()).isEqualTo(5);
+        for (String figure : List.of("offered", "committed", "p50_ms", "p99_ms", "timeline")) {
+            assertThat(results).extracting(result -> result.get(figure)).containsOnly(results.getFirst().get(figure));
+        }
+    }
+
+    @Test
+    void anEffectThatNoGeneratorReportedFailsThemAll() {
+        Runnable secondEffect = () -> cluster.client().transact(unique("rogue"), tx -> tx.add("one-key", "stock", -1));
+
+        assertThat(together("--workload one-key-add --rate 150 --seconds 0.5", secondEffect))
+                .allSatisfy(result -> {
+                    assertThat(result.exit()).isEqualTo(1);
+                    assertThat(result.json().path("wrong").asInt()).isEqualTo(1);
+                });
+    }
+
+    private static List<Command.Result> together(String options, Runnable beforeTheFirstOnesCheck) {
+        int port = FreePorts.base();
+        String team = " --generators 127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 1, port + 2);
+        return IntStream.range(0, 3)
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                        () -> bench(options + team + " --generator " + index, index == 0 ? beforeTheFirstOnesCheck : () -> {}),
+                        task -> new Thread(task).start()))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
     }
 
     private static Command.Result bench(String options) {

@@ -1,6 +1,7 @@
 package io.landfall.bench.audit;
 
 import io.landfall.api.ScanRequest;
+import io.landfall.bench.team.Team;
 import io.landfall.bench.traffic.Workload;
 import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
@@ -17,23 +18,34 @@ import java.util.function.IntConsumer;
 
 /// Checks every answer of a run against the stored data. Nothing else may write to its collections meanwhile.
 public final class Audit {
-    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 2, 10);
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 10);
     private static final int RESOLVED_AT_ONCE = 5_000;
 
     private final Landfall landfall;
+    private final Team team;
+    private final List<String> collections;
     private final Problems problems = new Problems();
     private final Map<String, Claims> claims = new ConcurrentHashMap<>();
     private final Answers answers;
 
     /// Notes what the collections hold now.
     public Audit(Landfall landfall, Workload workload) {
+        this(landfall, workload, Team.alone());
+    }
+
+    /// Each generator of a team notes and checks its own share of the collections, with the claims of all.
+    public Audit(Landfall landfall, Workload workload, Team team) {
         this.landfall = landfall;
+        this.team = team;
+        this.collections = workload.collections();
         this.answers = new Answers(claims, problems, workload.mayRepeatIds());
         inParallel(workload.collections(), collection -> {
             var firstKey = ScanRequest.newBuilder().setCollection(collection).setLimit(1);
             Claims claimed =
                     new Claims(collection, landfall.scan(firstKey.build()).getRevision(), problems);
-            for (String prefix : claimed.start == 0 ? List.<String>of() : workload.prefixesThatMatter(collection)) {
+            for (String prefix : claimed.start == 0 || !team.owns(collection)
+                    ? List.<String>of()
+                    : workload.prefixesThatMatter(collection)) {
                 landfall.scan(collection, prefix).forEach(claimed::heldBefore);
             }
             claims.put(collection, claimed);
@@ -79,7 +91,18 @@ public final class Audit {
     /// Reads back every collection, and reports how many are done.
     public void check(IntConsumer progress) {
         AtomicInteger done = new AtomicInteger();
-        inParallel(claims.values(), claimed -> {
+        team.exchange(
+                (to, out) -> {
+                    for (Claims theirs : claimsOf(to)) {
+                        theirs.write(out);
+                    }
+                },
+                in -> {
+                    for (Claims ours : claimsOf(team.self())) {
+                        ours.addFrom(in);
+                    }
+                });
+        inParallel(claimsOf(team.self()), claimed -> {
             try {
                 Replay replay = new Replay(claimed, problems);
                 replay.followChanges(landfall.changes(claimed.collection, claimed.start));
@@ -89,6 +112,13 @@ public final class Audit {
             }
             progress.accept(done.incrementAndGet());
         });
+    }
+
+    private List<Claims> claimsOf(int generator) {
+        return collections.stream()
+                .filter(name -> team.ownerOf(name) == generator)
+                .map(claims::get)
+                .toList();
     }
 
     private static <T> void inParallel(Collection<T> items, Consumer<T> task) {

@@ -5,6 +5,9 @@ import static io.landfall.bench.traffic.Values.hash;
 import io.landfall.api.Entry;
 import io.landfall.bench.audit.Condition.Kind;
 import io.landfall.bench.traffic.Op;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +19,8 @@ import org.agrona.collections.Long2LongHashMap;
 final class Claims {
     /// Far more than can be in flight. A wild revision must be reported, not used as an index.
     private static final long MAX_REVISION_JUMP = 100_000_000;
+
+    private static final long END = -1;
 
     final String collection;
     /// The collection's revision before the run.
@@ -80,6 +85,32 @@ final class Claims {
         conditions.add(hash(key));
         conditions.add(low);
         conditions.add(high);
+    }
+
+    /// For the generator that checks this collection, which calls [#addFrom].
+    synchronized void write(DataOutput out) throws IOException {
+        for (long index = 0; index < fingerprints.size(); index++) {
+            if (fingerprints.get(index) != 0) {
+                out.writeLong(start + index);
+                out.writeLong(fingerprints.get(index));
+            }
+        }
+        out.writeLong(END);
+        out.writeLong(conditions.size());
+        for (long index = 0; index < conditions.size(); index++) {
+            out.writeLong(conditions.get(index));
+        }
+    }
+
+    synchronized void addFrom(DataInput in) throws IOException {
+        for (long revision; (revision = in.readLong()) != END; ) {
+            if (!claim(revision, in.readLong())) {
+                problems.add("another generator also claims revision " + revision + " of " + collection);
+            }
+        }
+        for (long left = in.readLong(); left > 0; left--) {
+            conditions.add(in.readLong());
+        }
     }
 
     /// The highest revision that an outcome has reported. Whatever begins now must see it.

@@ -5,7 +5,7 @@ import java.util.List;
 
 /// Longs in chunks, so that growing copies nothing and the garbage collector has nothing to trace. Unset ones are 0.
 final class LongList {
-    private static final int CHUNK = 4096;
+    private static final int CHUNK = 512;
 
     private final List<long[]> chunks = new ArrayList<>();
     private long size;

@@ -1,5 +1,8 @@
 package io.landfall.bench.audit;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,5 +25,21 @@ public final class Problems {
 
     public synchronized List<String> examples() {
         return List.copyOf(examples);
+    }
+
+    public synchronized void write(DataOutput out) throws IOException {
+        out.writeLong(count);
+        out.writeInt(examples.size());
+        for (String example : examples) {
+            out.writeUTF(example.substring(0, Math.min(example.length(), 2000)));
+        }
+    }
+
+    public synchronized void addFrom(DataInput in) throws IOException {
+        long total = count + in.readLong();
+        for (int left = in.readInt(); left > 0; left--) {
+            add(in.readUTF());
+        }
+        count = total;
     }
 }

@@ -10,7 +10,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 /// @param address where the sender listens
 /// @param to the node that the sender expects to have reached
 /// @param loop the sender's loop
-/// @param introduction what an empty node needs in order to become node `to`
+/// @param introduction what an empty node needs in order to become node `to`; empty until it has said that it is empty
 record Hello(String cluster, int from, String address, int to, int loop, byte[] introduction) {
     static final int MAX_BYTES = 1 << 20;
     static final int WIRE_VERSION = 1;

@@ -40,6 +40,7 @@ final class Inbound extends ByteToMessageDecoder {
     private @Nullable Loop loop;
     private int sender;
     private long repliedNanos;
+    private int framesSinceReply;
 
     Inbound(Host host, Dispatcher dispatcher) {
         this.host = host;
@@ -87,10 +88,12 @@ final class Inbound extends ByteToMessageDecoder {
     private void readMessages(ChannelHandlerContext context, ByteBuf stream) {
         Loop here = Objects.requireNonNull(loop);
         long now = here.nanoTime();
-        if (now - repliedNanos > SIGN_OF_LIFE_NANOS) {
+        ByteBuf body = Frames.readBody(stream, Frames.MAX_BODY_BYTES);
+        // A ping may be stuck behind a backlog, so a busy connection is answered without one.
+        boolean busy = body == null || ++framesSinceReply >= Link.FRAMES_PER_PING;
+        if ((busy && now - repliedNanos > SIGN_OF_LIFE_NANOS) || (body != null && !body.isReadable())) {
             signOfLife(context, now);
         }
-        ByteBuf body = Frames.readBody(stream, Frames.MAX_BODY_BYTES);
         if (body != null) {
             dispatcher.dispatch(here, sender, body);
         }
@@ -98,6 +101,7 @@ final class Inbound extends ByteToMessageDecoder {
 
     private void signOfLife(ChannelHandlerContext context, long now) {
         repliedNanos = now;
+        framesSinceReply = 0;
         if (context.channel().isWritable()) {
             var _ = context.writeAndFlush(encode(context, Reply.WELCOME));
         }

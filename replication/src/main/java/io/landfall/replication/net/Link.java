@@ -30,7 +30,13 @@ final class Link implements Outbox.Route {
     private static final long PING_NANOS = 1_000_000_000;
 
     private static final int MAX_UNANSWERED_PINGS = 3;
-    private static final int MAX_IDLE_PINGS = 120;
+    private static final int MAX_IDLE_PERIODS = 120;
+
+    /// A ping is due once this many frames, or any frame for this many periods, have had no sign of life. So an unused
+    /// connection costs nothing, and a node's pings follow its traffic and not the number of its peers.
+    static final int FRAMES_PER_PING = 8;
+
+    private static final int PERIODS_PER_PING = 8;
 
     private final NettyNetwork network;
     private final NettyLoop loop;
@@ -43,6 +49,9 @@ final class Link implements Outbox.Route {
     private long waitingBytes;
     private @Nullable Connection connection;
     private long backoffNanos;
+
+    /// The introduction lists every founder, so only a peer that has said it is empty gets one.
+    private boolean peerIsEmpty;
 
     Link(NettyNetwork network, NettyLoop loop, int peer, Class<? extends Channel> socketType) {
         this.network = network;
@@ -65,7 +74,9 @@ final class Link implements Outbox.Route {
     }
 
     @Override
-    public void carry(ByteBuf frame) {
+    public void carry(ByteBuf frame, int messages) {
+        network.traffic().messages.add(messages);
+        network.traffic().frames.increment();
         Frames.seal(frame);
         long delayNanos = network.faults().delayNanos(peer);
         if (delayNanos == 0) {
@@ -80,7 +91,8 @@ final class Link implements Outbox.Route {
             connection = new Connection();
             loop.schedule(backoffNanos, connection::resolve);
         }
-        connection.idlePings = 0;
+        connection.idlePeriods = 0;
+        connection.framesInDoubt++;
         if (connection.welcomed != null) {
             send(connection.welcomed, frame);
         } else {
@@ -98,7 +110,9 @@ final class Link implements Outbox.Route {
         private @Nullable Channel socket;
         private @Nullable Channel welcomed;
         private int unansweredPings;
-        private int idlePings;
+        private int idlePeriods;
+        private int framesInDoubt;
+        private int periodsInDoubt;
         private boolean ended;
 
         void resolve() {
@@ -136,20 +150,27 @@ final class Link implements Outbox.Route {
 
         private void greet(Channel channel) {
             ByteBuf frame = Frames.begin(channel.alloc().buffer());
-            network.helloFor(peer, loop.index()).write(frame);
+            network.helloFor(peer, loop.index(), peerIsEmpty).write(frame);
             send(channel, Frames.seal(frame));
-            loop.schedule(PING_NANOS, this::ping);
+            watchAgain();
         }
 
-        private void ping() {
-            if (ended || ++unansweredPings > MAX_UNANSWERED_PINGS || ++idlePings > MAX_IDLE_PINGS) {
+        /// On the stroke of the period, so that one waking of the loop serves all its connections.
+        private void watchAgain() {
+            loop.schedule(PING_NANOS - Math.floorMod(loop.nanoTime(), PING_NANOS), this::watch);
+        }
+
+        private void watch() {
+            periodsInDoubt += framesInDoubt > 0 ? 1 : 0;
+            boolean due = welcomed == null || framesInDoubt >= FRAMES_PER_PING || periodsInDoubt >= PERIODS_PER_PING;
+            if (ended || (due && ++unansweredPings > MAX_UNANSWERED_PINGS) || ++idlePeriods > MAX_IDLE_PERIODS) {
                 end();
                 return;
             }
-            if (welcomed != null) {
+            if (due && welcomed != null) {
                 send(welcomed, Frames.seal(Frames.begin(welcomed.alloc().buffer(Frames.HEADER_BYTES))));
             }
-            loop.schedule(PING_NANOS, this::ping);
+            watchAgain();
         }
 
         @Override
@@ -158,13 +179,17 @@ final class Link implements Outbox.Route {
                 return;
             }
             int reply = replies.readUnsignedByte();
+            peerIsEmpty = reply == Reply.NO_IDENTITY.ordinal();
             if (reply != Reply.WELCOME.ordinal()) {
                 refused(reply);
                 return;
             }
             unansweredPings = 0;
+            framesInDoubt = 0;
+            periodsInDoubt = 0;
             if (welcomed == null) {
                 welcomed = context.channel();
+                network.traffic().connectionsOpened.increment();
                 backoffNanos = 0;
                 waitingBytes = 0;
                 while (!waiting.isEmpty()) {
@@ -203,6 +228,7 @@ final class Link implements Outbox.Route {
                 return;
             }
             ended = true;
+            network.traffic().connectionsClosed.add(welcomed != null ? 1 : 0);
             connection = null;
             backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
             waitingBytes = 0;

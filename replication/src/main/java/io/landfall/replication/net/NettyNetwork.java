@@ -41,6 +41,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final Invitations invitations;
     private final Dispatcher dispatcher;
     private final LinkFaults faults = new LinkFaults();
+    private final Traffic traffic = new Traffic();
     private final Complaints complaints = new Complaints();
     private final Map<Integer, String> addresses = new ConcurrentHashMap<>();
     /// For each loop, and used only on it.
@@ -119,6 +120,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
         self = new Self(cluster, node, introduction.clone());
     }
 
+    public Map<String, Long> counters() {
+        return traffic.byName();
+    }
+
+    Traffic traffic() {
+        return traffic;
+    }
+
     public LinkFaults faults() {
         return faults;
     }
@@ -168,9 +177,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
         return addresses.get(node);
     }
 
-    Hello helloFor(int peer, int loop) {
+    Hello helloFor(int peer, int loop, boolean introduce) {
         Self me = Objects.requireNonNull(self);
-        return new Hello(me.cluster, me.node, address, peer, loop, me.introduction);
+        return new Hello(me.cluster, me.node, address, peer, loop, introduce ? me.introduction : new byte[0]);
     }
 
     void disconnected(Loop loop, int peer) {
@@ -190,7 +199,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         }
 
         @Override
-        public void carry(ByteBuf frame) {
+        public void carry(ByteBuf frame, int messages) {
             loop.execute(() -> {
                 dispatcher.dispatch(loop, node, frame.skipBytes(Frames.HEADER_BYTES));
                 frame.release();
@@ -201,7 +210,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final class Doorway implements Inbound.Host {
         @Override
         public Reply admit(Hello hello) {
-            if (self == null) {
+            if (self == null && hello.introduction().length > 0) {
                 invitations.invited(hello.cluster(), hello.to(), hello.introduction());
             }
             Self me = self;

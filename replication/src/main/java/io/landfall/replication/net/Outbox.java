@@ -16,13 +16,14 @@ final class Outbox {
         boolean hasRoom();
 
         /// Takes ownership of a frame that is not yet sealed.
-        void carry(ByteBuf frame);
+        void carry(ByteBuf frame, int messages);
     }
 
     private final NettyLoop loop;
     private final Route route;
     private final Runnable flush = this::flush;
     private @Nullable ByteBuf frame;
+    private int messages;
     private int expectedBytes = 1024;
 
     Outbox(NettyLoop loop, Route route) {
@@ -36,8 +37,10 @@ final class Outbox {
                 return;
             }
             frame = Frames.begin(ByteBufAllocator.DEFAULT.directBuffer(expectedBytes));
+            messages = 0;
             loop.atTurnEnd(flush);
         }
+        messages++;
         if (!Frames.add(frame, channel, key, writer)) {
             LOG.error("Dropped a {} message for group {}: it is over {} bytes", channel, key, Frames.MAX_MESSAGE_BYTES);
         }
@@ -51,7 +54,7 @@ final class Outbox {
         if (full != null) {
             frame = null;
             expectedBytes = Math.clamp(2L * full.writerIndex(), 1024, 64 << 10);
-            route.carry(full);
+            route.carry(full, messages);
         }
     }
 }

@@ -257,6 +257,7 @@ final class NodeProcess implements Host {
                         .setId(found.getSelf().getId())
                         .setRetired(found.getSelf().getRetired()))
                 .setCpuMillis(cpuMillis)
+                .putAllCounters(network.counters())
                 .build());
     }
 

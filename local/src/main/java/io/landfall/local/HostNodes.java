@@ -1,0 +1,95 @@
+package io.landfall.local;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/// This machine's share of a cluster on many [Hosts]. Node i keeps its data, log and pid in `node-i` of one folder.
+public final class HostNodes {
+    private static final Duration START_LIMIT = Duration.ofMinutes(2);
+
+    private final Path dir;
+    private final NodeProcesses processes;
+
+    public HostNodes(Path folder) throws IOException {
+        dir = Files.createDirectories(folder).toRealPath();
+        processes = new NodeProcesses(dir);
+    }
+
+    /// Starts those that are not running, and returns once all listen. They serve when the cluster is formed.
+    ///
+    /// @param nodeOptions more arguments for each `landfall node`
+    public void up(Hosts.Host host, List<String> nodeOptions) throws IOException {
+        List<String> options = new ArrayList<>();
+        if (!host.zone().isEmpty()) {
+            options.addAll(List.of("--zone", host.zone()));
+        }
+        options.addAll(nodeOptions);
+        List<LocalNode> nodes = new ArrayList<>();
+        for (int index = 0; index < host.nodes(); index++) {
+            LocalNode node = node(index, host.api(index), host.peer(index));
+            if (processes.find(node).isEmpty()) {
+                Files.createDirectories(folder(index));
+                node = node.withPid(processes.launch(node, NodeJvm.onThisMachine(host.nodes()), List.of(), options));
+                Files.writeString(folder(index).resolve("pid"), node.pid() + "\n");
+            }
+            nodes.add(node);
+        }
+        nodes.forEach(this::awaitListening);
+    }
+
+    /// Stops every node, and keeps the data.
+    public void down() throws IOException {
+        List<LocalNode> nodes = new ArrayList<>();
+        while (Files.isDirectory(folder(nodes.size()))) {
+            nodes.add(node(nodes.size(), "", ""));
+        }
+        processes.stop(nodes);
+    }
+
+    private void awaitListening(LocalNode node) {
+        boolean listens = Poll.until(START_LIMIT, () -> {
+            processes.requireRunning(node);
+            return accepts(node.api());
+        });
+        if (!listens) {
+            throw new ClusterException(
+                    "node " + node.index() + " does not listen at " + node.api() + " (see " + node.log() + ")");
+        }
+    }
+
+    private static boolean accepts(String address) {
+        int colon = address.lastIndexOf(':');
+        try (var socket = new Socket()) {
+            socket.connect(
+                    new InetSocketAddress(address.substring(0, colon), Integer.parseInt(address.substring(colon + 1))),
+                    1000);
+            return true;
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
+
+    private LocalNode node(int index, String api, String peer) throws IOException {
+        Path pidFile = folder(index).resolve("pid");
+        String pid = Files.exists(pidFile) ? Files.readString(pidFile).strip() : "";
+        return new LocalNode(
+                index,
+                pid.matches("\\d{1,18}") ? Long.parseLong(pid) : 0,
+                api,
+                peer,
+                folder(index).resolve("data").toString(),
+                folder(index).resolve("log").toString(),
+                index,
+                false);
+    }
+
+    private Path folder(int index) {
+        return dir.resolve("node-" + index);
+    }
+}
