@@ -1,6 +1,7 @@
 package io.landfall.bench;
 
 import io.landfall.bench.audit.Witness;
+import io.landfall.bench.team.Team;
 import io.landfall.bench.traffic.Arrivals;
 import io.landfall.bench.traffic.Op;
 import io.landfall.bench.traffic.Tidewell;
@@ -26,7 +27,7 @@ public final class Freight {
     public static Freight prepare(Landfall landfall, int collections, double bookingsPerSecond) {
         var arrivals = new Arrivals(bookingsPerSecond, new SecureRandom().nextLong());
         var workload = new Tidewell(arrivals, collections, new Tidewell.Heat.Fixed(), Op.Kind.RMW);
-        Setup.run(landfall, workload, _ -> {});
+        Setup.run(landfall, workload, Team.alone(), _ -> {});
         return new Freight(landfall, workload);
     }
 

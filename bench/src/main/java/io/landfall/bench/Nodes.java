@@ -1,12 +1,12 @@
 package io.landfall.bench;
 
-import io.landfall.bench.team.Team;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.landfall.api.AdminGrpc;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.StatusRequest;
+import io.landfall.bench.team.Team;
 import io.landfall.client.Credentials;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +23,8 @@ final class Nodes implements AutoCloseable {
         static Meters of(NodeStatus status) {
             return new Meters(
                     status.getCpuMillis(),
-                    status.getCountersOrDefault("peer_connections_opened", 0) - status.getCountersOrDefault("peer_connections_closed", 0),
+                    status.getCountersOrDefault("peer_connections_opened", 0)
+                            - status.getCountersOrDefault("peer_connections_closed", 0),
                     status.getCountersOrDefault("peer_messages", 0),
                     status.getCountersOrDefault("peer_frames", 0));
         }
@@ -72,7 +73,9 @@ final class Nodes implements AutoCloseable {
         try {
             return Optional.of(AdminGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(seconds, TimeUnit.SECONDS)
-                    .status(StatusRequest.newBuilder().setWithoutNodes(!withNodes).build()));
+                    .status(StatusRequest.newBuilder()
+                            .setWithoutNodes(!withNodes)
+                            .build()));
         } catch (StatusRuntimeException e) {
             Optional<String> refusal = Credentials.refusalIn(e.getStatus());
             if (refusal.isPresent()) {

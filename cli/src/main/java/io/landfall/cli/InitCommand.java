@@ -1,14 +1,12 @@
 package io.landfall.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.landfall.local.Hosts;
 import io.landfall.api.NodeStatus;
 import io.landfall.local.Admins;
 import io.landfall.local.ClusterException;
 import io.landfall.local.Formation;
 import io.landfall.local.Health;
-import io.landfall.local.Poll;
+import io.landfall.local.Hosts;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +14,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -46,8 +45,12 @@ final class InitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        List<String> founders = Stream.of(named, listed, hosts == null ? List.<String>of() : Hosts.read(hosts).apis())
-.flatMap(List::stream).toList();
+        List<String> founders = Stream.of(
+                        named,
+                        listed,
+                        hosts == null ? List.<String>of() : Hosts.read(hosts).apis())
+                .flatMap(List::stream)
+                .toList();
         if (founders.isEmpty()) {
             throw new ClusterException("name every node's API address, as in: init a:7400 b:7400 c:7400 d:7400 e:7400");
         }

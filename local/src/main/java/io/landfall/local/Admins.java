@@ -1,9 +1,5 @@
 package io.landfall.local;
 
-import java.util.function.Predicate;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.time.Duration;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.ConnectivityState;
@@ -14,12 +10,16 @@ import io.landfall.api.AdminGrpc.AdminBlockingStub;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.StatusRequest;
 import io.landfall.client.Credentials;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /// Connections to the Admin service of any nodes, by API address.
@@ -69,15 +69,19 @@ public final class Admins implements AutoCloseable {
     public Map<String, NodeStatus> statuses(Collection<String> addresses, boolean withGroups) {
         Map<String, CompletableFuture<Optional<NodeStatus>>> asked = new LinkedHashMap<>();
         for (String address : addresses) {
-            StatusRequest request = StatusRequest.newBuilder().setGroups(withGroups).setWithoutNodes(asked.size() >= NODE_LISTS).build();
+            StatusRequest request = StatusRequest.newBuilder()
+                    .setGroups(withGroups)
+                    .setWithoutNodes(asked.size() >= NODE_LISTS)
+                    .build();
             asked.put(
-                    address,
-                    CompletableFuture.supplyAsync(() -> status(address, request), Thread::startVirtualThread));
+                    address, CompletableFuture.supplyAsync(() -> status(address, request), Thread::startVirtualThread));
         }
         Map<String, NodeStatus> answers = new LinkedHashMap<>();
         asked.forEach((address, answer) -> answer.join().ifPresent(status -> answers.put(address, status)));
         if (asked.size() > NODE_LISTS && answers.values().stream().allMatch(status -> status.getNodesCount() == 0)) {
-            answers.keySet().stream().findFirst().ifPresent(first -> status(first, withGroups).ifPresent(status -> answers.put(first, status)));
+            answers.keySet().stream()
+                    .findFirst()
+                    .ifPresent(first -> status(first, withGroups).ifPresent(status -> answers.put(first, status)));
         }
         return answers;
     }

@@ -1,19 +1,19 @@
 package io.landfall.system;
 
-import io.landfall.local.FreePorts;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.List;
 import static io.landfall.system.TestCluster.unique;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.landfall.bench.BenchCommand;
+import io.landfall.local.FreePorts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -113,7 +113,9 @@ class BenchTest {
         assertThat(results.getFirst().path("committed").asLong()).isPositive();
         assertThat(results.getFirst().path("nodes_measured").asInt()).isEqualTo(5);
         for (String figure : List.of("offered", "committed", "p50_ms", "p99_ms", "timeline")) {
-            assertThat(results).extracting(result -> result.get(figure)).containsOnly(results.getFirst().get(figure));
+            assertThat(results)
+                    .extracting(result -> result.get(figure))
+                    .containsOnly(results.getFirst().get(figure));
         }
     }
 
@@ -133,7 +135,9 @@ class BenchTest {
         String team = " --generators 127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 1, port + 2);
         return IntStream.range(0, 3)
                 .mapToObj(index -> CompletableFuture.supplyAsync(
-                        () -> bench(options + team + " --generator " + index, index == 0 ? beforeTheFirstOnesCheck : () -> {}),
+                        () -> bench(
+                                options + team + " --generator " + index,
+                                index == 0 ? beforeTheFirstOnesCheck : () -> {}),
                         task -> new Thread(task).start()))
                 .toList()
                 .stream()

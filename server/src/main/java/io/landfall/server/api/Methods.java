@@ -52,8 +52,11 @@ final class Methods {
 
     private CompletableFuture<? extends Message> dispatch(String method, Message request, RequestHeaders headers) {
         return switch (request) {
-            case StatusRequest status -> host.status(status.getGroups())
-.thenApply(found -> status.getWithoutNodes() ? found.toBuilder().clearNodes().build() : found);
+            case StatusRequest status ->
+                host.status(status.getGroups())
+                        .thenApply(found -> status.getWithoutNodes()
+                                ? found.toBuilder().clearNodes().build()
+                                : found);
             case FormRequest form -> host.form(form).thenCompose(_ -> host.status(false));
             case ReplaceRequest replace -> host.front().replace(replace).thenCompose(_ -> host.status(false));
             case ProceedWithoutRequest proceed -> {
