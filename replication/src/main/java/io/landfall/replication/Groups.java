@@ -52,6 +52,9 @@ public interface Groups {
 
     CompletableFuture<List<Status>> status();
 
+    /// For each other node: the most committed entries that it lacks of any group that this node leads.
+    CompletableFuture<Map<Integer, Long>> lags();
+
     /// How often each notable event has happened since this node started, by name.
     Map<String, Long> counters();
 }

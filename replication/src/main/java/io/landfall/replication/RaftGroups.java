@@ -145,6 +145,19 @@ public final class RaftGroups implements Groups {
     }
 
     @Override
+    public CompletableFuture<Map<Integer, Long>> lags() {
+        Map<Integer, Long> byNode = new ConcurrentSkipListMap<>();
+        CompletableFuture<Map<Integer, Long>> all = new CompletableFuture<>();
+        onEveryLoop(
+                (host, done) -> {
+                    host.forEachLag((node, entries) -> byNode.merge(node, entries, Math::max));
+                    done.run();
+                },
+                () -> all.complete(byNode));
+        return all;
+    }
+
+    @Override
     public Map<String, Long> counters() {
         return services.counters().byName();
     }

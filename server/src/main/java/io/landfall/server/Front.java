@@ -2,9 +2,11 @@ package io.landfall.server;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.ClusterOverview;
 import io.landfall.api.Faults;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
+import io.landfall.server.watch.Readings;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,12 @@ public interface Front {
 
     /// Everything but the process's CPU time.
     CompletableFuture<NodeStatus> status(boolean withGroups);
+
+    /// This node's counts and waits since it started.
+    CompletableFuture<Readings> readings();
+
+    /// The whole cluster, with nothing left out: the caller must hide what its client may not read.
+    CompletableFuture<ClusterOverview> overview();
 
     /// Fails with a [Refusal] if the request is wrong or the directory does not answer.
     CompletableFuture<Void> replace(ReplaceRequest request);

@@ -10,6 +10,7 @@ import io.landfall.server.gateway.Gateway;
 import io.landfall.server.member.Members;
 import io.landfall.server.post.Post;
 import io.landfall.server.post.Routes;
+import io.landfall.server.watch.Surveyor;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.slf4j.Logger;
@@ -23,8 +24,10 @@ final class Inbox implements Network.Receiver, Post.Local {
     private final List<Gateway> gateways;
     private final Routes routes;
     private final CatalogCache catalog;
+    private final Surveyor surveyor;
 
-    Inbox(Members members, List<Gateway> gateways, Routes routes, CatalogCache catalog) {
+    Inbox(Members members, List<Gateway> gateways, Routes routes, CatalogCache catalog, Surveyor surveyor) {
+        this.surveyor = surveyor;
         this.members = members;
         this.gateways = gateways;
         this.routes = routes;
@@ -53,6 +56,8 @@ final class Inbox implements Network.Receiver, Post.Local {
                 routes.toldBy(fromNode, Catalog.DIRECTORY, fromNode);
                 catalog.refreshSoon();
             }
+            case ToGateway.Survey survey -> surveyor.asked(letter.from(), survey);
+            case ToGateway.Surveyed findings -> surveyor.answered(letter.from().call(), findings);
             case ToGateway answer -> gateway.answered(letter.from().call(), answer);
             default -> members.receive(gateway.post(), inbox, letter);
         }

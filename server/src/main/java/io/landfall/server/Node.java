@@ -2,6 +2,7 @@ package io.landfall.server;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.ClusterOverview;
 import io.landfall.api.Faults;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
@@ -18,6 +19,10 @@ import io.landfall.server.post.Marks;
 import io.landfall.server.post.Post;
 import io.landfall.server.post.Routes;
 import io.landfall.server.post.Stalls;
+import io.landfall.server.watch.Meters;
+import io.landfall.server.watch.Readings;
+import io.landfall.server.watch.Sampler;
+import io.landfall.server.watch.Surveyor;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,15 +35,22 @@ public final class Node implements Front {
     private final Stalls stalls;
     private final Calls calls;
     private final StatusReport report;
+    private final Meters meters;
+    private final Surveyor surveyor;
 
     private Node(Identity identity, Platform platform, NodeSettings settings) {
         catalog = new CatalogCache(identity, platform);
         Routes routes = new Routes(catalog::get);
         stalls = new Stalls(catalog::get);
-        Marks marks = new Marks();
         List<Post> posts = platform.loops().stream()
                 .map(loop -> new Post(
-                        identity.node(), loop, platform.loops().size(), platform.network(), routes, stalls, marks))
+                        identity.node(),
+                        loop,
+                        platform.loops().size(),
+                        platform.network(),
+                        routes,
+                        stalls,
+                        new Marks()))
                 .toList();
         Members members = new Members(posts, platform.store(), settings.protocol(), catalog.founded());
         List<Gateway> gateways = posts.stream()
@@ -53,13 +65,16 @@ public final class Node implements Front {
                 members,
                 settings.raft(),
                 platform.random());
-        Inbox inbox = new Inbox(members, gateways, routes, catalog);
+        meters = new Meters(posts, groups, platform.log());
+        Sampler sampler = new Sampler(posts.getFirst(), meters, groups, members, catalog::get);
+        surveyor = new Surveyor(identity.cluster(), posts.getFirst(), catalog::get, sampler::sample);
+        Inbox inbox = new Inbox(members, gateways, routes, catalog, surveyor);
         posts.forEach(post -> post.deliverLocallyTo(inbox));
         platform.network().listen(Network.Channel.APPLICATION, inbox);
         catalog.start(groups, gateways.getFirst());
         routes.whenGroupIsUnknown(catalog::refreshSoon);
         calls = new Calls(gateways, catalog, new Requests(settings, platform.wallMicros()));
-        report = new StatusReport(identity, catalog::get, groups, members, marks);
+        report = new StatusReport(identity, catalog::get, groups, members, meters);
     }
 
     /// Replays the log and starts every member that it holds. Waits for no loop.
@@ -75,6 +90,16 @@ public final class Node implements Front {
     @Override
     public CompletableFuture<NodeStatus> status(boolean withGroups) {
         return report.gather(withGroups);
+    }
+
+    @Override
+    public CompletableFuture<Readings> readings() {
+        return meters.read();
+    }
+
+    @Override
+    public CompletableFuture<ClusterOverview> overview() {
+        return surveyor.overview();
     }
 
     @Override

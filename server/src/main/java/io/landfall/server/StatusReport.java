@@ -6,7 +6,7 @@ import io.landfall.api.NodeStatus;
 import io.landfall.core.directory.Catalog;
 import io.landfall.replication.Groups;
 import io.landfall.server.member.Members;
-import io.landfall.server.post.Marks;
+import io.landfall.server.watch.Meters;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +19,10 @@ final class StatusReport {
     private final Supplier<Catalog> catalog;
     private final Groups groups;
     private final Members members;
-    private final Marks marks;
+    private final Meters meters;
 
-    StatusReport(Identity identity, Supplier<Catalog> catalog, Groups groups, Members members, Marks marks) {
-        this.marks = marks;
+    StatusReport(Identity identity, Supplier<Catalog> catalog, Groups groups, Members members, Meters meters) {
+        this.meters = meters;
         this.identity = identity;
         this.catalog = catalog;
         this.groups = groups;
@@ -30,19 +30,22 @@ final class StatusReport {
     }
 
     CompletableFuture<NodeStatus> gather(boolean withGroups) {
-        return groups.status().thenCombine(members.open(), (held, open) -> {
-            Catalog known = catalog.get();
-            NodeStatus.Builder status = describeCluster(known)
-                    .setOpenTransactions(open.transactions())
-                    .setOpenParts(open.parts())
-                    .putAllCounters(groups.counters())
-                    .putAllCounters(marks.counts());
-            describeGroups(status, known, held);
-            if (withGroups) {
-                held.forEach(group -> status.addGroups(describe(group, known)));
-            }
-            return status.build();
-        });
+        return groups.status()
+                .thenCombine(members.open(), (held, open) -> {
+                    Catalog known = catalog.get();
+                    NodeStatus.Builder status = describeCluster(known)
+                            .setOpenTransactions(open.transactions())
+                            .setOpenParts(open.parts())
+                            .putAllCounters(groups.counters());
+                    describeGroups(status, known, held);
+                    if (withGroups) {
+                        held.forEach(group -> status.addGroups(describe(group, known)));
+                    }
+                    return status;
+                })
+                .thenCombine(
+                        meters.counts(),
+                        (status, counts) -> status.putAllCounters(counts).build());
     }
 
     private NodeStatus.Builder describeCluster(Catalog known) {

@@ -90,7 +90,7 @@ final class Admission {
             bar(part, Reason.BUSY, blocked);
         } else {
             part.needs.forEach(need -> need.slot.claim(need.mode, pass));
-            markBlocked(part, Mark.WAITED_FOR_RIVAL);
+            markBlocked(part, Mark.WAITED_FOR_RIVAL, blocked.slot);
         }
     }
 
@@ -99,20 +99,20 @@ final class Admission {
             turns.end(turn.name);
             return;
         }
-        boolean free = true;
+        Slot busy = null;
         for (Slot slot : turn.slots) {
             if (!turns.take(turn, slot, nowNanos)) {
-                free = false;
+                busy = slot;
             } else if (slot.isHeldAgainst(Mode.CHECK)) {
                 // A staged writer would make the value stale before it could be used.
                 pressHolders(turn, slot, false);
-                free &= !slot.isHeldAgainst(Mode.CHECK);
+                busy = slot.isHeldAgainst(Mode.CHECK) ? slot : busy;
             }
         }
-        if (free || turns.hasWaitedEnough(turn)) {
+        if (busy == null || turns.hasWaitedEnough(turn)) {
             turns.begin(turn);
         } else {
-            markBlocked(turn, Mark.WAITED_FOR_TURN);
+            markBlocked(turn, Mark.WAITED_FOR_TURN, busy);
         }
     }
 
@@ -205,14 +205,17 @@ final class Admission {
         if (!part.isNew()) {
             host.mark(Mark.DROPPED_AFTER_REVOCATION);
         }
+        if (reason == Reason.STALE || reason == Reason.BUSY) {
+            host.conflict(reason == Reason.STALE ? Mark.FOUND_STALE : Mark.FOUND_BUSY, cause.slot.key);
+        }
         turns.end(part.name);
         parts.bar(part, reason, cause.slot.key, true);
     }
 
-    private void markBlocked(Waiter waiter, Mark mark) {
+    private void markBlocked(Waiter waiter, Mark mark, Slot slot) {
         if (!waiter.blockedOnce) {
             waiter.blockedOnce = true;
-            host.mark(mark);
+            host.conflict(mark, slot.key);
         }
     }
 }

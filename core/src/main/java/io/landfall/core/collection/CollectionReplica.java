@@ -111,7 +111,7 @@ public final class CollectionReplica extends Replica {
         return false;
     }
 
-    long revision() {
+    public long revision() {
         return history.revision();
     }
 

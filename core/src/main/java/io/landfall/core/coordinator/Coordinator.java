@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Leader;
 import io.landfall.core.group.Mark;
+import io.landfall.core.group.OpenTransaction;
 import io.landfall.core.group.Rounds;
 import io.landfall.core.group.Watchers;
 import io.landfall.core.ledger.Entry;
@@ -233,5 +234,19 @@ public final class Coordinator implements Leader {
     @Override
     public int open() {
         return runs.size();
+    }
+
+    @Override
+    public void forEachOpenLongerThan(long nanos, Consumer<OpenTransaction> viewer) {
+        long now = host.nanoTime();
+        runs.oldestFirst()
+                .map(run -> run.describe(now))
+                .takeWhile(open -> open.openNanos() > nanos)
+                .forEach(viewer);
+    }
+
+    @Override
+    public boolean isStaging() {
+        return runs.oldestFirst().anyMatch(Run::mayGiveUp);
     }
 }

@@ -1,10 +1,12 @@
 package io.landfall.core.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
+import io.landfall.core.group.OpenTransaction;
 import io.landfall.core.ledger.Binding;
 import io.landfall.core.ledger.Entry;
 import io.landfall.core.ledger.Ledger;
@@ -49,17 +51,22 @@ final class Run {
     private final Entry entry;
     private final List<Leg> legs;
     private final Callers callers;
+    private final long startNanos;
     private Phase phase = Phase.INHERITED;
     private boolean durablyBegun;
     private boolean renewed;
     private long deadlineNanos;
     private int bodyBytes;
+    /// When COMMIT was sent, if every part was staged first.
+    private long stagedNanos;
+    private boolean staged;
 
     Run(Host host, Ledger ledger, Runs runs, Ticket ticket, Binding binding) {
         this.host = host;
         this.ledger = ledger;
         this.runs = runs;
         this.ticket = ticket;
+        startNanos = host.nanoTime();
         header = binding.header();
         entry = ledger.pin(header.id());
         legs = new ArrayList<>(binding.collections().size());
@@ -75,7 +82,7 @@ final class Run {
     void pend(ToLedger.Submit submit) {
         phase = Phase.STAGING;
         bodyBytes = submit.bodyBytes();
-        deadlineNanos = host.nanoTime() + MILLISECONDS.toNanos(submit.timeoutMillis());
+        deadlineNanos = startNanos + MILLISECONDS.toNanos(submit.timeoutMillis());
         boolean anyQuiet = any(Leg::isQuiet);
         for (int i = 0; i < legs.size(); i++) {
             Leg leg = legs.get(i);
@@ -165,6 +172,8 @@ final class Run {
             host.mark(Mark.RENEWED);
             askAll(Verb.RESTAGE);
         } else {
+            staged = true;
+            stagedNanos = now;
             settle(Verb.COMMIT);
         }
     }
@@ -202,7 +211,7 @@ final class Run {
         ledger.rounds().hold(this::discard);
     }
 
-    private boolean mayGiveUp() {
+    boolean mayGiveUp() {
         return phase == Phase.STAGING && !isInherited();
     }
 
@@ -216,6 +225,16 @@ final class Run {
         legs.forEach(Leg::close);
         runs.remove(this);
         callers.answerAll(outcome);
+        if (staged) {
+            markWaits();
+        }
+    }
+
+    private void markWaits() {
+        host.mark(Mark.STAGE);
+        host.mark(Mark.STAGE_MICROS, NANOSECONDS.toMicros(stagedNanos - startNanos));
+        host.mark(Mark.COMMIT);
+        host.mark(Mark.COMMIT_MICROS, NANOSECONDS.toMicros(host.nanoTime() - stagedNanos));
     }
 
     private void askAll(Verb verb) {
@@ -245,6 +264,14 @@ final class Run {
 
     Outcome soFar() {
         return Outcome.pending(shares());
+    }
+
+    OpenTransaction describe(long nowNanos) {
+        return new OpenTransaction(
+                header.id(),
+                nowNanos - startNanos,
+                legs.stream().map(Leg::collection).toList(),
+                legs.stream().filter(Leg::isAsking).map(Leg::collection).toList());
     }
 
     boolean isInherited() {

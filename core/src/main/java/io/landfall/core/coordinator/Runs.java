@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A coordinator's open tickets, at most one for each name.
@@ -72,6 +73,10 @@ final class Runs {
         if (run != null) {
             task.accept(run);
         }
+    }
+
+    Stream<Run> oldestFirst() {
+        return byTicket.values().stream();
     }
 
     int size() {

@@ -2,6 +2,7 @@ package io.landfall.core.group;
 
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
+import io.landfall.core.wire.Bytes;
 
 /// All that a group's member has of the outside world. Everything, callbacks too, runs on the group's one thread.
 public interface Host {
@@ -35,4 +36,9 @@ public interface Host {
     }
 
     void mark(Mark mark, long amount);
+
+    /// Marks a conflict between rivals over a key, which is empty for the whole collection.
+    default void conflict(Mark mark, Bytes key) {
+        mark(mark);
+    }
 }

@@ -2,6 +2,7 @@ package io.landfall.core.group;
 
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
+import java.util.function.Consumer;
 
 /// A member while it leads one term.
 ///
@@ -20,5 +21,13 @@ public interface Leader {
     /// Transactions or parts that have yet to finish.
     default int open() {
         return 0;
+    }
+
+    /// Shows each transaction that has been open for longer than this, oldest first.
+    default void forEachOpenLongerThan(long nanos, Consumer<OpenTransaction> viewer) {}
+
+    /// Whether a successor might have to call a transaction lost, if the term ended now.
+    default boolean isStaging() {
+        return false;
     }
 }

@@ -16,6 +16,11 @@ public enum Mark {
     READ_MICROS,
     SUBMIT,
     SUBMIT_MICROS,
+    /// A coordinator's wait from PEND until it sends COMMIT, and from then until every part is final.
+    STAGE,
+    STAGE_MICROS,
+    COMMIT,
+    COMMIT_MICROS,
     /// A request found its effect already stored by an earlier leader, which never answered it.
     HIDDEN_PEND,
     HIDDEN_COMMIT,
@@ -39,6 +44,9 @@ public enum Mark {
     CANCELLED_BY_SUCCESSOR,
     ORPHAN_LOST,
     OVERDUE_DISCARDED,
+    /// A part was barred because a rival had written its key, or still held it.
+    FOUND_STALE,
+    FOUND_BUSY,
     WAITED_FOR_RIVAL,
     WAITED_FOR_TURN,
     TURN_EXPIRED,

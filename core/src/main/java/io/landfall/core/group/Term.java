@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
+import java.util.function.Consumer;
 
 /// Runs a [Leader] for one term: starts it, ticks it while it has work, and silences it at the end.
 public final class Term {
@@ -42,6 +43,14 @@ public final class Term {
 
     public int open() {
         return leader.open();
+    }
+
+    public void forEachOpenLongerThan(long nanos, Consumer<OpenTransaction> viewer) {
+        leader.forEachOpenLongerThan(nanos, viewer);
+    }
+
+    public boolean isStaging() {
+        return leader.isStaging();
     }
 
     public void end() {

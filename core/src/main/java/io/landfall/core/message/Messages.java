@@ -38,6 +38,8 @@ public final class Messages {
             new Kind(ToGateway.Events.class, ToGateway.Events::read),
             new Kind(ToDirectory.Create.class, ToDirectory.Create::read),
             new Kind(ToDirectory.Replace.class, ToDirectory.Replace::read),
+            new Kind(ToGateway.Survey.class, in -> new ToGateway.Survey(in.integers())),
+            new Kind(ToGateway.Surveyed.class, in -> new ToGateway.Surveyed(in.bytes())),
             new Kind(ToGateway.Declined.class, ToGateway.Declined::read),
             new Kind(ToGateway.Done.class, _ -> new ToGateway.Done()),
             new Kind(ToGateway.CatalogChanged.class, _ -> new ToGateway.CatalogChanged()),

@@ -110,6 +110,22 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /// From another node: what are these nodes doing? A node that is asked about itself alone asks nobody else.
+    record Survey(List<Integer> nodes) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            out.integers(nodes);
+        }
+    }
+
+    /// @param findings the answer to a [Survey], in a form that only the server knows
+    record Surveyed(Bytes findings) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            out.bytes(findings);
+        }
+    }
+
     /// The request had no effect.
     record Declined(Why why, String message) implements ToGateway {
         public enum Why {

@@ -68,6 +68,7 @@ public final class FileSharedLog implements SharedLog {
     private boolean vouched;
     private boolean closed;
     private volatile Mark durable = new Mark(0, 0, 0);
+    private volatile LongConsumer syncTimer = _ -> {};
 
     // Used only by the writer, once replay has set them.
     private @Nullable Segment tail;
@@ -164,7 +165,9 @@ public final class FileSharedLog implements SharedLog {
         writtenEnd += batch.limit();
         batch.clear();
         run(workers.writer(), () -> {
+            long startNanos = System.nanoTime();
             segment.file().sync();
+            syncTimer.accept(System.nanoTime() - startNanos);
             run(workers.writer(), () -> report(written));
         });
     }
@@ -240,6 +243,11 @@ public final class FileSharedLog implements SharedLog {
             }
         });
         return result;
+    }
+
+    @Override
+    public void timeSyncs(LongConsumer nanos) {
+        syncTimer = nanos;
     }
 
     @Override

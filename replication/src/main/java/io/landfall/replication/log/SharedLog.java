@@ -34,6 +34,9 @@ public interface SharedLog extends AutoCloseable {
     /// Reads a durable block in the background. Fails if it was trimmed or is corrupt.
     CompletableFuture<byte[]> read(long position);
 
+    /// From now on, tells how many nanoseconds each fsync took. One thread calls at a time.
+    void timeSyncs(LongConsumer nanos);
+
     /// The position of the oldest block that is kept.
     long start();
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// How a leader's followers are doing.
@@ -58,6 +59,12 @@ final class Followers {
             goodBeats.put(peer.node(), good ? goodBeats(peer.node()) + 1 : 0);
         }
         committedAtLastBeat = Math.max(committedAtLastBeat, committed);
+    }
+
+    void forEachLag(long committed, BiConsumer<Integer, Long> viewer) {
+        state.getFollowerStates()
+                .forEach((peer, follower) ->
+                        viewer.accept(((Peer) peer).node(), Math.max(0, committed - follower.matchIndex())));
     }
 
     int goodBeats(int node) {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -154,6 +155,10 @@ public final class Host {
                 .filter(member -> !member.isRetired())
                 .map(Member::status)
                 .toList();
+    }
+
+    public void forEachLag(BiConsumer<Integer, Long> viewer) {
+        members.forEach(member -> member.forEachLag(viewer));
     }
 
     public void receive(int from, int group, ByteBuf in) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /// One term of this member's leadership. The state machine is told of it once the term's first entry is applied.
 final class Leader implements Leadership {
@@ -196,6 +197,11 @@ final class Leader implements Leadership {
     void stepDown(Runnable done) {
         followers.fittest(member.log().latestMembers().voters(), member.group()).ifPresent(handover::begin);
         handover.whenOver(done);
+    }
+
+    /// Shows how many committed entries each follower lacks.
+    void forEachLag(BiConsumer<Integer, Long> viewer) {
+        followers.forEachLag(state.commitIndex(), viewer);
     }
 
     boolean isCurrent() {

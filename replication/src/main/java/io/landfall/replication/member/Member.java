@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -248,6 +249,13 @@ final class Member {
                 machine.appliedIndex(),
                 consensus == null || receiver.isActive() || log.isBelowFloor(),
                 admission.waitingFor());
+    }
+
+    void forEachLag(BiConsumer<Integer, Long> viewer) {
+        Leader leader = leader();
+        if (leader != null) {
+            leader.forEachLag(viewer);
+        }
     }
 
     private @Nullable Leader leader() {

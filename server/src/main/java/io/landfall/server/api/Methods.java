@@ -11,6 +11,7 @@ import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
 import io.landfall.api.ListCollectionsRequest;
 import io.landfall.api.OutcomeRequest;
+import io.landfall.api.OverviewRequest;
 import io.landfall.api.PartialFeedRequest;
 import io.landfall.api.PartialsRequest;
 import io.landfall.api.ProceedWithoutRequest;
@@ -21,6 +22,7 @@ import io.landfall.api.ScanRequest;
 import io.landfall.api.StatusRequest;
 import io.landfall.api.Transaction;
 import io.landfall.server.Refusal;
+import io.landfall.server.watch.Overviews;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +59,8 @@ final class Methods {
                         .thenApply(found -> status.getWithoutNodes()
                                 ? found.toBuilder().clearNodes().build()
                                 : found);
+            case OverviewRequest look ->
+                host.front().overview().thenApplyAsync(all -> Overviews.narrow(all, look, _ -> true));
             case FormRequest form -> host.form(form).thenCompose(_ -> host.status(false));
             case ReplaceRequest replace -> host.front().replace(replace).thenCompose(_ -> host.status(false));
             case ProceedWithoutRequest proceed -> {

@@ -6,6 +6,7 @@ import io.landfall.core.group.Rows;
 import io.landfall.core.group.Settings;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
+import io.landfall.core.wire.Bytes;
 import io.landfall.server.post.Post;
 
 /// Gives a group the loop, network and store that it shares with others.
@@ -16,6 +17,7 @@ final class LoopHost implements Host {
     private final Settings settings;
 
     private final Address address;
+    private final Contention contention = new Contention();
 
     LoopHost(int group, Post post, Rows rows, Settings settings) {
         this.group = group;
@@ -79,5 +81,15 @@ final class LoopHost implements Host {
     @Override
     public void mark(Mark mark, long amount) {
         post.marks().count(mark, amount);
+    }
+
+    @Override
+    public void conflict(Mark mark, Bytes key) {
+        mark(mark);
+        contention.add(key, post.loop());
+    }
+
+    Contention contention() {
+        return contention;
     }
 }

@@ -2,8 +2,9 @@ package io.landfall.server.member;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.landfall.core.group.Host;
+import io.landfall.core.collection.CollectionReplica;
 import io.landfall.core.group.Log;
+import io.landfall.core.group.OpenTransaction;
 import io.landfall.core.group.Replica;
 import io.landfall.core.group.Term;
 import io.landfall.replication.Leadership;
@@ -27,7 +28,7 @@ final class Member implements StateMachine {
 
     private final int group;
     private final Post post;
-    private final Host host;
+    private final LoopHost host;
     private final Replica replica;
     /// What arrived between winning an election and being ready to lead.
     private final List<Early> early = new ArrayList<>();
@@ -36,8 +37,9 @@ final class Member implements StateMachine {
     private @Nullable TermLog log;
     private @Nullable Term term;
     private boolean closed;
+    private long revisionAtLastLook = -1;
 
-    Member(int group, Post post, Host host, Replica replica) {
+    Member(int group, Post post, LoopHost host, Replica replica) {
         this.group = group;
         this.post = post;
         this.host = host;
@@ -59,6 +61,20 @@ final class Member implements StateMachine {
 
     int open() {
         return term == null ? 0 : term.open();
+    }
+
+    /// What has happened since the last look, or null unless this member leads.
+    @Nullable
+    Activity look() {
+        long revision = replica instanceof CollectionReplica collection ? collection.revision() : 0;
+        long writes = revisionAtLastLook < 0 ? 0 : revision - revisionAtLastLook;
+        revisionAtLastLook = revision;
+        if (term == null) {
+            return null;
+        }
+        List<OpenTransaction> longPending = new ArrayList<>();
+        term.forEachOpenLongerThan(Activity.LONG_NANOS, longPending::add);
+        return new Activity(group, writes, term.open(), host.contention().look(host.nanoTime()), longPending);
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.landfall.server.post.Post;
 import io.landfall.storage.Store;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -47,7 +48,7 @@ public final class Members implements StateMachine.Factory {
         int loop = group % posts.size();
         Post post = posts.get(loop);
         StoredRows rows = new StoredRows(group, post.loop(), store, lookups.get(loop));
-        Host host = new LoopHost(group, post, rows, settings);
+        LoopHost host = new LoopHost(group, post, rows, settings);
         Member member = new Member(group, post, host, store.readNow(group, view -> load(host, StoredRows.view(view))));
         byGroup.put(group, member);
         return member;
@@ -80,6 +81,15 @@ public final class Members implements StateMachine.Factory {
                     (a, b) -> new Open(a.transactions + b.transactions, a.parts + b.parts));
         }
         return total;
+    }
+
+    /// What each group that is led on this loop has done since the last look. Call on that loop.
+    public List<Activity> look(Loop loop) {
+        return byGroup.entrySet().stream()
+                .filter(member -> member.getKey() % posts.size() == loop.index())
+                .map(member -> member.getValue().look())
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private Open openOn(Loop loop) {

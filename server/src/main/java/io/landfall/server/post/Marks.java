@@ -1,31 +1,43 @@
 package io.landfall.server.post;
 
-import static java.util.Objects.requireNonNull;
-
 import io.landfall.core.group.Mark;
-import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
-/// How often each [Mark] has been reached on this node.
+/// How often each [Mark] has been reached on one loop, and how long each [Phase] took. Only that loop may call, also
+/// to read, so counting shares nothing between threads.
 public final class Marks {
-    private final Map<Mark, LongAdder> counts = new EnumMap<>(Mark.class);
+    private final long[] counts = new long[Mark.values().length];
+    private final @Nullable Histogram[] waits = new Histogram[counts.length];
 
     public Marks() {
-        for (Mark mark : Mark.values()) {
-            counts.put(mark, new LongAdder());
+        for (Phase phase : Phase.values()) {
+            if (phase.micros != null) {
+                waits[phase.micros.ordinal()] = Phase.newHistogram();
+            }
         }
     }
 
     public void count(Mark mark, long amount) {
-        requireNonNull(counts.get(mark)).add(amount);
+        counts[mark.ordinal()] += amount;
+        Histogram wait = waits[mark.ordinal()];
+        if (wait != null) {
+            wait.recordValue(Phase.clamp(amount));
+        }
     }
 
-    public Map<String, Long> counts() {
-        Map<String, Long> named = new TreeMap<>();
-        counts.forEach((mark, count) -> named.put(mark.name().toLowerCase(Locale.ROOT), count.sum()));
-        return named;
+    public void addCountsTo(Map<String, Long> totals) {
+        for (Mark mark : Mark.values()) {
+            totals.merge(mark.name().toLowerCase(Locale.ROOT), counts[mark.ordinal()], Long::sum);
+        }
+    }
+
+    public void addWaitsTo(Phase phase, Histogram total) {
+        Histogram wait = phase.micros == null ? null : waits[phase.micros.ordinal()];
+        if (wait != null) {
+            total.add(wait);
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.landfall.server.api;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.ClusterOverview;
 import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeStatus;
@@ -9,6 +10,7 @@ import io.landfall.api.Outcome;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.server.Front;
 import io.landfall.server.Refusal;
+import io.landfall.server.watch.Readings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -73,6 +75,16 @@ final class ScriptedNode implements Host, Front, AutoCloseable {
     @Override
     public CompletableFuture<NodeStatus> status(boolean withGroups) {
         return CompletableFuture.completedFuture(status);
+    }
+
+    @Override
+    public CompletableFuture<Readings> readings() {
+        return CompletableFuture.completedFuture(Readings.none());
+    }
+
+    @Override
+    public CompletableFuture<ClusterOverview> overview() {
+        return CompletableFuture.completedFuture(ClusterOverview.getDefaultInstance());
     }
 
     @Override

@@ -1,0 +1,14 @@
+package io.landfall.server.member;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.landfall.core.group.OpenTransaction;
+import java.util.List;
+
+/// What a group that this node leads has done since someone last looked.
+///
+/// @param open transactions without an outcome, or parts that are staged or revoked
+public record Activity(int group, long writes, int open, Contention.Seen conflicts, List<OpenTransaction> longPending) {
+    /// A transaction that has been open for longer is long-pending.
+    static final long LONG_NANOS = SECONDS.toNanos(1);
+}

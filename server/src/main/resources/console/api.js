@@ -1,0 +1,64 @@
+// Calls the node that served the page, and asks for a token whenever it wants one.
+
+const TOKEN = 'landfall-token';
+const PATIENCE_MILLIS = 10_000;
+const forget = document.getElementById('forget');
+let asking = null;
+
+export class Failure extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** GET, or POST if there is a body. */
+export async function call(path, body) {
+  for (;;) {
+    await asking;
+    const token = sessionStorage.getItem(TOKEN);
+    forget.hidden = !token;
+    const response = await fetch(path, {
+      method: body ? 'POST' : 'GET',
+      headers: {...token && {authorization: `Bearer ${token}`}, ...body && {'content-type': 'application/json'}},
+      body: body && JSON.stringify(body),
+      signal: AbortSignal.timeout(PATIENCE_MILLIS),
+    }).catch(() => {
+      throw new Failure(0, 'this node does not answer; any other node serves the same console');
+    });
+    const answer = await response.json().catch(() => ({message: response.statusText}));
+    if (response.ok) return answer;
+    if (response.status !== 401) throw new Failure(response.status, answer.message);
+    if (token === sessionStorage.getItem(TOKEN)) asking ??= askForToken(token && answer.message);
+  }
+}
+
+function askForToken(refusal) {
+  const dialog = document.getElementById('sign-in');
+  const form = dialog.querySelector('form');
+  sessionStorage.removeItem(TOKEN);
+  document.getElementById('refusal').textContent = refusal ? `That token was refused: ${refusal}` : '';
+  dialog.showModal();
+  return new Promise(resolve => {
+    dialog.onclose = () => {
+      sessionStorage.setItem(TOKEN, form.elements.token.value.replace(/[^!-~]/g, ''));
+      form.reset();
+      asking = null;
+      resolve();
+    };
+  });
+}
+
+forget.onclick = () => {
+  sessionStorage.removeItem(TOKEN);
+  location.reload();
+};
+
+/** Repeats a task until the signal aborts: never twice at once, and not while the tab is hidden. */
+export async function poll(everyMillis, signal, task) {
+  while (!signal.aborted) {
+    const start = performance.now();
+    if (!document.hidden) await task();
+    await new Promise(resolve => setTimeout(resolve, Math.max(50, start + everyMillis() - performance.now())));
+  }
+}

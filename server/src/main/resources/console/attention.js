@@ -1,0 +1,35 @@
+// The two lists that may need a person: partial outcomes, and transactions that cannot finish yet.
+import {h, millis, number, table, transactionLink} from './dom.js';
+
+const chips = (names, tone) => names.map(name => h(`span.chip.${tone}`, name));
+
+export function partials({loaded, failure, partials = [], nextPageToken}, isLaterPage) {
+  const where = (partial, landed) =>
+    partial.parts.filter(part => (part.state === 'LANDED') === landed).map(part => part.collection);
+  const rows = partials.map(partial =>
+    [transactionLink(partial.id), chips(where(partial, true), 'committed'), chips(where(partial, false), 'partial')]);
+  const nothing = failure ? `Cannot list them now: ${failure.message}.`
+    : !loaded ? 'Asking the ledger…'
+    : isLaterPage || nextPageToken ? 'None on this page.' : 'None. No partial outcome is waiting for a repair.';
+  return h('section', {id: 'partials'},
+    h('div.bar',
+      h('h2', 'Open partials', rows.length > 0 && h('span.count.partial', rows.length + (nextPageToken ? '+' : ''))),
+      isLaterPage && h('button', {'data-turn': 'back'}, 'Back'),
+      nextPageToken && h('button', {'data-turn': 'next'}, 'Next')),
+    rows.length > 0 ? h('div.scroll', table(['Transaction', 'Landed in', 'Did not land in'], rows)) : h('p.empty', nothing));
+}
+
+export function longPending({longPending = [], longPendingTotal = 0}) {
+  const rows = longPending.map(({id, openMillis, coordinator = 0, waitingFor = []}) => [
+    transactionLink(id),
+    millis(Number(openMillis)),
+    `node ${coordinator}`,
+    waitingFor.length > 0 ? chips(waitingFor, 'pending') : 'the ledger']);
+  const unlisted = longPendingTotal - rows.length;
+  return h('section', {id: 'pending'},
+    h('div.bar',
+      h('h2', 'Pending for over a second', longPendingTotal > 0 && h('span.count.pending', number(longPendingTotal)))),
+    rows.length > 0 && h('div.scroll', table(['Transaction', 'Open for', 'Coordinator', 'Waiting for'], rows)),
+    longPendingTotal === 0 && h('p.empty', 'None, at any coordinator that answered.'),
+    unlisted > 0 && h('p.quiet', `${number(unlisted)} more are younger, or in collections that you may not read.`));
+}

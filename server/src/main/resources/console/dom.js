@@ -1,0 +1,61 @@
+// Views are functions from data to elements. Text is only ever set as text, so no key or ID can become markup.
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (value !== undefined && value !== false) element.setAttribute(name, value);
+  }
+  for (const child of children.flat(Infinity)) {
+    if (child || child === 0) element.append(child);
+  }
+  return element;
+}
+
+/** h('p.quiet', {title: 't'}, 'text'), where the attributes may be left out. */
+export function h(selector, ...rest) {
+  const [tag, ...classes] = selector.split('.');
+  const attributes = rest[0]?.constructor === Object ? rest.shift() : {};
+  return fill(document.createElement(tag), {class: classes.join(' ') || undefined, ...attributes}, rest);
+}
+
+export function svg(tag, attributes, ...children) {
+  return fill(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
+}
+
+/** Changes only what differs, so that a refresh disturbs no click, selection or half-typed note. */
+export function show(parent, ...wanted) {
+  wanted = wanted.flat().filter(Boolean);
+  const shown = [...parent.childNodes];
+  wanted.forEach((next, i) => {
+    const old = shown[i];
+    if (!old) parent.append(next);
+    else if (old.nodeName !== next.nodeName) old.replaceWith(next);
+    else if (!old.isEqualNode(next)) update(old, next);
+  });
+  shown.slice(wanted.length).forEach(old => old.remove());
+}
+
+function update(old, next) {
+  if (old.nodeType === Node.TEXT_NODE) {
+    old.data = next.data;
+    return;
+  }
+  old.getAttributeNames().filter(name => !next.hasAttribute(name)).forEach(name => old.removeAttribute(name));
+  for (const {name, value} of next.attributes) {
+    if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  }
+  show(old, [...next.childNodes]);
+}
+
+const WHOLE = new Intl.NumberFormat('en', {maximumFractionDigits: 0});
+const FINE = new Intl.NumberFormat('en', {maximumFractionDigits: 1});
+
+export const number = (value = 0) => (value < 10 ? FINE : WHOLE).format(value);
+export const millis = (value = 0) => value < 1000 ? `${number(value)} ms` : `${number(value / 1000)} s`;
+export const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? '' : 's'}`;
+
+export const transactionLink = id => h('a.id', {href: `#/transaction/${encodeURIComponent(id)}`}, id);
+
+export function table(headings, rows) {
+  return h('table', h('thead', h('tr', headings.map(heading => h('th', heading)))),
+    h('tbody', rows.map(cells => h('tr', cells.map(cell => h('td', [cell]))))));
+}

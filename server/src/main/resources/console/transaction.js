@@ -1,0 +1,133 @@
+// One transaction: what landed where, at which revision, and why the rest did not.
+import {call, poll} from './api.js';
+import {h, plural, show, transactionLink} from './dom.js';
+
+const MOST_WRITES = 20;
+const MOST_CHARS = 200;
+const STATES = {
+  LANDED: ['committed', 'Landed'],
+  NOT_LANDED: ['lost', 'Did not land'],
+  STAGED: ['pending', 'Staged'],
+  UNKNOWN: ['pending', 'Not known yet'],
+};
+const REASONS = {
+  STALE: key => [key, ' had changed since it was read.'],
+  EXISTS: key => [key, ' had to be absent, and existed.'],
+  OUT_OF_BOUNDS: key => ['Adding to ', key, ' would have passed its bound: sold out.'],
+  NOT_AN_INTEGER: key => [key, ' was not an integer.'],
+  OVERFLOW: key => ['Adding to ', key, ' would have passed 64 bits.'],
+  BUSY: () => 'It gave way to a rival.',
+  INTERRUPTED: () => 'Its coordinator failed before this part was staged.',
+  NO_ACTIONS: () => 'It had only checks, and they passed.',
+};
+
+export function openTransaction(page, id, signal, report) {
+  const path = `/v1/transactions/${encodeURIComponent(id)}`;
+  const landed = new Map();
+  let refused = null;
+
+  async function refresh() {
+    let view;
+    try {
+      const outcome = await call(path);
+      const evidence = await Promise.all((outcome.parts ?? []).map(part => evidenceFor(part, landed)));
+      view = [verdict(outcome), h('div.row.parts', evidence.map(found => partCard(outcome, found))), closing(outcome, refused)];
+    } catch (failure) {
+      if (![400, 403, 404, 410].includes(failure.status)) return signal.aborted || report(failure);
+      view = h('section.verdict.lost', h('h1', failure.status === 404 ? 'Unknown' : 'Not shown', ' ', h('span.id', id)),
+        h('p', sentence(failure.message)), failure.status === 404 && h('p.quiet', 'Unknown is not the same as lost.'));
+    }
+    if (signal.aborted) return;
+    report(null);
+    show(page, h('p', h('a', {href: '#/'}, '← Overview')), view);
+  }
+
+  page.addEventListener('submit', async event => {
+    event.preventDefault();
+    refused = await call(`${path}/acknowledge`, {note: new FormData(event.target).get('note')})
+      .then(() => null, failure => failure.message);
+    refresh();
+  }, {signal});
+  poll(() => 2000, signal, refresh);
+}
+
+/** What the collection itself says. The outcome is shown without it if the collection is slow to answer. */
+async function evidenceFor(part, landed) {
+  const path = `/v1/collections/${encodeURIComponent(part.collection)}`;
+  const soon = answer => Promise.race([answer.catch(() => null), new Promise(resolve => setTimeout(resolve, 1000))]);
+  if (part.revision && !landed.has(part.collection)) {
+    await soon(call(`${path}/changes?after=${BigInt(part.revision) - 1n}&limit=1`)
+      .then(page => landed.set(part.collection, page.changes?.find(change => change.revision === part.revision))));
+  }
+  const now = part.key && await soon(call(`${path}/read`, {keys: [part.key]}));
+  return {part, writes: landed.get(part.collection)?.writes, entry: now?.entries[0]};
+}
+
+function verdict({id, outcome, parts = [], message, otherAttempt}) {
+  const landed = parts.filter(part => part.state === 'LANDED').length;
+  const summary = {
+    COMMITTED: 'Every part landed.',
+    LOST: 'Nothing of it landed, and nothing ever will.',
+    PARTIAL: `${landed} of its ${plural(parts.length, 'part')} landed, and the rest never will. Its commit did not `
+      + 'reach a collection within the hold, and a rival took the keys meanwhile. Nothing is rolled back.',
+    PENDING: 'It has no outcome yet. This page follows it.',
+  }[outcome];
+  return h(`section.verdict.${outcome.toLowerCase()}`,
+    h('h1', outcome[0] + outcome.slice(1).toLowerCase(), ' ', h('span.id', id)),
+    h('p', summary),
+    outcome === 'LOST' && h('p.quiet', sentence(message)),
+    otherAttempt && h('p', 'See ', transactionLink(otherAttempt), '.'));
+}
+
+function partCard({outcome}, {part, writes, entry}) {
+  const [tone, state] = STATES[part.state];
+  const missing = part.state === 'NOT_LANDED';
+  const key = part.key ? h('code', part.key) : 'The collection';
+  return h(`section.part.${missing && outcome === 'PARTIAL' ? 'partial' : tone}`,
+    h('h2.id', part.collection),
+    h('p.state', state, part.revision && ` at revision ${part.revision}`),
+    part.state === 'LANDED' && !part.revision && h('p', REASONS.NO_ACTIONS()),
+    part.state === 'STAGED' && h('p', 'Its keys are reserved, and reads do not see it.'),
+    missing && h('p', REASONS[part.reason]?.(key) ?? h('span.quiet', 'The cause was not in this collection.')),
+    entry && h('p', 'That key is now ', h('code', valueOf(entry) ?? 'absent'),
+      entry.transaction && [', written by ', transactionLink(entry.transaction), ` at revision ${entry.revision}`], '.'),
+    writes && list('What it wrote', writes.map(write => [write.key, write.deleted ? 'deleted' : `= ${valueOf(write)}`])),
+    part.actions && list('What it would have done', part.actions.map(describe)));
+}
+
+function list(title, lines) {
+  return [h('h3', title), h('ul', lines.slice(0, MOST_WRITES).map(([key, what]) => h('li.id', h('b', key), ' ', what)),
+    lines.length > MOST_WRITES && h('li.quiet', `and ${lines.length - MOST_WRITES} more`))];
+}
+
+function describe({put, add, delete: deletion}) {
+  if (put) return [put.key, `= ${valueOf(put)}`];
+  if (deletion) return [deletion.key, 'deleted'];
+  const bounds = [add.min && `at least ${add.min}`, add.max && `at most ${add.max}`].filter(Boolean).join(' and ');
+  return [add.key, `add ${add.delta ?? 0}${bounds && `, leaving ${bounds}`}`];
+}
+
+function valueOf({int, text, bytes}) {
+  if (text !== undefined) return JSON.stringify(text.length > MOST_CHARS ? `${text.slice(0, MOST_CHARS)}…` : text);
+  return bytes !== undefined ? plural(atob(bytes).length, 'byte') : int;
+}
+
+function closing({outcome, closure, repairName}, refused) {
+  if (outcome !== 'PARTIAL') return null;
+  if (closure) {
+    return h('section', {id: 'closing'}, h('h2', 'Closed'), h('p', closure.repair
+      ? ['Repaired by ', transactionLink(closure.repair), '.']
+      : `Acknowledged${closure.acknowledged ? `: ${closure.acknowledged}` : '.'}`));
+  }
+  return h('section', {id: 'closing'},
+    h('h2', 'What to do'),
+    h('p', 'Do not retry it. Put it right with a new transaction, such as a credit note, under the ID ',
+      h('code', repairName), '. That can land only once, and closes this partial.'),
+    h('p', 'Or, if it has been dealt with some other way, acknowledge it. That is final, and shuts out any repair.'),
+    h('form.bar',
+      h('input', {name: 'note', required: '', maxlength: 256, 'aria-label': 'Note', placeholder: 'Who dealt with it, and how'}),
+      h('button', 'Acknowledge')),
+    refused && h('p.bad', sentence(refused)));
+}
+
+const sentence = (text = '') => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
