@@ -55,13 +55,7 @@ final class StatusReport {
                 .setLedgerShards(known.ledgerShards())
                 .setCollections(known.collections().size());
         for (Catalog.Node node : known.nodes()) {
-            NodeInfo info = NodeInfo.newBuilder()
-                    .setId(node.id())
-                    .setApi(node.api())
-                    .setPeer(node.peer())
-                    .setZone(node.zone())
-                    .setRetired(node.retired())
-                    .build();
+            NodeInfo info = NodeInfos.of(node);
             status.addNodes(info);
             if (node.id() == identity.node()) {
                 status.setSelf(info);

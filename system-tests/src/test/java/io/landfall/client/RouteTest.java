@@ -13,7 +13,7 @@ class RouteTest {
     @Test
     void theClientFindsTheShardThatTheServerUsesForEveryAttemptOfAName() {
         List<Catalog.Node> founders = IntStream.range(0, 5)
-                .mapToObj(id -> new Catalog.Node(id, id, "api-" + id, "peer-" + id, "", false))
+                .mapToObj(id -> new Catalog.Node(id, "api-" + id, "peer-" + id, "", ""))
                 .toList();
         for (int shards : new int[] {1, 2, 20, 256}) {
             Catalog catalog = Catalog.founded(founders, shards);

@@ -22,42 +22,115 @@ public final class Catalog {
     public sealed interface Event {
         default void write(Encoder out) {
             switch (this) {
-                case Node node ->
-                    out.number(1)
-                            .number(node.id)
-                            .number(node.seat)
-                            .text(node.api)
-                            .text(node.peer)
-                            .text(node.zone)
-                            .flag(node.retired);
+                case Node node -> node.writeFields(out.number(1));
                 case Group group ->
                     out.number(0)
                             .number(group.id)
                             .text(group.name)
                             .integers(group.founders)
                             .integers(group.members)
-                            .number(group.home);
+                            .number(group.home)
+                            .number(group.cell);
                 case Revocation revocation -> out.number(2).text(revocation.tokenId);
             }
         }
 
         static Event read(Decoder in) {
             return switch (in.integer()) {
-                case 0 -> new Group(in.integer(), in.text(), in.integers(), in.integers(), in.integer());
-                case 1 -> new Node(in.integer(), in.integer(), in.text(), in.text(), in.text(), in.flag());
+                case 0 -> new Group(in.integer(), in.text(), in.integers(), in.integers(), in.integer(), in.integer());
+                case 1 -> Node.readFields(in);
                 case 2 -> new Revocation(in.text());
                 default -> throw new Decoder.Malformed("unknown kind of event");
             };
         }
     }
 
-    /// @param seat its place in the order that five-node sets are cut from; a replacement inherits it
-    public record Node(int id, int seat, String api, String peer, String zone, boolean retired) implements Event {}
+    /// @param cell the few nodes that it shares groups with; see [Cells]
+    public record Node(int id, String api, String peer, String zone, String machine, int cell, State state)
+            implements Event {
+        static final int NO_CELL = -1;
+
+        /// Only an active node is given groups.
+        public enum State {
+            ACTIVE,
+            /// Silent for so long that others take its groups. It is active again if it comes back.
+            ABSENT,
+            /// Gives up its groups, and is then retired.
+            DRAINING,
+            /// Gone for good.
+            RETIRED
+        }
+
+        /// A node that has yet to be placed.
+        public Node(int id, String api, String peer, String zone, String machine) {
+            this(id, api, peer, zone, machine, NO_CELL, State.ACTIVE);
+        }
+
+        public boolean isActive() {
+            return state == State.ACTIVE;
+        }
+
+        public boolean retired() {
+            return state == State.RETIRED;
+        }
+
+        boolean sharesMachineWith(Node other) {
+            return machine.equals(other.machine) && zone.equals(other.zone);
+        }
+
+        Node numbered(int number) {
+            return new Node(number, api, peer, zone, machine);
+        }
+
+        Node inCell(int number) {
+            return new Node(id, api, peer, zone, machine, number, state);
+        }
+
+        Node as(State next) {
+            return new Node(id, api, peer, zone, machine, cell, next);
+        }
+
+        public void writeFields(Encoder out) {
+            out.number(id)
+                    .text(api)
+                    .text(peer)
+                    .text(zone)
+                    .text(machine)
+                    .signed(cell)
+                    .number(state.ordinal());
+        }
+
+        public static Node readFields(Decoder in) {
+            return new Node(
+                    in.integer(),
+                    in.text(),
+                    in.text(),
+                    in.text(),
+                    in.text(),
+                    (int) in.signed(),
+                    in.choice(List.of(State.values())));
+        }
+    }
 
     /// @param founders the members that it started with
     /// @param home the member that should lead
-    public record Group(int id, String name, List<Integer> founders, List<Integer> members, int home)
-            implements Event {}
+    /// @param cell where its members should all be
+    public record Group(int id, String name, List<Integer> founders, List<Integer> members, int home, int cell)
+            implements Event {
+        Group swap(int out, int in) {
+            List<Integer> next =
+                    members.stream().map(node -> node == out ? in : node).toList();
+            return new Group(id, name, founders, next, home == out ? in : home, cell);
+        }
+
+        Group homedAt(int node) {
+            return new Group(id, name, founders, members, node, cell);
+        }
+
+        Group boundFor(int number) {
+            return new Group(id, name, founders, members, home, number);
+        }
+    }
 
     /// The token with this ID is refused from now on.
     public record Revocation(String tokenId) implements Event {}

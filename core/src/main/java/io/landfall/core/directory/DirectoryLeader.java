@@ -26,6 +26,7 @@ final class DirectoryLeader implements Leader {
     private final Set<Integer> behind = new TreeSet<>();
 
     private Catalog catalog;
+    private Cells cells;
     private long nextReminderNanos;
 
     DirectoryLeader(Host host, Rounds rounds, Catalog catalog, List<Catalog.Event> events) {
@@ -33,6 +34,7 @@ final class DirectoryLeader implements Leader {
         this.rounds = rounds;
         this.catalog = catalog;
         this.events = events;
+        cells = new Cells(catalog.nodes());
         everyoneIsBehind();
         nextReminderNanos = host.nanoTime();
     }
@@ -67,7 +69,8 @@ final class DirectoryLeader implements Leader {
             if (catalog.collections().size() >= MAX_COLLECTIONS) {
                 return invalid("the cluster already has " + MAX_COLLECTIONS + " collections; use key prefixes instead");
             }
-            decide(List.of(Placer.collection(catalog, name)));
+            decide(List.of(
+                    Placer.collection(catalog, cells, new Shares(catalog.nodes(), catalog.collections()), name)));
         }
         return new ToGateway.Done();
     }
@@ -78,18 +81,19 @@ final class DirectoryLeader implements Leader {
         }
         Catalog.Node dead = catalog.nodes().get(request.dead());
         Optional<Catalog.Node> sameAddress = catalog.nodes().stream()
-                .filter(node -> !node.retired() && node.peer().equals(request.peer()))
+                .filter(node ->
+                        !node.retired() && node.peer().equals(request.fresh().peer()))
                 .findAny();
         if (dead.retired()) {
-            boolean repeated =
-                    sameAddress.filter(node -> node.seat() == dead.seat()).isPresent();
+            boolean repeated = sameAddress.filter(node -> node.id() > dead.id()).isPresent();
             return repeated ? new ToGateway.Done() : invalid("node " + dead.id() + " has already been replaced");
         }
         if (sameAddress.isPresent()) {
             return invalid("that address belongs to node " + sameAddress.get().id()
                     + "; an empty node started there rejoins as that node by itself");
         }
-        decide(Placer.replace(catalog, dead, request));
+        decide(Placer.replace(
+                catalog, dead, request.fresh().numbered(catalog.nodes().size())));
         return new ToGateway.Done();
     }
 
@@ -97,6 +101,9 @@ final class DirectoryLeader implements Leader {
         rounds.decide().list(decided, Catalog.Event::write);
         events.addAll(decided);
         catalog = catalog.with(decided);
+        if (decided.stream().anyMatch(Catalog.Node.class::isInstance)) {
+            cells = new Cells(catalog.nodes());
+        }
         everyoneIsBehind();
         nextReminderNanos = host.nanoTime();
     }

@@ -1,5 +1,6 @@
 package io.landfall.core.message;
 
+import io.landfall.core.directory.Catalog;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 
@@ -39,14 +40,14 @@ public sealed interface ToDirectory extends Message {
         }
     }
 
-    record Replace(int dead, String api, String peer, String zone) implements ToDirectory {
+    record Replace(int dead, Catalog.Node fresh) implements ToDirectory {
         @Override
         public void write(Encoder out) {
-            out.number(dead).text(api).text(peer).text(zone);
+            fresh.writeFields(out.number(dead));
         }
 
         static Replace read(Decoder in) {
-            return new Replace(in.integer(), in.text(), in.text(), in.text());
+            return new Replace(in.integer(), Catalog.Node.readFields(in));
         }
     }
 }

@@ -17,6 +17,7 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
 import io.landfall.server.Limits;
+import io.landfall.server.NodeInfos;
 import io.landfall.server.Refusal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,8 +72,7 @@ public final class Calls {
             return CompletableFuture.failedFuture(
                     Refusal.invalid("name the dead node, and both addresses of an empty one"));
         }
-        return changeDirectory(
-                new ToDirectory.Replace(request.getDead(), node.getApi(), node.getPeer(), node.getZone()));
+        return changeDirectory(new ToDirectory.Replace(request.getDead(), NodeInfos.toNode(node)));
     }
 
     /// Completes once the directory has granted the request, and this node's catalog shows it.

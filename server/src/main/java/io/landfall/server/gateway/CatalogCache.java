@@ -12,6 +12,7 @@ import io.landfall.core.message.ToGateway;
 import io.landfall.replication.Groups;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.Identity;
+import io.landfall.server.NodeInfos;
 import io.landfall.server.Platform;
 import io.landfall.server.member.StoredRows;
 import java.util.List;
@@ -43,9 +44,8 @@ public final class CatalogCache {
     public CatalogCache(Identity identity, Platform platform) {
         this.self = identity.node();
         this.platform = platform;
-        List<Catalog.Node> founders = identity.founders().stream()
-                .map(node -> new Catalog.Node(node.getId(), 0, node.getApi(), node.getPeer(), node.getZone(), false))
-                .toList();
+        List<Catalog.Node> founders =
+                identity.founders().stream().map(NodeInfos::toNode).toList();
         founded = Catalog.founded(founders, identity.ledgerShards());
         catalog = founded.with(platform.store().readNow(ROWS, rows -> EventRows.load(StoredRows.view(rows))));
         catalog.nodes().forEach(node -> platform.network().locate(node.id(), node.peer()));

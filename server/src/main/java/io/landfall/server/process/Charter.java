@@ -37,6 +37,7 @@ record Charter(String cluster, List<NodeInfo> founders, int ledgerShards) {
             require(!numbered || node.getId() == founders.size(), "number the founders from 0, in order");
             require(!node.getRetired(), "a founder cannot be retired");
             require(isZone(node.getZone()), "name a zone with at most 64 letters, digits, '.', '_' or '-'");
+            require(isZone(node.getMachine()), "name a machine with at most 64 letters, digits, '.', '_' or '-'");
             for (String address : List.of(node.getApi(), node.getPeer())) {
                 require(isAddress(address), "give each founder's api and peer as HOST:PORT");
                 require(addresses.add(address), address + " is named twice: give each founder its own addresses");

@@ -35,6 +35,9 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--zone", paramLabel = "Z", description = "Groups are spread over zones.")
     String zone = "";
 
+    @Option(names = "--machine", paramLabel = "M", description = "And over machines (the host of --peer).")
+    String machine = "";
+
     @Option(names = "--cluster-id", paramLabel = "ID", description = "Refuses to be a node of any other cluster.")
     @Nullable
     String clusterId;
@@ -76,15 +79,19 @@ public final class NodeCommand implements Callable<Integer> {
         if (address("--peer", peers).equals(clients)) {
             throw new CannotStart("--api and --peer are both %s: give each its own port", api);
         }
-        if (!Charter.isZone(zone)) {
-            throw new CannotStart("--zone takes at most 64 letters, digits, '.', '_' or '-'");
+        if (!Charter.isZone(zone) || !Charter.isZone(machine)) {
+            throw new CannotStart("--machine or --zone takes at most 64 letters, digits, '.', '_' or '-'");
         }
         if (loops < 1 || loops > MOST_LOOPS) {
             throw new CannotStart("--loops must be from 1 to %d", MOST_LOOPS);
         }
         security.checkExposure(listen != null ? List.of(listen) : List.of(api, peers));
-        NodeInfo self =
-                NodeInfo.newBuilder().setApi(api).setPeer(peers).setZone(zone).build();
+        NodeInfo self = NodeInfo.newBuilder()
+                .setApi(api)
+                .setPeer(peers)
+                .setZone(zone)
+                .setMachine(machine)
+                .build();
         return new NodeProcess.Options(data, self, listen, clusterId, loops, testFaults, settings.toSettings());
     }
 

@@ -16,10 +16,11 @@ public final class RequestChecks {
     private static final Requests REQUESTS = new Requests(NodeSettings.defaults(), () -> 1);
     private static final Catalog CATALOG = Catalog.founded(
                     IntStream.range(0, 5)
-                            .mapToObj(id -> new Catalog.Node(id, 0, "api" + id, "peer" + id, "", false))
+                            .mapToObj(id -> new Catalog.Node(id, "api" + id, "peer" + id, "", ""))
                             .toList(),
                     1)
-            .with(List.of(new Catalog.Group(2, "a", NODES, NODES, 0), new Catalog.Group(3, "b", NODES, NODES, 0)));
+            .with(List.of(
+                    new Catalog.Group(2, "a", NODES, NODES, 0, 0), new Catalog.Group(3, "b", NODES, NODES, 0, 0)));
 
     private RequestChecks() {}
 
