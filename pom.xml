@@ -20,6 +20,7 @@
     <module>guarded-raft</module>
     <module>replication</module>
     <module>storage</module>
+    <module>security</module>
     <module>server</module>
     <module>local</module>
     <module>bench</module>

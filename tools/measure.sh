@@ -5,6 +5,7 @@
 #
 # NODE_FLAGS go to every node. BASE_PORT picks the ports, and TMPDIR the disk. KILL_AT=S kills the node that leads the hottest collection S seconds
 # into the load, and starts it again DOWN_FOR seconds later (default 20).
+# SECURE=1 turns on TLS everywhere, and tokens.
 set -euo pipefail
 landfall=$(dirname "$0")/../landfall
 port=${BASE_PORT:-7400}
@@ -13,7 +14,15 @@ nodes=$(seq -s, -f '127.0.0.1:%g' "$port" $((port + 4)))
 
 pids() { python3 -c 'import json, sys; print(*(n["pid"] for n in json.load(sys.stdin)["nodes"]))' <"$dir/cluster.json"; }
 
-status() { curl -s "http://127.0.0.1:$port/v1/status$1" | python3 -c "import json, sys; s = json.load(sys.stdin); print($2)"; }
+get() {
+  if [[ -z ${SECURE:-} ]]; then
+    curl -s "http://127.0.0.1:$port$1"
+  else
+    curl -s --cacert "$LANDFALL_CA" -H @<(echo "Authorization: Bearer $(<"$LANDFALL_TOKEN_FILE")") "https://127.0.0.1:$port$1"
+  fi
+}
+
+status() { get "/v1/status$1" | python3 -c "import json, sys; s = json.load(sys.stdin); print($2)"; }
 
 clean_up() {
   "$landfall" cluster down --dir "$dir" >/dev/null
@@ -32,8 +41,10 @@ kill_hottest_leader() {
   "$landfall" cluster start "$victim" --dir "$dir" >&2
 }
 
+unset LANDFALL_CA LANDFALL_TOKEN LANDFALL_TOKEN_FILE
+if [[ -n ${SECURE:-} ]]; then export LANDFALL_CA=$dir/authority/ca.crt LANDFALL_TOKEN_FILE=$dir/authority/admin.token; fi
 trap clean_up EXIT
-"$landfall" cluster up --dir "$dir" --base-port "$port" ${NODE_FLAGS:+-- $NODE_FLAGS} >/dev/null
+"$landfall" cluster up --dir "$dir" --base-port "$port" ${SECURE:+--secure} ${NODE_FLAGS:+-- $NODE_FLAGS} >/dev/null
 cluster=$(status '' 's["cluster"]')
 if [[ -n ${KILL_AT:-} ]]; then kill_hottest_leader & fi
 "$landfall" bench --cluster "$nodes" "$@"

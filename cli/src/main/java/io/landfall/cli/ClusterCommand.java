@@ -6,9 +6,11 @@ import io.landfall.local.Health;
 import io.landfall.local.LocalCluster;
 import io.landfall.local.Poll;
 import io.landfall.local.Settings;
+import io.landfall.security.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +58,9 @@ final class ClusterCommand {
         @Option(names = "--test-faults", description = "Lets anyone inject faults. For tests only.")
         boolean testFaults;
 
+        @Option(names = "--secure", description = "Turns on TLS and tokens for good, with its keys in D/authority.")
+        boolean secure;
+
         @Parameters(paramLabel = "OPTION", description = "After --: options for each `landfall node` of a new cluster.")
         List<String> nodeOptions = new ArrayList<>();
 
@@ -78,14 +83,25 @@ final class ClusterCommand {
     }
 
     @Command(description = "Starts a cluster, or restarts the one in D. Returns when it serves.")
-    void up(@Mixin Folder folder, @Mixin Shape shape) throws IOException {
+    void up(@Mixin Folder folder, @Mixin Shape shape) throws IOException, GeneralSecurityException {
         try (LocalCluster cluster = LocalCluster.exists(folder.dir)
                 ? reopen(folder.dir, shape)
                 : LocalCluster.create(folder.dir, shape.forNewCluster())) {
+            if (shape.secure && !cluster.isSecured()) {
+                secure(cluster);
+            }
             cluster.up();
             folder.report("Serving at " + String.join(",", cluster.addresses())
                     + "\nStop it with: ./landfall cluster down --dir " + folder.dir);
         }
+    }
+
+    private static void secure(LocalCluster cluster) throws IOException, GeneralSecurityException {
+        if (cluster.members().stream().anyMatch(cluster::isRunning)) {
+            throw new ClusterException("the cluster is running without security; stop it first, with: cluster down");
+        }
+        var _ = Authority.openOrCreate(LocalCluster.authorityIn(cluster.dir()), CertsCommand.DEFAULT_LIFE)
+                .certify(List.of("127.0.0.1"), CertsCommand.DEFAULT_LIFE);
     }
 
     private static LocalCluster reopen(Path dir, Shape shape) {

@@ -29,6 +29,8 @@ import picocli.CommandLine.ScopeType;
             HostCommand.class,
             NodeCommand.class,
             InitCommand.class,
+            CertsCommand.class,
+            TokenCommand.class,
             StatusCommand.class,
             BenchCommand.class,
             ReplaceCommand.class,
@@ -49,10 +51,20 @@ public final class Main {
 
     public static void main(String[] args) throws IOException {
         openEveryJar();
-        System.exit(new CommandLine(new Main())
+        System.exit(CredentialOptions.addTo(new CommandLine(new Main()))
+                .setExecutionStrategy(Main::run)
                 .setParameterExceptionHandler((e, _) -> misused(e))
                 .setExecutionExceptionHandler((e, _, _) -> failed(e))
                 .execute(args));
+    }
+
+    private static int run(CommandLine.ParseResult parsed) {
+        try {
+            CredentialOptions.apply(parsed);
+        } catch (RuntimeException e) {
+            return failed(e);
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     /// The JVM opens a jar when it first needs it. Were a build to replace them before that, it would mix versions.

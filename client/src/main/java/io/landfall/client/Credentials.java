@@ -90,8 +90,8 @@ public final class Credentials {
         }
         for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
             if (cause instanceof CertificateException) {
-                return Optional.of("its certificate is not trusted (" + cause.getMessage()
-                        + "): give this cluster's ca.crt, and a host that the certificate names");
+                return Optional.of(
+                        "its certificate is not trusted, has expired, or names another host: check that this is the cluster's ca.crt");
             }
             if (cause instanceof NotSslRecordException) {
                 return Optional.of("it does not use TLS: leave out the CA and the token, or secure the cluster");

@@ -258,10 +258,14 @@ public final class LocalCluster implements AutoCloseable {
         return dir.resolve("authority");
     }
 
+    public boolean isSecured() {
+        return Files.exists(authorityIn(dir));
+    }
+
     /// Those of its administrator.
     public Credentials credentials() {
         Path authority = authorityIn(dir);
-        return Files.exists(authority)
+        return isSecured()
                 ? Credentials.fromFiles(authority.resolve("ca.crt"), authority.resolve("admin.token"))
                 : Credentials.none();
     }

@@ -41,6 +41,10 @@ final class NodeProcesses {
         if (settings.testFaults()) {
             options.add("--test-faults");
         }
+        Path keys = LocalCluster.authorityIn(dir).resolve("nodes/127.0.0.1");
+        if (Files.exists(LocalCluster.authorityIn(dir))) {
+            options.addAll(List.of("--security", keys.toString()));
+        }
         options.addAll(settings.nodeOptions());
         return launch(
                 node,

@@ -30,14 +30,26 @@ class ArchitectureTest {
             entry("raft", List.of()),
             entry("storage", List.of()),
             entry("replication", List.of("raft")),
-            entry("server", List.of("api", "core", "replication", "storage")),
+            entry("security", List.of()),
+            entry("server", List.of("api", "core", "replication", "security", "storage")),
             entry("client", List.of("api")),
             entry("local", List.of("api", "client")),
             entry("bench", List.of("api", "client")),
             entry("checker", List.of("api")),
             entry("torture", List.of("api", "checker", "client", "local")),
             entry("simulator", List.of("api", "checker", "core", "replication", "server", "storage")),
-            entry("cli", List.of("api", "bench", "checker", "client", "local", "server", "simulator", "torture")));
+            entry(
+                    "cli",
+                    List.of(
+                            "api",
+                            "bench",
+                            "checker",
+                            "client",
+                            "local",
+                            "security",
+                            "server",
+                            "simulator",
+                            "torture")));
 
     private static final JavaClasses LANDFALL = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())

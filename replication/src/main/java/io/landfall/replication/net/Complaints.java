@@ -1,7 +1,9 @@
 package io.landfall.replication.net;
 
+import io.netty.handler.ssl.NotSslRecordException;
 import java.util.HashSet;
 import java.util.Set;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +15,14 @@ final class Complaints {
 
     private final Set<String> logged = new HashSet<>();
     private long periodStartNanos = System.nanoTime();
+
+    /// Netty's own message would quote the bytes that came, which may be a misdirected client's token.
+    static String explain(SSLException failure) {
+        return failure instanceof NotSslRecordException
+                ? "it does not use TLS. Give every node --security, or none"
+                : "TLS failed (" + failure.getMessage()
+                        + "). Every node needs its own folder from one `landfall certs`";
+    }
 
     synchronized void log(String problem) {
         if (System.nanoTime() - periodStartNanos > PERIOD_NANOS) {

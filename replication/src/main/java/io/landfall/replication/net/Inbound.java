@@ -8,14 +8,20 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /// The receiving end of a connection. Anything malformed closes it, and harms nothing else.
 final class Inbound extends ByteToMessageDecoder {
     private static final long SIGN_OF_LIFE_NANOS = 500_000_000;
+    private static final long HELLO_SECONDS = 10;
 
     /// What a connection needs of its node.
     interface Host {
@@ -38,6 +44,7 @@ final class Inbound extends ByteToMessageDecoder {
     private final Dispatcher dispatcher;
     private State state = State.AWAITING_HELLO;
     private @Nullable Loop loop;
+    private @Nullable Future<?> eviction;
     private int sender;
     private long repliedNanos;
     private int framesSinceReply;
@@ -45,6 +52,24 @@ final class Inbound extends ByteToMessageDecoder {
     Inbound(Host host, Dispatcher dispatcher) {
         this.host = host;
         this.dispatcher = dispatcher;
+    }
+
+    /// A stranger that says nothing, or says it slowly, must not keep a socket.
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        Channel connection = context.channel();
+        eviction = context.executor().schedule(() -> connection.close(), HELLO_SECONDS, TimeUnit.SECONDS);
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        cancelEviction();
+    }
+
+    private void cancelEviction() {
+        if (eviction != null) {
+            eviction.cancel(false);
+        }
     }
 
     @Override
@@ -74,6 +99,7 @@ final class Inbound extends ByteToMessageDecoder {
             refuse(context, verdict);
             return;
         }
+        cancelEviction();
         state = State.MOVING;
         sender = hello.from();
         host.move(context.channel(), hello.loop(), home -> {
@@ -119,8 +145,10 @@ final class Inbound extends ByteToMessageDecoder {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (state != State.CLOSED && !(cause instanceof IOException)) {
+            String why = cause.getCause() instanceof SSLException tls ? Complaints.explain(tls) : cause.toString();
+            SocketAddress from = context.channel().remoteAddress();
             host.complain("Closed a connection to the peer port from "
-                    + context.channel().remoteAddress() + ": " + cause);
+                    + (from instanceof InetSocketAddress inet ? inet.getHostString() : from) + ": " + why);
         }
         state = State.CLOSED;
         var _ = context.close();

@@ -15,6 +15,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /// One loop's connection to one peer. It opens when there is something to send. Used only on that loop.
@@ -138,6 +139,7 @@ final class Link implements Outbox.Route {
             socket = attempt.channel();
             attempt.addListener(_ -> {
                 if (attempt.isSuccess()) {
+                    network.secure(attempt.channel(), address);
                     greet(attempt.channel());
                 } else if (attempt.cause() instanceof ConnectException failure
                         && !(failure instanceof ConnectTimeoutException)) {
@@ -213,6 +215,10 @@ final class Link implements Outbox.Route {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (cause.getCause() instanceof SSLException tls) {
+                network.complain(
+                        "Cannot use " + network.addressOf(peer) + " as node " + peer + ": " + Complaints.explain(tls));
+            }
             peerHasGone();
         }
 

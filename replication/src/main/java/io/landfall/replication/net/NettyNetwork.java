@@ -38,6 +38,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private record Self(String cluster, int node, byte[] introduction) {}
 
     private final NettyLoops loops;
+    private final @Nullable PeerTls tls;
     private final Invitations invitations;
     private final Dispatcher dispatcher;
     private final LinkFaults faults = new LinkFaults();
@@ -56,14 +57,17 @@ public final class NettyNetwork implements Network, AutoCloseable {
     ///
     /// @throws IOException if the address is taken or is not this machine's
     public static NettyNetwork bind(NettyLoops loops, String address, Invitations invitations) throws IOException {
-        return bind(loops, address, address, invitations);
+        return bind(loops, address, address, null, invitations);
     }
 
     /// Listens at `listenAt`, and tells peers the host of `address`.
-    public static NettyNetwork bind(NettyLoops loops, String address, String listenAt, Invitations invitations)
+    ///
+    /// @param tls null to speak in the clear, to anyone
+    public static NettyNetwork bind(
+            NettyLoops loops, String address, String listenAt, @Nullable PeerTls tls, Invitations invitations)
             throws IOException {
         try {
-            return new NettyNetwork(loops, address, listenAt, invitations);
+            return new NettyNetwork(loops, address, listenAt, tls, invitations);
         } catch (IOException | RuntimeException e) {
             throw new IOException(
                     "Cannot listen for peers at " + listenAt + " (" + e.getMessage()
@@ -72,9 +76,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
         }
     }
 
-    private NettyNetwork(NettyLoops loops, String address, String listenAt, Invitations invitations)
+    private NettyNetwork(
+            NettyLoops loops, String address, String listenAt, @Nullable PeerTls tls, Invitations invitations)
             throws IOException {
         this.loops = loops;
+        this.tls = tls;
         this.invitations = invitations;
         this.dispatcher = new Dispatcher(loops.loops());
         for (int i = 0; i < loops.count(); i++) {
@@ -85,7 +91,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         this.address = Addresses.host(address) + ":" + port;
     }
 
-    private static ChannelFuture listen(NettyLoops loops, InetSocketAddress at, Inbound.Host host, Dispatcher to)
+    private ChannelFuture listen(NettyLoops loops, InetSocketAddress at, Inbound.Host host, Dispatcher to)
             throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loops.get(0).eventLoop())
@@ -96,6 +102,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls.accept(channel.alloc()));
+                        }
                         channel.pipeline().addLast(new Inbound(host, to));
                     }
                 })
@@ -175,6 +184,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
     @Nullable
     String addressOf(int node) {
         return addresses.get(node);
+    }
+
+    /// Call on a new connection to a peer, before anything is written to it.
+    void secure(io.netty.channel.Channel connection, InetSocketAddress peer) {
+        if (tls != null) {
+            connection.pipeline().addFirst(tls.connect(connection.alloc(), peer));
+        }
     }
 
     Hello helloFor(int peer, int loop, boolean introduce) {

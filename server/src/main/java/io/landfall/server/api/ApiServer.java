@@ -2,17 +2,22 @@ package io.landfall.server.api;
 
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.util.EventLoopGroups;
+import com.linecorp.armeria.server.Route;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceConfig;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.landfall.api.LandfallGrpc;
 import io.landfall.api.NodeStatus;
+import io.landfall.security.NodeKeys;
+import io.landfall.server.access.Access;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
@@ -30,26 +35,28 @@ public final class ApiServer implements AutoCloseable {
     }
 
     /// @throws IOException if the address cannot be bound
-    public static ApiServer start(InetSocketAddress address, int threads, Host host) throws IOException {
+    public static ApiServer start(InetSocketAddress address, Exposure exposure, int threads, Host host)
+            throws IOException {
         EventLoopGroup workers = EventLoopGroups.newEventLoopGroup(threads, "api", true);
         ServerBuilder builder = Server.builder()
-                .http(address)
                 .workerGroup(workers, false)
                 .meterRegistry(new CompositeMeterRegistry())
                 .disableServerHeader()
                 // Reading past the limit lets the error reach a client that is still sending.
                 .maxRequestLength(MOST_SESSION_MESSAGE_BYTES + MOST_REQUEST_BYTES)
-                .requestTimeout(Duration.ofMinutes(1))
                 .idleTimeout(Duration.ofMinutes(5))
                 .pingInterval(Duration.ofSeconds(30))
                 .http2InitialConnectionWindowSize(MOST_REQUEST_BYTES)
                 .http2InitialStreamWindowSize(MOST_REQUEST_BYTES);
-        Methods methods = new Methods(host);
+        NodeKeys keys = exposure.keys();
+        Access access = new Access(keys == null ? null : keys.tokens(), host::isRevoked);
+        Methods methods = new Methods(host, access);
         HealthStatusManager health = new HealthStatusManager();
         setHealth(health, false);
-        new GrpcApi(host, methods).addTo(builder, health.getHealthService());
+        new GrpcApi(host, methods, access).addTo(builder, health.getHealthService());
         new HttpApi(methods).addTo(builder);
         new Monitoring(host).addTo(builder);
+        new Guard(exposure, access).addTo(builder, address);
         Server server = builder.build();
         try {
             server.start().join();
@@ -69,6 +76,11 @@ public final class ApiServer implements AutoCloseable {
         ServingStatus status = serving ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
         health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
         health.setStatus(LandfallGrpc.SERVICE_NAME, status);
+    }
+
+    /// The pattern of every route, gRPC's too.
+    List<Route> routes() {
+        return server.serviceConfigs().stream().map(ServiceConfig::route).toList();
     }
 
     /// Does not wait.

@@ -25,15 +25,20 @@ import io.landfall.api.Answers;
 import io.landfall.api.Calls;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
+import io.landfall.server.Front;
 import io.landfall.server.Refusal;
+import io.landfall.server.access.Access;
+import io.landfall.server.access.Caller;
 import org.jspecify.annotations.Nullable;
 
 /// The two services over gRPC, with health and reflection.
 final class GrpcApi {
     private final Host host;
     private final Methods methods;
+    private final Access access;
 
-    GrpcApi(Host host, Methods methods) {
+    GrpcApi(Host host, Methods methods, Access access) {
+        this.access = access;
         this.host = host;
         this.methods = methods;
     }
@@ -110,8 +115,16 @@ final class GrpcApi {
 
     private ServerCall.Listener<Calls> startSession(ServerCall<Calls, Answers> stream) {
         try {
+            ServiceRequestContext context = ServiceRequestContext.current();
+            Caller caller = access.identify(context.request().headers());
+            Front front = host.front();
             return new Session(
-                    stream, host.front()::call, ServiceRequestContext.current().eventLoop());
+                    stream,
+                    (calls, answers) -> {
+                        caller.requireCurrent();
+                        caller.call(front, calls, answers);
+                    },
+                    context.eventLoop());
         } catch (Refusal refusal) {
             stream.close(Failures.toStatus(refusal.toFailure()).getStatus(), new Metadata());
             return new ServerCall.Listener<>() {};

@@ -16,5 +16,7 @@ public interface Host {
 
     CompletableFuture<Void> form(FormRequest request);
 
+    boolean isRevoked(String tokenId);
+
     void setFaults(Faults faults);
 }

@@ -2,6 +2,7 @@ package io.landfall.server.api;
 
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.RequestHeaders;
+import io.grpc.MethodDescriptor;
 import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
@@ -9,6 +10,7 @@ import io.landfall.api.ChangesRequest;
 import io.landfall.api.CreateCollectionRequest;
 import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
+import io.landfall.api.LandfallGrpc;
 import io.landfall.api.ListCollectionsRequest;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.api.OverviewRequest;
@@ -21,7 +23,10 @@ import io.landfall.api.RevokeRequest;
 import io.landfall.api.ScanRequest;
 import io.landfall.api.StatusRequest;
 import io.landfall.api.Transaction;
+import io.landfall.security.Grant;
 import io.landfall.server.Refusal;
+import io.landfall.server.access.Access;
+import io.landfall.server.access.Caller;
 import io.landfall.server.watch.Overviews;
 import java.util.List;
 import java.util.Set;
@@ -29,16 +34,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /// What each unary method of the two services does, whether it came by gRPC or as JSON.
 final class Methods {
     private static final int DEFAULT_DEADLINE_MILLIS = 15_000;
     private static final int MOST_MARGIN_MILLIS = 250;
     private static final Pattern TIMEOUT = Pattern.compile("([0-9]{1,8})([numSMH])");
+    /// These become a [Call], and are checked as one.
+    private static final Set<String> APPLICATION_METHODS = LandfallGrpc.getServiceDescriptor().getMethods().stream()
+            .map(MethodDescriptor::getBareMethodName)
+            .collect(Collectors.toUnmodifiableSet());
 
     private final Host host;
+    private final Access access;
 
-    Methods(Host host) {
+    Methods(Host host, Access access) {
+        this.access = access;
         this.host = host;
     }
 
@@ -53,6 +65,10 @@ final class Methods {
     }
 
     private CompletableFuture<? extends Message> dispatch(String method, Message request, RequestHeaders headers) {
+        Caller caller = access.identify(headers);
+        if (!APPLICATION_METHODS.contains(method)) {
+            caller.requireAllowed(request);
+        }
         return switch (request) {
             case StatusRequest status ->
                 host.status(status.getGroups())
@@ -60,7 +76,9 @@ final class Methods {
                                 ? found.toBuilder().clearNodes().build()
                                 : found);
             case OverviewRequest look ->
-                host.front().overview().thenApplyAsync(all -> Overviews.narrow(all, look, _ -> true));
+                host.front()
+                        .overview()
+                        .thenApplyAsync(all -> Overviews.narrow(all, look, name -> caller.may(Grant.Level.READ, name)));
             case FormRequest form -> host.form(form).thenCompose(_ -> host.status(false));
             case ReplaceRequest replace -> host.front().replace(replace).thenCompose(_ -> host.status(false));
             case ProceedWithoutRequest proceed -> {
@@ -72,7 +90,7 @@ final class Methods {
                 host.setFaults(faults);
                 yield host.status(false);
             }
-            default -> call(toCall(method, request).setDeadlineMillis(deadlineMillis(headers)));
+            default -> call(caller, toCall(method, request).setDeadlineMillis(deadlineMillis(headers)));
         };
     }
 
@@ -100,9 +118,9 @@ final class Methods {
         };
     }
 
-    private CompletableFuture<Message> call(Call.Builder call) {
+    private CompletableFuture<Message> call(Caller caller, Call.Builder call) {
         CompletableFuture<Answer> answer = new CompletableFuture<>();
-        host.front().call(List.of(call.build()), answer::complete);
+        caller.call(host.front(), List.of(call.build()), answer::complete);
         return answer.thenApply(done -> (Message) done.getField(
                 Answer.getDescriptor().findFieldByNumber(done.getResponseCase().getNumber())));
     }

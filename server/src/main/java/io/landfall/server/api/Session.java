@@ -7,6 +7,7 @@ import io.landfall.api.Answer;
 import io.landfall.api.Answers;
 import io.landfall.api.Call;
 import io.landfall.api.Calls;
+import io.landfall.server.Refusal;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -60,7 +61,11 @@ final class Session extends ServerCall.Listener<Calls> {
         if (count > 0 && !ended) {
             int chargedBytes = BYTES_CHARGED_PER_CALL + calls.getSerializedSize() / count;
             unansweredBytes += (long) chargedBytes * count;
-            front.accept(calls.getCallsList(), answer -> arrive(new Arrival(answer, chargedBytes)));
+            try {
+                front.accept(calls.getCallsList(), answer -> arrive(new Arrival(answer, chargedBytes)));
+            } catch (Refusal tokenHasEnded) {
+                end(Failures.toStatus(tokenHasEnded.toFailure()).getStatus());
+            }
         }
         wake();
     }

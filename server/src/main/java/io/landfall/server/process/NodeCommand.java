@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.landfall.api.NodeInfo;
 import io.landfall.replication.loop.Halt;
+import io.landfall.server.api.Exposure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,8 +57,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        NodeProcess.Options options = options();
         configureLibraries();
+        NodeProcess.Options options = options();
         Thread.setDefaultUncaughtExceptionHandler((thread, thrown) -> {
             throw Halt.because("its thread " + thread.getName() + " failed. This is a bug; restart the node", thrown);
         });
@@ -85,14 +86,15 @@ public final class NodeCommand implements Callable<Integer> {
         if (loops < 1 || loops > MOST_LOOPS) {
             throw new CannotStart("--loops must be from 1 to %d", MOST_LOOPS);
         }
-        security.checkExposure(listen != null ? List.of(listen) : List.of(api, peers));
+        Exposure exposure = security.exposure(List.of(api, peers), listen);
         NodeInfo self = NodeInfo.newBuilder()
                 .setApi(api)
                 .setPeer(peers)
                 .setZone(zone)
                 .setMachine(machine)
                 .build();
-        return new NodeProcess.Options(data, self, listen, clusterId, loops, testFaults, settings.toSettings());
+        return new NodeProcess.Options(
+                data, self, listen, exposure, clusterId, loops, testFaults, settings.toSettings());
     }
 
     private static HostAndPort address(String option, String text) {
@@ -110,7 +112,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     /// Read when the libraries load. An operator's own `-D` wins.
-    private static void configureLibraries() {
+    private void configureLibraries() {
         var properties = System.getProperties();
         properties.putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
         properties.putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
@@ -118,7 +120,9 @@ public final class NodeCommand implements Callable<Integer> {
         properties.putIfAbsent("org.slf4j.simpleLogger.showThreadName", "false");
         properties.putIfAbsent("org.slf4j.simpleLogger.log.com.linecorp.armeria", "error");
         properties.putIfAbsent("com.linecorp.armeria.numCommonWorkers", "1");
-        // Skips unpacking a native TLS library.
-        properties.putIfAbsent("com.linecorp.armeria.tlsEngineType", "JDK");
+        if (security.folder == null) {
+            // Skips unpacking a native TLS library.
+            properties.putIfAbsent("com.linecorp.armeria.tlsEngineType", "JDK");
+        }
     }
 }

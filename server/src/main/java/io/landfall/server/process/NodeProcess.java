@@ -12,6 +12,8 @@ import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.NettyLoops;
 import io.landfall.replication.net.LinkFaults;
 import io.landfall.replication.net.NettyNetwork;
+import io.landfall.replication.net.PeerTls;
+import io.landfall.security.NodeKeys;
 import io.landfall.server.Front;
 import io.landfall.server.Identity;
 import io.landfall.server.Node;
@@ -19,6 +21,7 @@ import io.landfall.server.NodeSettings;
 import io.landfall.server.Platform;
 import io.landfall.server.Refusal;
 import io.landfall.server.api.ApiServer;
+import io.landfall.server.api.Exposure;
 import io.landfall.server.api.Host;
 import io.landfall.storage.RocksStore;
 import io.landfall.storage.Store;
@@ -51,6 +54,7 @@ final class NodeProcess implements Host {
             Path data,
             NodeInfo self,
             @Nullable String listenHost,
+            Exposure exposure,
             @Nullable String expectedCluster,
             int loops,
             boolean testFaults,
@@ -73,7 +77,9 @@ final class NodeProcess implements Host {
         this.membership = membership;
         this.loops = new NettyLoops(options.loops());
         String peer = options.self().getPeer();
-        this.network = NettyNetwork.bind(loops, peer, bindAddress(peer).toString(), this::invited);
+        NodeKeys keys = options.exposure().keys();
+        PeerTls tls = keys == null ? null : new PeerTls(keys.key(), keys.chain(), keys.trustInNodes());
+        this.network = NettyNetwork.bind(loops, peer, bindAddress(peer).toString(), tls, this::invited);
     }
 
     /// Returns once both ports are open.
@@ -111,7 +117,7 @@ final class NodeProcess implements Host {
             throw new CannotStart("the host %s is unknown: check --api and --listen", at.getHost());
         }
         try {
-            var _ = ApiServer.start(address, options.loops() / 2 + 1, this);
+            var _ = ApiServer.start(address, options.exposure(), options.loops() / 2 + 1, this);
         } catch (IOException e) {
             throw new CannotStart(
                     "cannot listen for clients at %s (%s): stop what is using it, or choose another --api address",
@@ -238,6 +244,12 @@ final class NodeProcess implements Host {
                 membership.identity().isDone()
                         ? "this node is starting: send the same call again, or ask another node"
                         : "this node belongs to no cluster yet: ask another node, or form one with `landfall init`");
+    }
+
+    /// An empty node has heard of none. One that is starting cannot tell yet, and refuses to guess.
+    @Override
+    public boolean isRevoked(String tokenId) {
+        return membership.identity().isDone() && front().isRevoked(tokenId);
     }
 
     /// A node that is starting answers once it has. It must not look empty, or someone might form a cluster of it.

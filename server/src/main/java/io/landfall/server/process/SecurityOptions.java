@@ -1,35 +1,95 @@
 package io.landfall.server.process;
 
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
+import io.landfall.security.NodeKeys;
+import io.landfall.server.api.Exposure;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /// Who may reach a node. Without security, only its own machine.
 final class SecurityOptions {
+    private static final Duration RENEWAL_WARNING = Duration.ofDays(30);
+
+    @Option(
+            names = "--security",
+            paramLabel = "FOLDER",
+            description = "Its folder from `landfall certs`. Peers then need certificates, and clients tokens.")
+    @Nullable
+    Path folder;
+
     @Option(names = "--insecure", description = "Listens beyond loopback with no TLS and no tokens.")
     boolean insecure;
 
-    /// @param bound the hosts that the node will listen on, with or without ports
-    void checkExposure(List<String> bound) {
-        for (String address : bound) {
-            String host = HostAndPort.fromString(address).getHost();
-            if (!insecure && isBeyondLoopback(host)) {
+    @Option(names = "--allow-host", paramLabel = "NAME", description = "Without TLS: another host name to answer to.")
+    List<String> allowedHosts = new ArrayList<>();
+
+    /// @param advertised the addresses that others are told
+    /// @param listen the host that it binds instead of theirs
+    Exposure exposure(List<String> advertised, @Nullable String listen) {
+        List<String> hosts = advertised.stream().map(SecurityOptions::host).toList();
+        if (folder != null && insecure) {
+            throw new CannotStart("give --security or --insecure, not both");
+        }
+        if (folder == null && !insecure) {
+            (listen == null ? hosts : List.of(host(listen))).forEach(SecurityOptions::requireLoopback);
+        }
+        return Exposure.of(
+                folder == null ? null : load(folder, hosts),
+                Stream.concat(hosts.stream(), allowedHosts.stream()).toList());
+    }
+
+    private static String host(String address) {
+        return HostAndPort.fromString(address).getHost();
+    }
+
+    private static void requireLoopback(String host) {
+        try {
+            if (!Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress)) {
                 throw new CannotStart(
                         "%s is not a loopback address, and anyone who reached it could read and change everything:"
-                                + " add --insecure if the network is yours alone",
+                                + " give --security (see `landfall certs`), or --insecure if the network is yours alone",
                         host);
             }
+        } catch (UnknownHostException e) {
+            throw new CannotStart("the host %s is unknown: check --api, --peer and --listen", host);
         }
     }
 
-    private static boolean isBeyondLoopback(String host) {
+    private static NodeKeys load(Path folder, List<String> hosts) {
         try {
-            return !Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
-        } catch (UnknownHostException e) {
-            throw new CannotStart("the host %s is unknown: check --api, --peer and --listen", host);
+            NodeKeys keys = new NodeKeys(folder);
+            for (String host : hosts) {
+                if (!keys.names(host)) {
+                    throw new GeneralSecurityException("node.crt does not name " + host);
+                }
+            }
+            if (keys.expires().isBefore(Instant.now().plus(RENEWAL_WARNING))) {
+                LoggerFactory.getLogger(SecurityOptions.class)
+                        .warn("This node's certificate expires at {}. Renew it with `landfall certs`.", keys.expires());
+            }
+            return keys;
+        } catch (FileSystemException e) {
+            throw new CannotStart(
+                    "cannot read %s: give --security one node's folder from `landfall certs`",
+                    String.valueOf(e.getFile()));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new CannotStart(
+                    "cannot use the keys in %s (%s): make this node's folder again with `landfall certs`",
+                    folder, String.valueOf(Throwables.getRootCause(e).getMessage()));
         }
     }
 }

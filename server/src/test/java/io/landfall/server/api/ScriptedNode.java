@@ -1,5 +1,6 @@
 package io.landfall.server.api;
 
+import com.linecorp.armeria.server.Route;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ClusterOverview;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /// The real API in front of a node that records its calls and answers as a test tells it to.
 final class ScriptedNode implements Host, Front, AutoCloseable {
@@ -34,25 +38,42 @@ final class ScriptedNode implements Host, Front, AutoCloseable {
             .setGroupsLed(7)
             .putCounters("parts revoked", 3)
             .build();
+    volatile ClusterOverview overview = ClusterOverview.getDefaultInstance();
+    /// Takes the place of [#answer].
+    volatile @Nullable Function<Call, Answer> script;
+
     private final Set<String> revoked = ConcurrentHashMap.newKeySet();
     private final ApiServer server;
     private int port;
 
     ScriptedNode() throws IOException {
-        server = listenOnAFreePort();
+        this(Exposure.of(null, List.of("node.example")));
     }
 
-    private ApiServer listenOnAFreePort() throws IOException {
+    ScriptedNode(Exposure exposure) throws IOException {
+        server = listenOnAFreePort(exposure);
+    }
+
+    private ApiServer listenOnAFreePort(Exposure exposure) throws IOException {
         for (int attempt = 0; ; attempt++) {
             port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
             try {
-                return ApiServer.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 1, this);
+                return ApiServer.start(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), port), exposure, 1, this);
             } catch (IOException e) {
                 if (attempt == 20) {
                     throw e;
                 }
             }
         }
+    }
+
+    int port() {
+        return port;
+    }
+
+    List<Route> routes() {
+        return server.routes();
     }
 
     String url() {
@@ -62,9 +83,10 @@ final class ScriptedNode implements Host, Front, AutoCloseable {
     @Override
     public void call(List<Call> batch, Consumer<Answer> answers) {
         calls.addAll(batch);
-        Answer scripted = answer;
-        Thread.startVirtualThread(() -> batch.forEach(call ->
-                answers.accept(scripted.toBuilder().setTag(call.getTag()).build())));
+        Answer fixed = answer;
+        Function<Call, Answer> scripted = Objects.requireNonNullElse(script, _ -> fixed);
+        Thread.startVirtualThread(() -> batch.forEach(call -> answers.accept(
+                scripted.apply(call).toBuilder().setTag(call.getTag()).build())));
     }
 
     @Override
@@ -84,7 +106,7 @@ final class ScriptedNode implements Host, Front, AutoCloseable {
 
     @Override
     public CompletableFuture<ClusterOverview> overview() {
-        return CompletableFuture.completedFuture(ClusterOverview.getDefaultInstance());
+        return CompletableFuture.completedFuture(overview);
     }
 
     @Override

@@ -1,0 +1,53 @@
+package io.landfall.cli;
+
+import io.landfall.security.Authority;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "certs",
+        description = {
+            "Makes the certificates of a secured cluster, and its first token.",
+            "Run it again with the same authority to add nodes or to renew theirs."
+        })
+final class CertsCommand implements Callable<Integer> {
+    static final Duration DEFAULT_LIFE = Duration.ofDays(730);
+
+    @Option(names = "--authority", required = true, paramLabel = "A", description = "The folder of the signing keys.")
+    Path folder = Path.of("");
+
+    @Option(names = "--days", paramLabel = "N", description = "How long they last (default: ${DEFAULT-VALUE}).")
+    long days = DEFAULT_LIFE.toDays();
+
+    @Parameters(arity = "1..*", paramLabel = "HOST[,HOST]", description = "For each node, its names or IP addresses.")
+    List<String> nodes = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, GeneralSecurityException {
+        if (days < 1 || days > 7300) {
+            throw new IllegalArgumentException("--days must be from 1 to 7300");
+        }
+        Authority authority = Authority.openOrCreate(folder, Duration.ofDays(days));
+        for (String node : nodes) {
+            System.out.println(authority.certify(List.of(node.split(",")), Duration.ofDays(days)));
+        }
+        System.err.printf(
+                """
+                Copy each of these folders to its machine, and start the node with --security FOLDER.
+                Keep the rest of %s off the nodes. To call the cluster as its administrator:
+                  export LANDFALL_CA=%s LANDFALL_TOKEN_FILE=%s
+                """,
+                folder,
+                authority.caCertificate().toAbsolutePath(),
+                authority.adminToken().toAbsolutePath());
+        return 0;
+    }
+}

@@ -1,0 +1,56 @@
+package io.landfall.cli;
+
+import io.landfall.client.Credentials;
+import io.landfall.local.LocalCluster;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParseResult;
+
+/// `--ca` and `--token-file`, for every command that takes `--cluster`. No option takes the token itself, because
+/// other users can read a process's arguments.
+final class CredentialOptions {
+    private CredentialOptions() {}
+
+    static CommandLine addTo(CommandLine command) {
+        CommandSpec spec = command.getCommandSpec();
+        if (spec.findOption("--cluster") != null && spec.findOption("--ca") == null) {
+            spec.addOption(file("--ca", "A secured cluster's ca.crt (or LANDFALL_CA)."));
+            spec.addOption(file("--token-file", "Holds your token (or LANDFALL_TOKEN_FILE, or LANDFALL_TOKEN)."));
+        }
+        command.getSubcommands().values().forEach(CredentialOptions::addTo);
+        return command;
+    }
+
+    private static OptionSpec file(String name, String description) {
+        return OptionSpec.builder(name)
+                .type(Path.class)
+                .paramLabel("FILE")
+                .description(description)
+                .build();
+    }
+
+    /// A local cluster that is named by its folder is called as its administrator, unless a token is given.
+    static void apply(ParseResult parsed) {
+        List<CommandLine> path = parsed.asCommandLineList();
+        ParseResult command = path.getLast().getParseResult();
+        if (command.commandSpec().findOption("--ca") == null) {
+            return;
+        }
+        Path ca = command.matchedOptionValue("--ca", null);
+        Path token = command.matchedOptionValue("--token-file", null);
+        Path dir = command.matchedOptionValue("--dir", null);
+        if (dir == null || ca != null) {
+            Credentials.setDefaults(Credentials.fromEnvironment(ca, token));
+        } else if (token != null) {
+            Credentials.setDefaults(
+                    Credentials.fromFiles(LocalCluster.authorityIn(dir).resolve("ca.crt"), token));
+        } else {
+            try (LocalCluster cluster = LocalCluster.open(dir)) {
+                Credentials.setDefaults(cluster.credentials());
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.landfall.cli;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.grpc.StatusRuntimeException;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.RevokeRequest;
+import io.landfall.local.Admins;
+import io.landfall.local.ClusterException;
+import io.landfall.local.Health;
+import io.landfall.security.Authority;
+import io.landfall.security.Grant;
+import io.landfall.security.Secrets;
+import io.landfall.security.Token;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "token", description = "Creates, lists and revokes the tokens of a secured cluster.")
+final class TokenCommand {
+    static final class Folder {
+        @Option(names = "--authority", required = true, paramLabel = "A", description = "From `landfall certs`.")
+        Path path = Path.of("");
+
+        @Option(names = "--json", description = "Prints JSON.")
+        boolean json;
+    }
+
+    static final class Terms {
+        @Parameters(index = "0", paramLabel = "NAME", description = "Whose it is.")
+        String name = "";
+
+        @Parameters(
+                index = "1..*",
+                arity = "1..*",
+                paramLabel = "GRANT",
+                description = "read, write or admin, for all collections or for a prefix, as in write:orders-")
+        List<String> grants = new ArrayList<>();
+
+        @Option(names = "--ids", paramLabel = "PREFIX", description = "It may submit or resolve only such IDs.")
+        String idPrefix = "";
+
+        @Option(names = "--life", paramLabel = "TIME", description = "As in 30s, 15m, 12h or 90d (the default).")
+        String life = "90d";
+
+        @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the token.")
+        Path out = Path.of("");
+
+        Duration life() {
+            if (!life.matches("[1-9][0-9]{0,4}[smhd]")) {
+                throw new IllegalArgumentException("write --life like 30s, 15m, 12h or 90d");
+            }
+            return Duration.parse((life.endsWith("d") ? "P" : "PT") + life);
+        }
+    }
+
+    @Command(description = "Signs a new token. The cluster need not be running.")
+    void create(@Mixin Folder folder, @Mixin Terms terms) throws IOException, GeneralSecurityException {
+        List<Grant> grants = terms.grants.stream().map(Grant::parse).toList();
+        Authority.Issued issued = Authority.open(folder.path).issue(terms.name, grants, terms.idPrefix, terms.life());
+        Secrets.write(terms.out, issued.secret() + "\n");
+        Token token = issued.token();
+        System.out.println(
+                folder.json
+                        ? json(token)
+                        : "Token %s is in %s, and expires at %s.".formatted(token.id(), terms.out, token.expires()));
+    }
+
+    @Command(description = "Lists every token that the authority has signed, revoked or not.")
+    void list(@Mixin Folder folder) throws IOException {
+        List<Token> tokens = Authority.open(folder.path).issued();
+        if (folder.json) {
+            System.out.println(tokens.stream().map(TokenCommand::json).toList());
+            return;
+        }
+        String row = "%-18s%-22s%-20s %s%n";
+        System.out.printf(row, "ID", "EXPIRES", "NAME", "GRANTS");
+        for (Token token : tokens) {
+            String ids = token.idPrefix().isEmpty() ? "" : " (IDs from " + token.idPrefix() + ")";
+            System.out.printf(row, token.id(), token.expires(), token.name(), token.scope() + ids);
+        }
+    }
+
+    private static ObjectNode json(Token token) {
+        return JsonNodeFactory.instance
+                .objectNode()
+                .put("id", token.id())
+                .put("name", token.name())
+                .put("grants", token.scope())
+                .put("ids", token.idPrefix())
+                .put("expires", token.expires().toString());
+    }
+
+    /// One node would do, since the others hear within moments. Asking each shows that they have.
+    @Command(description = "Revokes a token for good. Exits with 0 once every node refuses it. Harmless to repeat.")
+    void revoke(
+            @Parameters(paramLabel = "ID", description = "From `token list`.") String id,
+            @Mixin ClusterOption cluster) {
+        RevokeRequest request = RevokeRequest.newBuilder().setTokenId(id).build();
+        Map<String, String> unconfirmed = new ConcurrentSkipListMap<>();
+        List<String> nodes;
+        try (Admins admins = new Admins();
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            nodes = Health.ask(admins, cluster.addresses()).nodes().stream()
+                    .filter(node -> !node.getRetired())
+                    .map(NodeInfo::getApi)
+                    .toList();
+            nodes.forEach(node -> threads.execute(() -> {
+                try {
+                    var _ = admins.at(node).revoke(request);
+                } catch (StatusRuntimeException e) {
+                    unconfirmed.put(node, String.valueOf(e.getStatus().getDescription()));
+                }
+            }));
+        }
+        if (unconfirmed.size() == nodes.size()) {
+            throw new ClusterException("the token may not be revoked: "
+                    + unconfirmed.values().stream().findFirst().orElse("no node of a formed cluster answers"));
+        }
+        if (!unconfirmed.isEmpty()) {
+            throw new ClusterException("the token is revoked, but these nodes did not confirm it, and may accept it"
+                    + " until they hear from the directory: " + unconfirmed);
+        }
+        System.out.println("All " + nodes.size() + " nodes refuse token " + id + ".");
+    }
+}

@@ -1,0 +1,34 @@
+package io.landfall.security;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jwt.SignedJWT;
+import java.security.interfaces.ECPublicKey;
+import java.text.ParseException;
+import java.util.List;
+import java.util.Optional;
+
+/// Tells whether the authority signed a token. It holds only public keys, so a node cannot make tokens.
+public final class TokenVerifier {
+    private final List<ECPublicKey> keys;
+
+    TokenVerifier(List<ECPublicKey> keys) {
+        this.keys = keys;
+    }
+
+    /// Empty if it is forged or malformed. It may still have expired, or been revoked.
+    public Optional<Token> verify(String text) {
+        try {
+            SignedJWT jwt = SignedJWT.parse(text);
+            for (ECPublicKey key : keys) {
+                if (jwt.verify(new ECDSAVerifier(key))) {
+                    return Optional.of(Token.of(jwt.getJWTClaimsSet()));
+                }
+            }
+            return Optional.empty();
+        } catch (ParseException | JOSEException | RuntimeException _) {
+            // Not passed on, since it could quote the text.
+            return Optional.empty();
+        }
+    }
+}

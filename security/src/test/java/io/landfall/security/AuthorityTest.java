@@ -1,0 +1,113 @@
+package io.landfall.security;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.X509TrustManager;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SuppressWarnings("NullAway.Init")
+class AuthorityTest {
+    private static final Duration DAY = Duration.ofDays(1);
+
+    @TempDir
+    Path temp;
+
+    private Authority authority;
+    private Path node;
+
+    @BeforeEach
+    void create() throws Exception {
+        authority = Authority.openOrCreate(temp.resolve("a"), DAY);
+        node = authority.certify(List.of("a.example", "10.0.0.1", "fd00::1"), DAY);
+    }
+
+    @Test
+    void aNodeGetsNoKeyThatSignsAndSecretsAreForTheirOwnerAlone() throws Exception {
+        assertThat(node.toFile().list()).containsExactlyInAnyOrder("ca.crt", "node.crt", "node.key", "tokens.pub");
+        for (Path secret : List.of(
+                node.resolve("node.key"),
+                temp.resolve("a/ca.key"),
+                temp.resolve("a/tokens.key"),
+                authority.adminToken())) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
+                    .isEqualTo("rw-------");
+        }
+        assertThat(Files.readString(temp.resolve("a/tokens.jsonl")))
+                .contains("admin")
+                .doesNotContain("eyJ");
+    }
+
+    @Test
+    void aCertificateNamesItsHostsAndNoOthers() throws Exception {
+        NodeKeys keys = new NodeKeys(node);
+        for (String host : List.of("A.example", "10.0.0.1", "fd00::1", "localhost")) {
+            assertThat(keys.names(host)).as(host).isTrue();
+        }
+        assertThat(keys.names("b.example")).isFalse();
+    }
+
+    @Test
+    void anotherCertificateFromTheSameAuthorityIsNotANodes() throws Exception {
+        Path client = authority.certify("Billing", List.of("client.example"), DAY);
+        X509Certificate[] chain = Pem.certificates(client.resolve("node.crt")).toArray(X509Certificate[]::new);
+        X509TrustManager trust = (X509TrustManager) new NodeKeys(node).trustInNodes();
+        assertThatThrownBy(() -> trust.checkClientTrusted(chain, "EC")).hasMessageContaining("not a node's");
+        assertThatThrownBy(() -> trust.checkServerTrusted(chain, "UNKNOWN")).hasMessageContaining("not a node's");
+    }
+
+    @Test
+    void keysThatPeersWouldRefuseAreRefusedAtTheStart() throws Exception {
+        Path old = authority.certify(List.of("old.example"), Duration.ofHours(-1));
+        assertThatThrownBy(() -> new NodeKeys(old)).hasMessageContaining("expired");
+        Files.copy(old.resolve("node.key"), node.resolve("node.key"), REPLACE_EXISTING);
+        assertThatThrownBy(() -> new NodeKeys(node)).hasMessageContaining("does not belong");
+        Files.writeString(
+                node.resolve("node.key"),
+                Files.readString(old.resolve("node.key")).substring(0, 90));
+        assertThatThrownBy(() -> new NodeKeys(node))
+                .hasMessageContaining("node.key is damaged")
+                .hasNoCause();
+    }
+
+    @Test
+    void runningItAgainKeepsTheAuthorityAndItsTokens() throws Exception {
+        Authority.Issued issued = authority.issue("shop", List.of(Grant.parse("write:orders-")), "shop-", DAY);
+        Authority again = Authority.openOrCreate(temp.resolve("a"), DAY);
+        NodeKeys added = new NodeKeys(again.certify(List.of("b.example"), DAY));
+        assertThat(added.tokens().verify(issued.secret())).contains(issued.token());
+        assertThat(again.issued()).hasSize(2).endsWith(issued.token());
+    }
+
+    @Test
+    void aNodeCanTrustTwoAuthoritiesWhileOneReplacesTheOther() throws Exception {
+        Authority next = Authority.openOrCreate(temp.resolve("b"), DAY);
+        Path renewed = next.certify(List.of("b.example"), DAY);
+        for (String file : List.of("ca.crt", "tokens.pub")) {
+            Files.writeString(node.resolve(file), Files.readString(renewed.resolve(file)), APPEND);
+        }
+        NodeKeys keys = new NodeKeys(node);
+        ((X509TrustManager) keys.trustInNodes())
+                .checkClientTrusted(new NodeKeys(renewed).chain().toArray(X509Certificate[]::new), "EC");
+        for (Authority either : List.of(authority, next)) {
+            assertThat(keys.tokens()
+                            .verify(Files.readString(either.adminToken()).strip()))
+                    .isPresent();
+        }
+    }
+
+    @Test
+    void anEmptyPrefixIsAMistakeAndNotAGrantOfEverything() {
+        assertThatThrownBy(() -> Grant.parse("write:")).isInstanceOf(IllegalArgumentException.class);
+    }
+}

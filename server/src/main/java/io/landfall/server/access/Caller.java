@@ -1,0 +1,42 @@
+package io.landfall.server.access;
+
+import com.google.protobuf.Message;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.security.Grant;
+import io.landfall.server.Front;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// Whoever sent a request. The API reaches a node only through one of these. Each `require` throws a [Refusal].
+public interface Caller {
+    /// Every caller of a node without security.
+    Caller ANYONE = new Caller() {
+        @Override
+        public void requireCurrent() {}
+
+        @Override
+        public boolean may(Grant.Level level, String collection) {
+            return true;
+        }
+
+        @Override
+        public void requireAllowed(Message request) {}
+
+        @Override
+        public void call(Front front, List<Call> calls, Consumer<Answer> answers) {
+            front.call(calls, answers);
+        }
+    };
+
+    /// Its token has neither expired nor been revoked.
+    void requireCurrent();
+
+    boolean may(Grant.Level level, String collection);
+
+    /// For a request that is not a [Call].
+    void requireAllowed(Message request);
+
+    /// As [Front#call], but refuses what this caller may not do, and leaves out what it may not see.
+    void call(Front front, List<Call> calls, Consumer<Answer> answers);
+}

@@ -1,0 +1,81 @@
+package io.landfall.server.access;
+
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Outcome;
+import io.landfall.api.OutcomeRequest;
+import io.landfall.core.model.TransactionId;
+import io.landfall.server.Front;
+import io.landfall.server.Refusal;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// Holds back an acknowledgement or a repair until its partial has been looked up and checked, because neither names
+/// the partial's collections. A partial is final, so what was checked cannot change before the call runs.
+final class ClosingCheck {
+    private static final int MOST_LOOKUPS = 16;
+
+    private final Front front;
+    private final Call call;
+    private final Consumer<Outcome> requireMayClose;
+    private final Consumer<Answer> answers;
+
+    ClosingCheck(Front front, Call call, Consumer<Outcome> requireMayClose, Consumer<Answer> answers) {
+        this.front = front;
+        this.call = call;
+        this.requireMayClose = requireMayClose;
+        this.answers = answers;
+    }
+
+    static boolean closesAPartial(Call call) {
+        return call.hasAcknowledge() || idOf(call).contains(TransactionId.REPAIR);
+    }
+
+    private static String idOf(Call call) {
+        return call.hasSubmit() ? call.getSubmit().getId() : call.getResolve().getId();
+    }
+
+    void start() {
+        String id = idOf(call);
+        lookUp(
+                call.hasAcknowledge()
+                        ? call.getAcknowledge().getId()
+                        : id.substring(0, id.lastIndexOf(TransactionId.REPAIR)),
+                1);
+    }
+
+    private void lookUp(String id, int count) {
+        Call lookup = call.toBuilder()
+                .setLookup(OutcomeRequest.newBuilder().setId(id))
+                .build();
+        front.call(List.of(lookup), found -> {
+            try {
+                consider(found, count);
+            } catch (Refusal refusal) {
+                answers.accept(Permissions.refuse(call.getTag(), refusal));
+            }
+        });
+    }
+
+    /// A repair names a name, and any attempt of that may be the partial. Each loss points to a later one.
+    private void consider(Answer found, int count) {
+        Outcome outcome = found.getOutcome();
+        String next = found.getOtherAttempt().isEmpty() ? outcome.getOtherAttempt() : found.getOtherAttempt();
+        boolean unknown = found.getFailure().getCode() == Status.Code.NOT_FOUND.value();
+        if (found.hasFailure() && (call.hasAcknowledge() || !unknown)) {
+            answers.accept(found);
+        } else if (!next.isEmpty() && !call.hasAcknowledge() && count < MOST_LOOKUPS) {
+            lookUp(next, count + 1);
+        } else {
+            requireMayClose.accept(outcome);
+            if (outcome.getOutcome() != Outcome.Kind.PARTIAL) {
+                throw new Refusal(
+                        Status.Code.FAILED_PRECONDITION,
+                        "no partial was found for it; look it up. If its first attempt was never submitted, use a"
+                                + " token that writes everywhere");
+            }
+            front.call(List.of(call), answers);
+        }
+    }
+}

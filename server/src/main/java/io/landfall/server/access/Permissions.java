@@ -1,0 +1,205 @@
+package io.landfall.server.access;
+
+import static io.landfall.security.Grant.Level.ADMIN;
+import static io.landfall.security.Grant.Level.READ;
+import static io.landfall.security.Grant.Level.WRITE;
+import static io.landfall.security.Token.EVERYWHERE;
+
+import com.google.protobuf.Message;
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Outcome;
+import io.landfall.api.OverviewRequest;
+import io.landfall.api.StatusRequest;
+import io.landfall.api.Transaction;
+import io.landfall.security.Grant;
+import io.landfall.security.Token;
+import io.landfall.server.Front;
+import io.landfall.server.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/// Every rule about what a token may do and see. A request that no rule names needs `admin` over the whole cluster,
+/// so a new one is closed until someone opens it here.
+///
+/// The rules use only the token and the message, so a booking asks nobody for permission.
+final class Permissions implements Caller {
+    private final Token token;
+    private final Predicate<String> isRevoked;
+
+    Permissions(Token token, Predicate<String> isRevoked) {
+        this.token = token;
+        this.isRevoked = isRevoked;
+    }
+
+    @Override
+    public void requireCurrent() {
+        if (System.currentTimeMillis() >= token.expires().toEpochMilli()) {
+            throw Access.unauthenticated("the token expired at " + token.expires() + ": get a new one");
+        }
+        if (isRevoked.test(token.id())) {
+            throw Access.unauthenticated("the token has been revoked: get a new one");
+        }
+    }
+
+    @Override
+    public boolean may(Grant.Level level, String collection) {
+        return token.allows(level, collection);
+    }
+
+    @Override
+    public void requireAllowed(Message request) {
+        switch (request) {
+            case StatusRequest status when status.getGroups() -> require(READ, EVERYWHERE);
+            // An overview is narrowed to what the caller may read.
+            case StatusRequest _, OverviewRequest _ -> {}
+            default -> require(ADMIN, EVERYWHERE);
+        }
+    }
+
+    private void requireAllowed(Call call) {
+        switch (call.getRequestCase()) {
+            case SUBMIT -> {
+                // Even a part with checks alone reserves its keys against writers.
+                Transaction transaction = call.getSubmit();
+                for (int i = 0; i < transaction.getPartsCount(); i++) {
+                    require(WRITE, transaction.getParts(i).getCollection());
+                }
+                requireOwn(transaction.getId());
+            }
+            // A turn keeps writers waiting.
+            case READ ->
+                require(call.getRead().hasTurn() ? WRITE : READ, call.getRead().getCollection());
+            case SCAN -> require(READ, call.getScan().getCollection());
+            case CHANGES -> require(READ, call.getChanges().getCollection());
+            case CREATE_COLLECTION -> require(ADMIN, call.getCreateCollection().getName());
+            case RESOLVE -> requireCouldSubmit(call.getResolve().getId());
+            case ACKNOWLEDGE -> requireCouldSubmit(call.getAcknowledge().getId());
+            // Their answers are cut down instead.
+            case LOOKUP, PARTIALS, PARTIAL_FEED, LIST_COLLECTIONS, REQUEST_NOT_SET -> {}
+            default -> require(ADMIN, EVERYWHERE);
+        }
+    }
+
+    /// @param level what the caller needs in each collection of an outcome
+    private Answer visiblePartOf(Answer answer, Grant.Level level) {
+        switch (answer.getResponseCase()) {
+            case READ, SCAN, COLLECTION -> {}
+            case OUTCOME -> requireInAll(level, answer.getOutcome());
+            case FAILURE -> requireInAll(READ, answer.getFailure().getFirst());
+            // It may have waited minutes for news.
+            case CHANGES -> requireCurrent();
+            case COLLECTIONS -> {
+                Answer.Builder cut = answer.toBuilder();
+                cut.getCollectionsBuilder()
+                        .clearCollections()
+                        .addAllCollections(those(
+                                answer.getCollections().getCollectionsList(), found -> may(READ, found.getName())));
+                return cut.build();
+            }
+            case PARTIALS -> {
+                Answer.Builder cut = answer.toBuilder();
+                cut.getPartialsBuilder()
+                        .clearPartials()
+                        .addAllPartials(those(answer.getPartials().getPartialsList(), found -> mayInAll(READ, found)));
+                return cut.build();
+            }
+            case PARTIAL_FEED -> {
+                requireCurrent();
+                Answer.Builder cut = answer.toBuilder();
+                cut.getPartialFeedBuilder()
+                        .clearEvents()
+                        .addAllEvents(those(
+                                answer.getPartialFeed().getEventsList(), found -> mayInAll(READ, found.getPartial())));
+                return cut.build();
+            }
+            default -> require(ADMIN, EVERYWHERE);
+        }
+        return answer;
+    }
+
+    @Override
+    public void call(Front front, List<Call> calls, Consumer<Answer> answers) {
+        List<Call> together = new ArrayList<>(calls.size());
+        for (Call call : calls) {
+            try {
+                requireAllowed(call);
+            } catch (Refusal refusal) {
+                answers.accept(refuse(call.getTag(), refusal));
+                continue;
+            }
+            // Resolving an ID that the ledger knows changes nothing, so its collections are checked in the answer.
+            if (ClosingCheck.closesAPartial(call) && !may(WRITE, EVERYWHERE)) {
+                new ClosingCheck(front, call, partial -> requireInAll(WRITE, partial), showing(WRITE, answers)).start();
+            } else if (call.hasResolve()) {
+                front.call(List.of(call), showing(WRITE, answers));
+            } else {
+                together.add(call);
+            }
+        }
+        front.call(together, showing(READ, answers));
+    }
+
+    private Consumer<Answer> showing(Grant.Level level, Consumer<Answer> answers) {
+        return answer -> {
+            Answer shown;
+            try {
+                shown = visiblePartOf(answer, level);
+            } catch (Refusal refusal) {
+                shown = refuse(answer.getTag(), refusal);
+            }
+            answers.accept(shown);
+        };
+    }
+
+    private void require(Grant.Level level, String collection) {
+        if (!may(level, collection)) {
+            throw Access.lacking(level, collection);
+        }
+    }
+
+    private void requireOwn(String id) {
+        if (!id.startsWith(token.idPrefix())) {
+            throw denied("this token may use only IDs that start with '" + token.idPrefix() + "'");
+        }
+    }
+
+    private void requireCouldSubmit(String id) {
+        if (!token.allowsSomewhere(WRITE)) {
+            throw denied("only a token that could have submitted the ID may do this: look it up instead");
+        }
+        requireOwn(id);
+    }
+
+    /// Names no collection, since that is part of what is hidden.
+    private void requireInAll(Grant.Level level, Outcome outcome) {
+        if (!mayInAll(level, outcome)) {
+            throw denied("the ID belongs to a transaction in collections where this token lacks '" + level
+                    + "': use a token that has it, or another ID");
+        }
+    }
+
+    private boolean mayInAll(Grant.Level level, Outcome outcome) {
+        for (int i = 0; i < outcome.getPartsCount(); i++) {
+            if (!may(level, outcome.getParts(i).getCollection())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static <T> List<T> those(List<T> items, Predicate<T> visible) {
+        return items.stream().filter(visible).toList();
+    }
+
+    private static Refusal denied(String why) {
+        return new Refusal(Status.Code.PERMISSION_DENIED, why);
+    }
+
+    static Answer refuse(long tag, Refusal refusal) {
+        return Answer.newBuilder().setTag(tag).setFailure(refusal.toFailure()).build();
+    }
+}

@@ -1,0 +1,163 @@
+package io.landfall.server.api;
+
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.HttpStatus;
+import com.linecorp.armeria.common.RequestHeaders;
+import com.linecorp.armeria.common.ResponseHeaders;
+import com.linecorp.armeria.common.SessionProtocol;
+import com.linecorp.armeria.common.TlsKeyPair;
+import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Status;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.reflection.v1.ServerReflectionGrpc;
+import io.landfall.api.AdminGrpc;
+import io.landfall.api.Failure;
+import io.landfall.api.LandfallGrpc;
+import io.landfall.security.Grant;
+import io.landfall.security.NodeKeys;
+import io.landfall.security.Token;
+import io.landfall.server.Refusal;
+import io.landfall.server.access.Access;
+import io.landfall.server.access.Caller;
+import io.landfall.server.access.Origins;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+
+/// Stands before every route, and refuses a request on its headers alone, before any of its body is read.
+final class Guard implements DecoratingHttpServiceFunction {
+    /// What a route asks of a caller on a secured node.
+    enum Need {
+        NOTHING,
+        /// What the token may do there is decided by its [Caller], once the message has been read.
+        A_TOKEN,
+        READ_EVERYWHERE,
+        ADMIN_EVERYWHERE
+    }
+
+    private static final AttributeKey<Future<?>> EVICTION = AttributeKey.valueOf(Guard.class, "eviction");
+
+    /// They hold no data, and the page asks for a token.
+    private static final Pattern CONSOLE_FILE = Pattern.compile("/|/console/[\\w-]+\\.(js|css|svg)");
+
+    /// By route pattern, or by gRPC service. What is not here needs an administrator.
+    private static final Map<String, Need> NEEDS = new HashMap<>();
+
+    static {
+        NEEDS.put("/healthz", Need.NOTHING);
+        NEEDS.put(HealthGrpc.SERVICE_NAME, Need.NOTHING);
+        NEEDS.put("/metrics", Need.READ_EVERYWHERE);
+        NEEDS.put(ServerReflectionGrpc.SERVICE_NAME, Need.A_TOKEN);
+        NEEDS.put(LandfallGrpc.SERVICE_NAME, Need.A_TOKEN);
+        NEEDS.put(AdminGrpc.SERVICE_NAME, Need.A_TOKEN);
+        HttpApi.ROUTES.forEach(route -> NEEDS.put(route.path().replaceAll("\\{(\\w+)}", ":$1"), Need.A_TOKEN));
+    }
+
+    private final Exposure exposure;
+    private final Access access;
+    private final Origins origins;
+
+    Guard(Exposure exposure, Access access) {
+        this.exposure = exposure;
+        this.access = access;
+        origins = new Origins(exposure.hostNames());
+    }
+
+    /// Call last, so that it wraps everything else.
+    void addTo(ServerBuilder server, InetSocketAddress address) {
+        server.decorator(this)
+                .requestTimeout(exposure.patience().multipliedBy(6))
+                .setHeader(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
+                .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff");
+        NodeKeys keys = exposure.keys();
+        if (keys == null) {
+            server.http(address);
+            return;
+        }
+        // Plain HTTP is understood only so that its refusal can say what to do.
+        server.port(address, SessionProtocol.HTTPS, SessionProtocol.HTTP)
+                .tls(TlsKeyPair.of(keys.key(), keys.chain()))
+                .childChannelPipelineCustomizer(pipeline -> evictUnlessAdmitted(pipeline.channel()));
+    }
+
+    private void evictUnlessAdmitted(Channel connection) {
+        Future<?> eviction = connection
+                .eventLoop()
+                .schedule(() -> connection.close(), exposure.patience().toNanos(), TimeUnit.NANOSECONDS);
+        connection.attr(EVICTION).set(eviction);
+        connection.closeFuture().addListener(_ -> eviction.cancel(false));
+    }
+
+    static Need needOf(String pattern) {
+        if (CONSOLE_FILE.matcher(pattern).matches()) {
+            return Need.NOTHING;
+        }
+        int slash = pattern.indexOf('/', 1);
+        Need need = NEEDS.get(pattern);
+        return need != null
+                ? need
+                : NEEDS.getOrDefault(slash < 0 ? "" : pattern.substring(1, slash), Need.ADMIN_EVERYWHERE);
+    }
+
+    @Override
+    public HttpResponse serve(HttpService route, ServiceRequestContext context, HttpRequest request) throws Exception {
+        try {
+            origins.check(request.headers(), context.sessionProtocol());
+            if (exposure.keys() != null) {
+                admit(context, request.headers());
+            }
+        } catch (Refusal refusal) {
+            return refuse(refusal.toFailure(), context, request.headers());
+        }
+        return route.serve(context, request);
+    }
+
+    private void admit(ServiceRequestContext context, RequestHeaders headers) {
+        if (!context.sessionProtocol().isTls()) {
+            throw new Refusal(
+                    Status.Code.UNAUTHENTICATED, "this cluster is secured: give --ca and --token-file, or use https");
+        }
+        var route = context.config().route();
+        switch (route.isFallback() ? Need.A_TOKEN : needOf(route.patternString())) {
+            case NOTHING -> {}
+            case A_TOKEN -> access.identify(headers);
+            case READ_EVERYWHERE -> requireEverywhere(access.identify(headers), Grant.Level.READ);
+            case ADMIN_EVERYWHERE -> requireEverywhere(access.identify(headers), Grant.Level.ADMIN);
+        }
+        Channel connection = context.log().partial().channel();
+        if (connection != null) {
+            connection.attr(EVICTION).get().cancel(false);
+        }
+    }
+
+    private static void requireEverywhere(Caller caller, Grant.Level level) {
+        if (!caller.may(level, Token.EVERYWHERE)) {
+            throw Access.lacking(level, Token.EVERYWHERE);
+        }
+    }
+
+    private static HttpResponse refuse(Failure failure, ServiceRequestContext context, RequestHeaders request) {
+        if (request.get(HttpHeaderNames.CONTENT_TYPE, "").startsWith("application/grpc")) {
+            return HttpResponse.of(ResponseHeaders.builder(HttpStatus.OK)
+                    .add(HttpHeaderNames.CONTENT_TYPE, "application/grpc")
+                    .addInt("grpc-status", failure.getCode())
+                    .add("grpc-message", failure.getMessage())
+                    .endOfStream(true)
+                    .build());
+        }
+        if (failure.getCode() == Status.Code.UNAUTHENTICATED.value()) {
+            context.addAdditionalResponseHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        return HttpApi.respond(failure).toHttpResponse();
+    }
+}

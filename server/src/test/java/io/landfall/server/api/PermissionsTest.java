@@ -1,0 +1,185 @@
+package io.landfall.server.api;
+
+import static io.grpc.Status.Code.OK;
+import static io.grpc.Status.Code.PERMISSION_DENIED;
+import static io.grpc.Status.Code.UNAUTHENTICATED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.linecorp.armeria.common.HttpMethod;
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Outcome;
+import io.landfall.security.Authority;
+import io.landfall.security.Grant;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Where each grant ends.
+@SuppressWarnings("NullAway.Init")
+class PermissionsTest {
+    private static SecuredNode secured;
+
+    @BeforeAll
+    static void start(@TempDir Path temp) throws Exception {
+        secured = new SecuredNode(temp, Duration.ofMinutes(1));
+    }
+
+    @AfterAll
+    static void stop() {
+        secured.close();
+    }
+
+    @BeforeEach
+    void reset() {
+        secured.node.calls.clear();
+        secured.node.script = null;
+        secured.node.answer = outcome(Outcome.Kind.COMMITTED, "orders-1");
+    }
+
+    @Test
+    void aReaderCannotWriteOrKeepWritersWaiting() throws Exception {
+        String reader = secured.bearer("", "read:orders-");
+        assertThat(post("/v1/collections/orders-1/read", reader, "{'keys': ['k']}"))
+                .isEqualTo(OK);
+        assertThat(post("/v1/collections/orders/read", reader, "{'keys': ['k']}"))
+                .isEqualTo(PERMISSION_DENIED);
+        assertThat(post("/v1/collections/orders-1/read", reader, "{'keys': ['k'], 'turn': {'name': 'n'}}"))
+                .isEqualTo(PERMISSION_DENIED);
+        assertThat(submit("a", reader)).isEqualTo(PERMISSION_DENIED);
+        assertThat(secured.node.calls).hasSize(1);
+    }
+
+    @Test
+    void onlyAnAdministratorOfThePrefixCreatesCollections() throws Exception {
+        assertThat(send(HttpMethod.PUT, "/v1/collections/orders-1", secured.bearer("", "write"), "")
+                        .code())
+                .isEqualTo(PERMISSION_DENIED);
+        assertThat(send(HttpMethod.PUT, "/v1/collections/orders-1", secured.bearer("", "admin:orders-"), "")
+                        .code())
+                .isEqualTo(OK);
+    }
+
+    @Test
+    void whatNamesEveryCollectionNeedsAReaderOfAll() throws Exception {
+        for (String path : List.of("/metrics", "/v1/status?groups=true")) {
+            assertThat(get(path, secured.bearer("", "admin:orders-")).code()).isEqualTo(PERMISSION_DENIED);
+            assertThat(get(path, secured.bearer("", "read")).code()).isEqualTo(OK);
+        }
+    }
+
+    @Test
+    void anOutcomeIsShownOnlyToAReaderOfAllItsCollections() throws Exception {
+        secured.node.answer = outcome(Outcome.Kind.PARTIAL, "orders-1", "payroll");
+        assertThat(get("/v1/transactions/a", secured.bearer("", "read:orders-", "read:pay"))
+                        .code())
+                .isEqualTo(OK);
+        SecuredNode.Reply hidden = get("/v1/transactions/a", secured.bearer("", "admin:orders-"));
+        assertThat(hidden.code()).isEqualTo(PERMISSION_DENIED);
+        assertThat(hidden.body()).doesNotContain("payroll", "PARTIAL");
+    }
+
+    @Test
+    void reusingAnIdDoesNotRevealItsOutcome() throws Exception {
+        Answer.Builder reused = Answer.newBuilder();
+        reused.getFailureBuilder()
+                .setCode(Status.Code.ALREADY_EXISTS.value())
+                .setFirst(outcome(Outcome.Kind.COMMITTED, "payroll").getOutcome());
+        secured.node.answer = reused.build();
+        SecuredNode.Reply reply =
+                send(HttpMethod.POST, "/v1/transactions", secured.bearer("", "write:orders-"), transaction("a"));
+        assertThat(reply.code()).isEqualTo(PERMISSION_DENIED);
+        assertThat(reply.body()).doesNotContain("payroll", "COMMITTED");
+    }
+
+    @Test
+    void onlyOneWhoCouldHaveSubmittedAnIdResolvesIt() throws Exception {
+        assertThat(post("/v1/transactions/shop-1/resolve", secured.bearer("", "read"), ""))
+                .isEqualTo(PERMISSION_DENIED);
+        assertThat(post("/v1/transactions/shop-1/resolve", secured.bearer("bank-", "write"), ""))
+                .isEqualTo(PERMISSION_DENIED);
+        assertThat(submit("shop-1", secured.bearer("bank-", "write"))).isEqualTo(PERMISSION_DENIED);
+        assertThat(secured.node.calls).isEmpty();
+
+        assertThat(post("/v1/transactions/shop-1/resolve", secured.bearer("", "read", "write:payroll"), ""))
+                .isEqualTo(PERMISSION_DENIED);
+        assertThat(post("/v1/transactions/shop-1/resolve", secured.bearer("shop-", "write:orders-"), ""))
+                .isEqualTo(OK);
+    }
+
+    @Test
+    void onlyAWriterOfAllItsCollectionsClosesAPartial() throws Exception {
+        secured.node.script = call -> switch (call.getLookup().getId()) {
+            case "a" ->
+                outcome(Outcome.Kind.LOST, "orders-1").toBuilder()
+                        .setOtherAttempt("a~2")
+                        .build();
+            case "a~2" -> outcome(Outcome.Kind.PARTIAL, "orders-1", "payroll");
+            default -> outcome(Outcome.Kind.COMMITTED, "orders-1");
+        };
+        String half = secured.bearer("", "read", "write:orders-");
+        assertThat(submit("a~repair", half)).isEqualTo(PERMISSION_DENIED);
+        assertThat(submit("a~repair~2", half)).isEqualTo(PERMISSION_DENIED);
+        assertThat(post("/v1/transactions/a~repair/resolve", half, "")).isEqualTo(PERMISSION_DENIED);
+        assertThat(post("/v1/transactions/a~2/acknowledge", half, "{}")).isEqualTo(PERMISSION_DENIED);
+        assertThat(secured.node.calls).allMatch(Call::hasLookup);
+
+        String whole = secured.bearer("", "write:payroll", "write:orders-");
+        assertThat(submit("a~repair", whole)).isEqualTo(OK);
+        assertThat(post("/v1/transactions/a~2/acknowledge", whole, "{}")).isEqualTo(OK);
+        assertThat(secured.node.calls).anyMatch(Call::hasSubmit).anyMatch(Call::hasAcknowledge);
+    }
+
+    @Test
+    void aStreamShowsNothingThatCameAfterItsTokenWasRevoked() throws Exception {
+        Authority.Issued reader = secured.authority.issue("reader", List.of(Grant.parse("read")), "", SecuredNode.DAY);
+        secured.node.script = call -> {
+            boolean later = call.getChanges().hasWait();
+            if (later) {
+                secured.node.revoke(reader.token().id()).join();
+            }
+            Answer.Builder page = Answer.newBuilder();
+            page.getChangesBuilder().addChangesBuilder().setTransaction(later ? "later" : "earlier");
+            return page.build();
+        };
+        String events = get("/v1/collections/orders-1/changes/follow", "Bearer " + reader.secret())
+                .body();
+        assertThat(events)
+                .contains("earlier", "revoked", "" + UNAUTHENTICATED.value())
+                .doesNotContain("later");
+    }
+
+    private static Answer outcome(Outcome.Kind kind, String... collections) {
+        Outcome.Builder outcome = Outcome.newBuilder().setOutcome(kind);
+        for (String collection : collections) {
+            outcome.addPartsBuilder().setCollection(collection);
+        }
+        return Answer.newBuilder().setOutcome(outcome).build();
+    }
+
+    private static String transaction(String id) {
+        return "{'id': '" + id + "', 'parts': [{'collection': 'orders-1'}]}";
+    }
+
+    private static Status.Code submit(String id, String token) {
+        return post("/v1/transactions", token, transaction(id));
+    }
+
+    private static Status.Code post(String path, String token, String json) {
+        return send(HttpMethod.POST, path, token, json).code();
+    }
+
+    private static SecuredNode.Reply get(String path, String token) {
+        return send(HttpMethod.GET, path, token, "");
+    }
+
+    private static SecuredNode.Reply send(HttpMethod verb, String path, String token, String json) {
+        return secured.http("https", verb, path, token, json.replace('\'', '"'));
+    }
+}

@@ -1,0 +1,192 @@
+package io.landfall.system;
+
+import static io.landfall.system.Command.landfall;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Status;
+import io.landfall.client.Credentials;
+import io.landfall.client.Landfall;
+import io.landfall.client.LandfallException;
+import io.landfall.client.Outcome;
+import io.landfall.client.Settings;
+import io.landfall.local.FreePorts;
+import io.landfall.local.LocalCluster;
+import io.landfall.local.LocalNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Five real nodes with TLS and tokens, used through the commands and the Java client.
+@SuppressWarnings("NullAway.Init")
+class SecureClusterTest {
+    private record Issued(String id, Path file) {}
+
+    @TempDir
+    static Path temp;
+
+    private static Path dir;
+    private static Path authority;
+    private static LocalCluster nodes;
+
+    @BeforeAll
+    static void start() {
+        dir = temp.resolve("cluster");
+        authority = LocalCluster.authorityIn(dir);
+        Command.Result up = landfall(
+                "cluster", "up", "--secure", "--dir", dir, "--base-port", FreePorts.base(), "--", "--loops", 2);
+        nodes = LocalCluster.open(dir);
+        up.succeeded();
+        try (Landfall admin = client(authority.resolve("admin.token"), nodes.addresses())) {
+            admin.createCollection("orders-1");
+            admin.createCollection("payroll");
+        }
+    }
+
+    /// By now every kind of token has been presented, also to the wrong port.
+    @AfterAll
+    static void noSecretWasLogged() throws IOException {
+        try {
+            for (LocalNode node : nodes.nodes()) {
+                assertThat(Files.readString(Path.of(node.log()), ISO_8859_1))
+                        .contains("This is node")
+                        .doesNotContain(
+                                "eyJ", HexFormat.of().formatHex("eyJ".getBytes(ISO_8859_1)), "PRIVATE KEY", "\tat ");
+            }
+        } finally {
+            nodes.destroy();
+        }
+    }
+
+    @Test
+    void aTokenWorksWithinItsGrantsAndNowhereElse() {
+        try (Landfall admin = client(authority.resolve("admin.token"), nodes.addresses());
+                Landfall shop = client(token("shop", "write:orders-").file, nodes.addresses())) {
+            assertThat(shop.transact("order", tx -> tx.put("orders-1", "n", tx.readInt("orders-1", "n") + 1)))
+                    .isInstanceOf(Outcome.Committed.class);
+            assertThat(admin.transact("salary", tx -> tx.put("payroll", "ann", 9)))
+                    .isInstanceOf(Outcome.Committed.class);
+
+            assertRefused(Status.Code.PERMISSION_DENIED, () -> shop.read("payroll", "ann"));
+            assertRefused(
+                    Status.Code.PERMISSION_DENIED, () -> shop.transact("raise", tx -> tx.put("payroll", "ann", 99)));
+            assertRefused(Status.Code.PERMISSION_DENIED, () -> shop.lookup("salary"));
+            assertRefused(Status.Code.PERMISSION_DENIED, () -> shop.resolve("salary"));
+            assertRefused(
+                    Status.Code.PERMISSION_DENIED, () -> shop.transact("salary", tx -> tx.put("orders-1", "k", 1)));
+            assertThat(admin.read("payroll", "ann").getInt()).isEqualTo(9);
+            assertThat(admin.lookup("raise")).isEmpty();
+        }
+    }
+
+    @Test
+    void revocationEndsOpenSessionsAndOutlivesRestartsAndAnEmptyDisk() {
+        Issued leaked = token("leaked", "read");
+        try (Landfall thief = client(leaked.file, nodes.addresses())) {
+            thief.read("payroll", "ann");
+            assertThat(landfall("token", "revoke", leaked.id, "--dir", dir)
+                            .succeeded()
+                            .out())
+                    .contains("All 5 nodes");
+            assertRefused(Status.Code.UNAUTHENTICATED, () -> thief.read("payroll", "ann"));
+        }
+        nodes.kill(3);
+        nodes.kill(4);
+        nodes.wipe(4);
+        nodes.up();
+        for (int index : List.of(3, 4)) {
+            try (Landfall thief = client(leaked.file, List.of(nodes.node(index).api()))) {
+                assertRefused(Status.Code.UNAUTHENTICATED, () -> thief.read("payroll", "ann"));
+            }
+        }
+    }
+
+    @Test
+    void aClientGoesOnWithTheTokenThatReplacesItsRevokedOne() throws IOException {
+        Issued old = token("old", "write:orders-");
+        Path next = token("next", "write:orders-").file;
+        try (Landfall shop = client(old.file, nodes.addresses())) {
+            shop.read("orders-1", "k");
+            Files.writeString(old.file, Files.readString(next));
+            landfall("token", "revoke", old.id, "--dir", dir).succeeded();
+            assertThat(shop.transact("rotated", tx -> tx.put("orders-1", "rotated", 1)))
+                    .isInstanceOf(Outcome.Committed.class);
+        }
+    }
+
+    @Test
+    void commandsSayWhatIsWrongWithTheCredentials() {
+        String api = nodes.node(0).api();
+        Path ca = authority.resolve("ca.crt");
+        Path admin = authority.resolve("admin.token");
+        Path other = temp.resolve("other");
+        landfall("certs", "--authority", other, "127.0.0.1").succeeded();
+
+        landfall("status", "--cluster", api, "--ca", ca, "--token-file", admin).succeeded();
+        assertThat(landfall("status", "--cluster", api).error()).contains("--ca");
+        assertThat(landfall("status", "--cluster", api, "--ca", ca).error()).contains("needs a token");
+        assertThat(landfall("status", "--cluster", api, "--ca", other.resolve("ca.crt"), "--token-file", admin)
+                        .error())
+                .contains("not trusted");
+        assertThat(landfall("init", api, "--ca", ca, "--token-file", other.resolve("admin.token"))
+                        .error())
+                .contains("not one of this cluster's");
+    }
+
+    @Test
+    void aNodeRefusesToBeExposedByAccident() {
+        Path data = temp.resolve("never");
+        Path keys = authority.resolve("nodes/127.0.0.1");
+        assertThat(landfall("node", "--data", data, "--listen", "0.0.0.0").error())
+                .contains("--security", "--insecure");
+        assertThat(landfall("node", "--data", data, "--peer", "192.0.2.1:7500").error())
+                .contains("--insecure");
+        assertThat(landfall("node", "--data", data, "--api", "192.0.2.1:7400", "--security", keys)
+                        .error())
+                .contains("does not name 192.0.2.1");
+        assertThat(data).doesNotExist();
+    }
+
+    @Test
+    void aTokenIsWorthNothingOnThePeerPort() throws IOException {
+        String peer = nodes.node(0).peer();
+        Path admin = authority.resolve("admin.token");
+        landfall("status", "--cluster", peer, "--ca", authority.resolve("ca.crt"), "--token-file", admin)
+                .error();
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), Integer.parseInt(peer.split(":", -1)[1]))) {
+            socket.getOutputStream()
+                    .write(("GET / HTTP/1.1\r\nAuthorization: Bearer " + Files.readString(admin)).getBytes(ISO_8859_1));
+            assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+        }
+    }
+
+    private static void assertRefused(Status.Code code, Executable call) {
+        assertThatThrownBy(call::execute)
+                .isInstanceOfSatisfying(
+                        LandfallException.class,
+                        e -> assertThat(e.code()).as(e.getMessage()).isEqualTo(code));
+    }
+
+    private static Issued token(String name, String grant) {
+        Path file = temp.resolve(name + ".token");
+        Command.Result created =
+                landfall("token", "create", name, grant, "--authority", authority, "--out", file, "--json");
+        return new Issued(created.succeeded().json().get("id").asText(), file);
+    }
+
+    private static Landfall client(Path token, List<String> addresses) {
+        Credentials credentials = Credentials.fromFiles(authority.resolve("ca.crt"), token);
+        return Landfall.connect(
+                addresses, Settings.defaults().withCredentials(credentials).withDeadline(Await.LIMIT));
+    }
+}
