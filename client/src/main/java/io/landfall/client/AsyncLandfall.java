@@ -1,5 +1,6 @@
 package io.landfall.client;
 
+import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
@@ -7,6 +8,8 @@ import io.landfall.api.ChangesResponse;
 import io.landfall.api.Collection;
 import io.landfall.api.CreateCollectionRequest;
 import io.landfall.api.ListCollectionsRequest;
+import io.landfall.api.PartialFeedRequest;
+import io.landfall.api.PartialFeedResponse;
 import io.landfall.api.PartialsRequest;
 import io.landfall.api.PartialsResponse;
 import io.landfall.api.ReadRequest;
@@ -67,6 +70,21 @@ public final class AsyncLandfall {
 
     public CompletableFuture<PartialsResponse> partials(PartialsRequest request) {
         return call(Call.newBuilder().setPartials(request)).thenApply(Answer::getPartials);
+    }
+
+    public CompletableFuture<PartialFeedResponse> partialFeed(PartialFeedRequest request) {
+        return call(Call.newBuilder().setPartialFeed(request)).thenApply(Answer::getPartialFeed);
+    }
+
+    public CompletableFuture<Outcome.Partial> acknowledge(String id, String note) {
+        var request = AcknowledgeRequest.newBuilder().setId(id).setNote(note);
+        return call(Call.newBuilder().setAcknowledge(request))
+                .thenApply(answer -> (Outcome.Partial) Outcome.of(answer.getOutcome()));
+    }
+
+    public CompletableFuture<Outcome> repair(
+            Outcome.Partial partial, Function<AsyncTx, ? extends CompletionStage<?>> function) {
+        return transact(partial.repairName(), function);
     }
 
     public CompletableFuture<Outcome> submit(Transaction transaction) {

@@ -45,6 +45,7 @@ final class Attempts {
     private final Ledger ledger;
     private final Settings settings;
     private final String name;
+    private final boolean isRepair;
 
     private final Consumer<Attempts> function;
     private final Set<PartOutcome> failedInserts = new HashSet<>();
@@ -62,7 +63,8 @@ final class Attempts {
 
     /** The function must call {@link #run} once each time it is called. */
     Attempts(Cluster cluster, Settings settings, String name, long deadline, Consumer<Attempts> function) {
-        if (name.isEmpty() || name.indexOf('~') >= 0) {
+        isRepair = name.indexOf('~') >= 0;
+        if (name.isEmpty() || (isRepair && !name.matches("[^~]+(~repair)+"))) {
             throw new IllegalArgumentException("A name must not be empty or contain '~', which numbers its attempts.");
         }
         this.cluster = cluster;
@@ -76,7 +78,37 @@ final class Attempts {
     /** Its age counts from here. Counted from before a wait in the {@link Window}, it would let it take turns from others. */
     void begin() {
         double spare = ThreadLocalRandom.current().nextDouble(LEAST_SPARE_SHARE, MOST_SPARE_SHARE);
-        startAsNewest(deadline - (long) (spare * (deadline - System.nanoTime())));
+        long keepPlaceUntil = deadline - (long) (spare * (deadline - System.nanoTime()));
+        if (isRepair) {
+            skipLostRepairs(() -> startAsNewest(keepPlaceUntil));
+        } else {
+            startAsNewest(keepPlaceUntil);
+        }
+    }
+
+    /**
+     * A booking that was refused for good stays refused. A partial still needs its repair, so this goes on to the first
+     * attempt that nobody has made, unless an earlier one closes the matter.
+     */
+    private void skipLostRepairs(Runnable next) {
+        then(ledger.lookup(id(), deadline), (known, error) -> {
+            if (error instanceof LandfallException e && e.isUnanswered()) {
+                result.complete(new Outcome.Pending(id(), List.of(), e.getMessage() + " Call again."));
+            } else if (error != null) {
+                result.completeExceptionally(error);
+            } else if (known.isEmpty()) {
+                next.run();
+            } else {
+                whenFinal(known.get(), outcome -> {
+                    if (outcome instanceof Outcome.Lost loss && loss.reason() != Reason.PARTIAL_CLOSED) {
+                        number++;
+                        skipLostRepairs(next);
+                    } else {
+                        result.complete(outcome);
+                    }
+                });
+            }
+        });
     }
 
     private void startAsNewest(long keepPlaceUntil) {
@@ -164,7 +196,9 @@ final class Attempts {
     /** If the ID is taken, an earlier call with this name took it, and that attempt's outcome stands for this one. */
     private void onRejected(Throwable error, ReadingDraft draft) {
         releaseTurns(draft);
-        if (error instanceof LandfallException e && e.code() == Status.Code.ALREADY_EXISTS) {
+        if (isRepair && error instanceof LandfallException e && e.code() == Status.Code.ALREADY_EXISTS) {
+            skipLostRepairs(this::start);
+        } else if (error instanceof LandfallException e && e.code() == Status.Code.ALREADY_EXISTS) {
             // A loss that would end the call is asked for again, since only an answer names a later attempt.
             Outcome first = e.first()
                     .filter(outcome -> !(outcome instanceof Outcome.Lost loss)

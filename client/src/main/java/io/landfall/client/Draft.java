@@ -6,6 +6,7 @@ import io.landfall.api.Add;
 import io.landfall.api.Check;
 import io.landfall.api.Delete;
 import io.landfall.api.Part;
+import io.landfall.api.PartOutcome;
 import io.landfall.api.Put;
 import io.landfall.api.Transaction;
 import java.util.LinkedHashMap;
@@ -86,6 +87,20 @@ public sealed class Draft permits ReadingDraft {
             add.setMax(max);
         }
         return act(collection, key, Action.newBuilder().setAdd(add));
+    }
+
+    /** Takes on the actions that a partial gives back for a part that did not land. Its checks are not repeated. */
+    public Draft redo(PartOutcome missing) {
+        for (Action action : missing.getActionsList()) {
+            String key = switch (action.getKindCase()) {
+                case PUT -> action.getPut().getKey();
+                case DELETE -> action.getDelete().getKey();
+                case ADD -> action.getAdd().getKey();
+                case KIND_NOT_SET -> throw new IllegalArgumentException("This client does not know that action.");
+            };
+            act(missing.getCollection(), key, action.toBuilder());
+        }
+        return this;
     }
 
     /** Valid only while the key is at this revision. 0 means absent. */

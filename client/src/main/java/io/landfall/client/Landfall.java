@@ -6,6 +6,8 @@ import io.landfall.api.ChangesRequest;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.Collection;
 import io.landfall.api.Entry;
+import io.landfall.api.PartialFeedRequest;
+import io.landfall.api.PartialFeedResponse;
 import io.landfall.api.PartialsRequest;
 import io.landfall.api.PartialsResponse;
 import io.landfall.api.ReadResponse;
@@ -48,6 +50,9 @@ import java.util.stream.Stream;
  * deadline. A call that is refused, or a read with no answer by then, throws {@link LandfallException}.
  */
 public final class Landfall implements AutoCloseable {
+    /** Shorter than the time that a call stays with one node. */
+    private static final com.google.protobuf.Duration FOLLOW_WAIT = Ledger.duration(1_000_000_000);
+
     private final Cluster cluster;
     private final AsyncLandfall async;
 
@@ -134,12 +139,26 @@ public final class Landfall implements AutoCloseable {
                 .flatMap(page -> page.getChangesList().stream());
     }
 
-    /** One page of the partial outcomes. */
+    /**
+     * The commit order from the revision after this one, without end, and with no gap or repeat whichever nodes fail.
+     * It blocks while there is nothing new. It throws if the client is closed, the thread is interrupted, or nothing
+     * answers for a whole deadline; follow again after the last revision seen.
+     */
+    public Stream<Change> followChanges(String collection, long after) {
+        var request = ChangesRequest.newBuilder().setCollection(collection).setAfter(after);
+        return pages(changes(request.build()), page -> true, page -> {
+                    request.setAfter(page.getChangesCount() > 0 ? lastRevision(page) : request.getAfter());
+                    return changes(request.setWait(FOLLOW_WAIT).build());
+                })
+                .flatMap(page -> page.getChangesList().stream());
+    }
+
+    /** One page of the open partials. */
     public PartialsResponse partials(PartialsRequest request) {
         return await(blocking().partials(request));
     }
 
-    /** Every partial outcome. */
+    /** Every partial that has been neither acknowledged nor repaired. */
     public Stream<Outcome.Partial> partials() {
         var request = PartialsRequest.newBuilder();
         return pages(
@@ -149,6 +168,44 @@ public final class Landfall implements AutoCloseable {
                                 request.setPageToken(page.getNextPageToken()).build()))
                 .flatMap(page -> page.getPartialsList().stream())
                 .map(partial -> (Outcome.Partial) Outcome.of(partial));
+    }
+
+    /** One page of every partial there has been, from a cursor. */
+    public PartialFeedResponse partialFeed(PartialFeedRequest request) {
+        return await(blocking().partialFeed(request));
+    }
+
+    /**
+     * Every partial after the cursor, open or closed, without end. An empty cursor starts at the first. It blocks and
+     * throws as {@link #followChanges} does.
+     */
+    public Stream<FollowedPartial> followPartials(String cursor) {
+        var request = PartialFeedRequest.newBuilder().setCursor(cursor);
+        return pages(
+                        partialFeed(request.build()),
+                        page -> true,
+                        page -> partialFeed(request.setCursor(page.getCursor())
+                                .setWait(FOLLOW_WAIT)
+                                .build()))
+                .flatMap(page -> page.getEventsList().stream())
+                .map(event -> new FollowedPartial((Outcome.Partial) Outcome.of(event.getPartial()), event.getCursor()));
+    }
+
+    /**
+     * Closes a partial without a repair, and shuts out any later one. It waits for a repair that is under way. Harmless
+     * to repeat: the closure in the result says what closed it first.
+     */
+    public Outcome.Partial acknowledge(String id, String note) {
+        return await(blocking().acknowledge(id, note));
+    }
+
+    /**
+     * As {@link #transact}, for the one transaction that repairs this partial and so closes it. However many callers
+     * try, and whatever crashes, at most one repair lands, and every caller gets that one's outcome. After a loss, call
+     * again with the same plan or another; but a loss for {@code PARTIAL_CLOSED} means that it was acknowledged.
+     */
+    public Outcome repair(Outcome.Partial partial, Consumer<Tx> function) {
+        return transact(partial.repairName(), function);
     }
 
     /**

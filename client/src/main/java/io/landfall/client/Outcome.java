@@ -1,8 +1,10 @@
 package io.landfall.client;
 
+import io.landfall.api.Closure;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
 import java.util.List;
+import java.util.Optional;
 
 /** What became of a transaction. Only {@link Pending} can still change. */
 public sealed interface Outcome {
@@ -31,8 +33,14 @@ public sealed interface Outcome {
         }
     }
 
-    /** Some parts landed, and the others never will. Do not run it again: repair the parts that are missing. */
-    record Partial(String id, List<PartOutcome> parts, String message) implements Outcome {
+    /**
+     * Some parts landed, and the others never will. Do not run it again: repair it, or acknowledge it.
+     *
+     * @param repairName the name that its repair is submitted under
+     * @param closure how it had been closed when this was read; empty while it is open
+     */
+    record Partial(String id, List<PartOutcome> parts, String message, String repairName, Optional<Closure> closure)
+            implements Outcome {
         public List<PartOutcome> landed() {
             return inState(PartOutcome.State.LANDED);
         }
@@ -64,7 +72,13 @@ public sealed interface Outcome {
                         answer.getRetryable(),
                         answer.getOtherAttempt(),
                         answer.getMessage());
-            case PARTIAL -> new Partial(id, parts, answer.getMessage());
+            case PARTIAL ->
+                new Partial(
+                        id,
+                        parts,
+                        answer.getMessage(),
+                        answer.getRepairName(),
+                        answer.hasClosure() ? Optional.of(answer.getClosure()) : Optional.empty());
             case PENDING, KIND_UNSPECIFIED, UNRECOGNIZED -> new Pending(id, parts, answer.getMessage());
         };
     }

@@ -16,6 +16,7 @@ import io.landfall.client.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,7 +136,7 @@ class AuditTest {
                 .setCollection("c")
                 .setState(PartOutcome.State.NOT_LANDED)
                 .build();
-        answer(new Outcome.Partial("b", List.of(missing), ""), take(1));
+        answer(new Outcome.Partial("b", List.of(missing), "", "b~repair", Optional.empty()), take(1));
         store("b", stock(0));
         assertCaught("which no outcome reported");
     }

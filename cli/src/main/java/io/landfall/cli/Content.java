@@ -1,0 +1,151 @@
+package io.landfall.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.util.Durations;
+import com.google.protobuf.util.JsonFormat;
+import io.landfall.api.Transaction;
+import io.landfall.client.Draft;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/// A transaction's checks and actions, from options or from JSON.
+final class Content {
+    private static final String KEY = "([^/]+)/([^=]+)";
+    private static final String NUMBER = "([-+]?[0-9]{1,19})";
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    CommandSpec command;
+
+    @Option(
+            names = "--file",
+            paramLabel = "FILE",
+            description = "The transaction as the HTTP API takes it; - reads the input.")
+    @Nullable
+    Path file;
+
+    @Option(names = "--put", paramLabel = "C/KEY=TEXT", description = "Writes text to a key of collection C.")
+    List<String> puts = new ArrayList<>();
+
+    @Option(names = "--put-int", paramLabel = "C/KEY=N", description = "Writes an integer.")
+    List<String> putInts = new ArrayList<>();
+
+    @Option(
+            names = "--add",
+            paramLabel = "C/KEY=N",
+            description = "Adds to an integer. Bounds may follow: =-2,min=0,max=9.")
+    List<String> adds = new ArrayList<>();
+
+    @Option(names = "--delete", paramLabel = "C/KEY", description = "Deletes a key.")
+    List<String> deletes = new ArrayList<>();
+
+    @Option(
+            names = "--check",
+            paramLabel = "C/KEY=REV",
+            description = "Valid only while the key is at this revision; 0 is absent.")
+    List<String> checks = new ArrayList<>();
+
+    @Option(
+            names = "--hold",
+            paramLabel = "TIME",
+            converter = Times.class,
+            description = "How long a staged part is safe from rivals (default: 10s).")
+    @Nullable
+    Duration hold;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "TIME",
+            converter = Times.class,
+            description = "How long staging every part may take (default: 5s).")
+    @Nullable
+    Duration timeout;
+
+    /// Adds to what the draft has. The ID is the file's, or empty.
+    Transaction.Builder build(Draft draft) throws IOException {
+        addOptionsTo(draft);
+        Transaction.Builder transaction = draft.toBuilder("");
+        if (file != null) {
+            if (transaction.getPartsCount() > 0) {
+                throw misuse("give either --file or the checks and actions, not both");
+            }
+            readInto(transaction, file);
+        }
+        if (transaction.getPartsCount() == 0) {
+            throw misuse("say what to do, with --put, --add and the like, or with --file");
+        }
+        if (hold != null) {
+            transaction.setHold(Durations.fromMillis(hold.toMillis()));
+        }
+        if (timeout != null) {
+            transaction.setTimeout(Durations.fromMillis(timeout.toMillis()));
+        }
+        return transaction;
+    }
+
+    private void addOptionsTo(Draft draft) {
+        each(checks, "--check C/KEY=REVISION", KEY + "=" + NUMBER)
+                .forEach(m -> draft.expect(m.group(1), m.group(2), number(m.group(3))));
+        each(puts, "--put C/KEY=TEXT", KEY + "=(.*)").forEach(m -> draft.put(m.group(1), m.group(2), m.group(3)));
+        each(putInts, "--put-int C/KEY=N", KEY + "=" + NUMBER)
+                .forEach(m -> draft.put(m.group(1), m.group(2), number(m.group(3))));
+        each(deletes, "--delete C/KEY", "([^/]+)/(.+)").forEach(m -> draft.delete(m.group(1), m.group(2)));
+        each(
+                        adds,
+                        "--add C/KEY=N[,min=N][,max=N]",
+                        KEY + "=" + NUMBER + "(?:,min=" + NUMBER + ")?(?:,max=" + NUMBER + ")?")
+                .forEach(m -> draft.add(
+                        m.group(1),
+                        m.group(2),
+                        number(m.group(3)),
+                        m.group(4) == null ? Long.MIN_VALUE : number(m.group(4)),
+                        m.group(5) == null ? Long.MAX_VALUE : number(m.group(5))));
+    }
+
+    private List<Matcher> each(List<String> given, String form, String pattern) {
+        List<Matcher> matches = new ArrayList<>();
+        for (String text : given) {
+            matches.add(Pattern.compile(pattern, Pattern.DOTALL).matcher(text));
+            if (!matches.getLast().matches()) {
+                throw misuse("'" + text + "' does not fit " + form);
+            }
+        }
+        return matches;
+    }
+
+    private long number(String digits) {
+        try {
+            return Long.parseLong(digits);
+        } catch (NumberFormatException _) {
+            throw misuse(digits + " does not fit in 64 bits");
+        }
+    }
+
+    private void readInto(Transaction.Builder transaction, Path source) throws IOException {
+        String json =
+                source.toString().equals("-") ? new String(System.in.readAllBytes(), UTF_8) : Files.readString(source);
+        try {
+            JsonFormat.parser().merge(json, transaction);
+        } catch (InvalidProtocolBufferException e) {
+            throw misuse(source + " is not a transaction: "
+                    + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+        }
+    }
+
+    ParameterException misuse(String message) {
+        return new ParameterException(command.commandLine(), message);
+    }
+}

@@ -1,0 +1,47 @@
+package io.landfall.cli;
+
+import io.landfall.api.Transaction;
+import io.landfall.client.Draft;
+import io.landfall.client.Landfall;
+import java.io.IOException;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "submit",
+        description = "Submits one transaction, and waits for its outcome. Safe to repeat with the same ID.",
+        abbreviateSynopsis = true,
+        sortOptions = false,
+        footer = {
+            "%nExample:",
+            "  landfall submit --id booking-81 --check orders/order/81=0 \\",
+            "    --put 'orders/order/81=2 pallets' --add capacity/lane/HAM-LIS=-2,min=0"
+        })
+final class SubmitCommand extends OutcomeReport implements Callable<Integer> {
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description = "Its ID (default: the file's, or else a new one). After a loss, retry as ID~2.")
+    String id = "";
+
+    @Mixin
+    Content content = new Content();
+
+    @Override
+    public Integer call() throws IOException {
+        Transaction.Builder transaction = content.build(new Draft());
+        if (!id.isEmpty()) {
+            transaction.setId(id);
+        } else if (transaction.getId().isEmpty()) {
+            transaction.setId(UUID.randomUUID().toString());
+            // Before it is sent, so that it can be resolved even after Ctrl-C.
+            System.err.println("Submitting as " + transaction.getId());
+        }
+        try (Landfall landfall = connection.open()) {
+            return report(landfall.submit(transaction.build()));
+        }
+    }
+}

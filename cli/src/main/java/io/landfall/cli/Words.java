@@ -1,0 +1,93 @@
+package io.landfall.cli;
+
+import com.google.protobuf.ByteString;
+import io.landfall.api.Action;
+import io.landfall.api.Add;
+import io.landfall.api.Closure;
+import io.landfall.api.Entry;
+import io.landfall.api.PartOutcome;
+import io.landfall.api.Put;
+import io.landfall.api.Reason;
+import io.landfall.api.Write;
+import java.util.Base64;
+import java.util.Locale;
+
+/// The API's values, for people.
+final class Words {
+    private Words() {}
+
+    static String of(Entry entry) {
+        return switch (entry.getValueCase()) {
+            case TEXT -> text(entry.getText());
+            case BYTES -> bytes(entry.getBytes());
+            case INT -> Long.toString(entry.getInt());
+            case VALUE_NOT_SET -> "(absent)";
+        };
+    }
+
+    static String of(Write write) {
+        return switch (write.getValueCase()) {
+            case TEXT -> text(write.getText());
+            case BYTES -> bytes(write.getBytes());
+            case INT -> Long.toString(write.getInt());
+            case DELETED, VALUE_NOT_SET -> "(deleted)";
+        };
+    }
+
+    static String of(Action action) {
+        Add add = action.getAdd();
+        return switch (action.getKindCase()) {
+            case PUT -> "put " + action.getPut().getKey() + " = " + of(action.getPut());
+            case DELETE -> "delete " + action.getDelete().getKey();
+            case ADD ->
+                "add " + add.getDelta() + " to " + add.getKey() + (add.hasMin() ? ", min " + add.getMin() : "")
+                        + (add.hasMax() ? ", max " + add.getMax() : "");
+            case KIND_NOT_SET -> "?";
+        };
+    }
+
+    static String of(Closure closure) {
+        return switch (closure.getByCase()) {
+            case ACKNOWLEDGED ->
+                ("acknowledged " + (closure.getAcknowledged().isEmpty() ? "" : text(closure.getAcknowledged())))
+                        .strip();
+            case REPAIR -> "repaired by " + closure.getRepair();
+            case BY_NOT_SET -> "open";
+        };
+    }
+
+    static String of(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+
+    /// Why the part did not land, or "".
+    static String why(PartOutcome part) {
+        return part.getReason() == Reason.REASON_UNSPECIFIED
+                ? ""
+                : of(part.getReason()) + (part.getKey().isEmpty() ? "" : " at " + part.getKey());
+    }
+
+    /// Stored data must not be able to drive a terminal, or break a table.
+    static String printable(String text) {
+        StringBuilder safe = new StringBuilder();
+        text.chars()
+                .forEach(next -> safe.append(Character.isISOControl(next) ? "\\x%02x".formatted(next) : (char) next));
+        return safe.toString();
+    }
+
+    private static String of(Put put) {
+        return switch (put.getValueCase()) {
+            case TEXT -> text(put.getText());
+            case BYTES -> bytes(put.getBytes());
+            case INT, VALUE_NOT_SET -> Long.toString(put.getInt());
+        };
+    }
+
+    private static String text(String text) {
+        return '"' + text + '"';
+    }
+
+    private static String bytes(ByteString bytes) {
+        return "base64:" + Base64.getEncoder().encodeToString(bytes.toByteArray());
+    }
+}

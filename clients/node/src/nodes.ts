@@ -1,0 +1,186 @@
+import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { Client, credentials, Metadata, type ServiceError, status } from "@grpc/grpc-js";
+import {
+  type Answer,
+  AnswersSchema,
+  type CallSchema,
+  CallsSchema,
+  Landfall,
+  type Outcome,
+  Outcome_Kind as Kind,
+} from "./gen/landfall/v1/landfall_pb.js";
+
+export type Request = NonNullable<MessageInitShape<typeof CallSchema>["request"]>;
+
+export interface Security {
+  /** The cluster's `ca.crt`, as PEM. By default, the file that `LANDFALL_CA` names. */
+  ca?: string | Buffer;
+  /**
+   * A token, or a function that gives the current one for each call. It is only ever sent over TLS. By default, what
+   * is in the file that `LANDFALL_TOKEN_FILE` names, or else `LANDFALL_TOKEN`.
+   */
+  token?: string | (() => string | Promise<string>);
+}
+
+/** A call that was refused or got no answer. No error ever means that a transaction is lost. */
+export class LandfallError extends Error {
+  override readonly name = "LandfallError";
+
+  constructor(
+    /** The gRPC code: `DEADLINE_EXCEEDED` if no node answered in time, `CANCELLED` if the client was closed. */
+    readonly code: status,
+    message: string,
+    /** For `ALREADY_EXISTS`: the outcome of the transaction that has the ID. */
+    readonly first?: Outcome,
+    readonly retryAfterMs = 0,
+  ) {
+    super(message);
+  }
+}
+
+export function failedWith(error: unknown, ...codes: status[]): error is LandfallError {
+  return error instanceof LandfallError && codes.includes(error.code);
+}
+
+/** Whether the call may have been carried out all the same. */
+export function isUnanswered(error: unknown): error is LandfallError {
+  return failedWith(error, status.DEADLINE_EXCEEDED, status.CANCELLED);
+}
+
+/** Waits for a random time that doubles with each setback. */
+export function backOff(setbacks: number, mostMs: number): Promise<void> {
+  return sleep(Math.random() * Math.min(mostMs, 2 ** setbacks));
+}
+
+const SESSION = `/${Landfall.typeName}/${Landfall.method.session.name}`;
+/** A node that is cut off from the others keeps a call this long, before another node is asked. */
+const FIRST_TRY_MS = 2000;
+/** The time allowed for a node's last-moment answer to arrive. */
+const GRACE_MS = 300;
+const WORTH_REPEATING = [
+  status.UNAVAILABLE,
+  status.DEADLINE_EXCEEDED,
+  status.CANCELLED,
+  status.ABORTED,
+  status.INTERNAL,
+  status.UNKNOWN,
+  status.RESOURCE_EXHAUSTED,
+];
+
+/** The connections. Every call is safe to repeat, so it goes from node to node until one answers. */
+export class Nodes {
+  readonly #clients: Client[];
+  readonly #token: Security["token"];
+  #current: number;
+  #closed = false;
+
+  constructor(addresses: string[], security: Security) {
+    if (addresses.length === 0 || !addresses.every((address) => /^\S+:\d{1,5}$/.test(address))) {
+      throw new TypeError("Give the nodes as HOST:PORT[,HOST:PORT...].");
+    }
+    const { LANDFALL_CA: caFile, LANDFALL_TOKEN_FILE: tokenFile, LANDFALL_TOKEN: token } = process.env;
+    const ca = security.ca ?? (caFile ? readFileSync(caFile) : undefined);
+    this.#token = security.token ?? (tokenFile ? () => readFileSync(tokenFile, "utf8") : token || undefined);
+    const channel =
+      ca === undefined && this.#token === undefined
+        ? credentials.createInsecure()
+        : credentials.createSsl(ca === undefined ? null : Buffer.from(ca));
+    const options = { "grpc.enable_http_proxy": 0, "grpc.max_reconnect_backoff_ms": 1000 };
+    this.#clients = addresses.map((address) => new Client(address, channel, options));
+    this.#current = Math.floor(Math.random() * addresses.length);
+  }
+
+  /**
+   * @param deadline on the clock of `performance.now()`
+   * @param untilFinal whether to keep asking while the answer is a pending outcome
+   */
+  async call(request: Request, deadline: number, untilFinal = false): Promise<Answer> {
+    let pending: Answer | undefined;
+    let problem = "no node answered";
+    for (let tries = 1; !this.#closed && performance.now() < deadline; tries++) {
+      const node = this.#current;
+      const allowedMs = Math.min(deadline - performance.now(), FIRST_TRY_MS * Math.min(tries, 3));
+      try {
+        const answer = await this.#ask(node, request, Math.ceil(allowedMs));
+        if (!untilFinal || answer.response.case !== "outcome" || answer.response.value.outcome !== Kind.PENDING) {
+          return answer;
+        }
+        pending = answer;
+      } catch (error) {
+        if (!failedWith(error, ...WORTH_REPEATING)) {
+          throw error;
+        }
+        // As a lost connection, this would be tried until the deadline, and then reported as pending.
+        if (/certificate|wrong version number/i.test(error.message)) {
+          throw new LandfallError(status.UNAUTHENTICATED, `TLS failed: check the CA and the host. ${error.message}`);
+        }
+        problem = error.message;
+        await sleep(error.retryAfterMs);
+      }
+      if (this.#current === node) {
+        this.#current = (node + 1) % this.#clients.length;
+      }
+      await backOff(tries, 200);
+    }
+    if (pending) {
+      return pending;
+    }
+    throw this.#closed
+      ? new LandfallError(status.CANCELLED, "The client was closed.")
+      : new LandfallError(status.DEADLINE_EXCEEDED, `No answer in time (${problem}).`);
+  }
+
+  close(): void {
+    this.#closed = true;
+    this.#clients.forEach((client) => client.close());
+  }
+
+  /** A session of one call, because only a session's answer says which later attempt has gone on since a loss. */
+  async #ask(node: number, request: Request, deadlineMillis: number): Promise<Answer> {
+    const metadata = new Metadata();
+    if (this.#token !== undefined) {
+      const token = (typeof this.#token === "string" ? this.#token : await this.#token()).trim();
+      if (!/^[!-~]+$/.test(token)) {
+        // gRPC's own complaint would repeat it.
+        throw new LandfallError(status.UNAUTHENTICATED, "The token is empty, or has characters that no token has.");
+      }
+      metadata.set("authorization", `Bearer ${token}`);
+    }
+    if (this.#closed) {
+      throw new LandfallError(status.CANCELLED, "The client was closed.");
+    }
+    const calls = toBinary(CallsSchema, create(CallsSchema, { calls: [{ deadlineMillis, request }] }));
+    return new Promise((resolve, reject) => {
+      const session = this.#clients[node]!.makeBidiStreamRequest(
+        SESSION,
+        (bytes: Uint8Array) => Buffer.from(bytes),
+        (bytes) => fromBinary(AnswersSchema, bytes).answers[0],
+        metadata,
+        { deadline: Date.now() + deadlineMillis + GRACE_MS },
+      );
+      session.on("data", (answer: Answer) => {
+        if (answer.response.case === "failure") {
+          const { code, message, first, retryAfterMillis } = answer.response.value;
+          reject(new LandfallError(code, message, first, retryAfterMillis));
+        } else {
+          resolve(answer);
+        }
+      });
+      session.on("error", (error: ServiceError) => reject(new LandfallError(error.code, error.details)));
+      session.on("close", () => reject(new LandfallError(status.UNAVAILABLE, "the session ended without an answer")));
+      session.end(calls);
+    });
+  }
+}
+
+type Response = Answer["response"];
+
+/** The answer's response, which must be of this kind. */
+export function expect<K extends Response["case"]>(kind: K, answer: Answer): Extract<Response, { case: K }>["value"] {
+  if (answer.response.case !== kind) {
+    throw new LandfallError(status.INTERNAL, `Expected ${kind}, but the answer was ${answer.response.case}.`);
+  }
+  return answer.response.value as never;
+}

@@ -1,0 +1,208 @@
+package io.landfall.system;
+
+import static io.landfall.api.Faults.Stall.Step.COMMIT;
+import static io.landfall.system.TestCluster.stall;
+import static io.landfall.system.TestCluster.unique;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.grpc.Status;
+import io.landfall.api.Closure;
+import io.landfall.api.Reason;
+import io.landfall.client.Draft;
+import io.landfall.client.Landfall;
+import io.landfall.client.LandfallException;
+import io.landfall.client.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Closing partials: from Java, over HTTP, from the command line, and in the example.
+class RepairTest {
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster(5);
+
+    private final Landfall landfall = cluster.client();
+    private final String invoices = cluster.newCollection("invoices");
+    private final String capacity = cluster.newCollection("capacity");
+
+    @Test
+    void ofManyRepairsAtOnceOneLandsAndEveryCallerHearsOfIt() {
+        Outcome.Partial partial = strand(1).getFirst();
+        assertThat(landfall.repair(partial, tx -> partial.notLanded().forEach(tx::redo)))
+                .isInstanceOfSatisfying(Outcome.Lost.class, lost -> assertThat(lost.reason()).isEqualTo(Reason.OUT_OF_BOUNDS));
+        assertThat(landfall.partials()).as("a lost repair closes nothing").contains(partial);
+
+        List<Outcome> outcomes = IntStream.range(0, 10)
+                .mapToObj(worker -> cluster.clientOf(worker % 5).async().repair(partial, tx -> {
+                    tx.add(invoices, partial.id(), -950).put(invoices, "credited-by", worker);
+                    return CompletableFuture.completedFuture(null);
+                }))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+
+        assertThat(outcomes).containsOnly(outcomes.getFirst()).hasOnlyElementsOfType(Outcome.Committed.class);
+        assertThat(landfall.read(invoices, partial.id()).getInt()).isZero();
+        assertThat(landfall.acknowledge(partial.id(), "too late").closure().map(Closure::getRepair))
+                .contains(outcomes.getFirst().id());
+        assertThat(landfall.partials()).map(Outcome::id).doesNotContain(partial.id());
+    }
+
+    @Test
+    void aRepairThatIsHalfDoneWhenItsCoordinatorDiesStillClosesThePartialAlone() {
+        Outcome.Partial partial = strand(1).getFirst();
+        cluster.awaitQuiet();
+        cluster.setFaults(stall(capacity, COMMIT));
+        var _ = landfall.async().submit(new Draft()
+                .add(invoices, partial.id(), -950)
+                .put(capacity, "waiting-list", partial.id())
+                .build(partial.repairName()));
+        Await.until("the credit lands", () -> landfall.read(invoices, partial.id()).getInt() == 0);
+        int coordinator = cluster.onlyCoordinator();
+        cluster.nodes().kill(coordinator);
+
+        Http http = cluster.http((coordinator + 1) % 5);
+        assertThat(http.post("/v1/transactions/" + partial.id() + "/acknowledge", "").refused(409)).contains(partial.repairName());
+        cluster.heal();
+
+        assertThat(landfall.repair(partial, tx -> tx.add(invoices, partial.id(), -950)).id()).isEqualTo(partial.repairName());
+        assertThat(landfall.read(invoices, partial.id()).getInt()).isZero();
+        assertThat(landfall.acknowledge(partial.id(), "").closure().map(Closure::getRepair)).contains(partial.repairName());
+    }
+
+    @Test
+    void anAcknowledgementShutsOutRepairsEvenAfterEveryNodeHasCrashed() {
+        Outcome.Partial partial = strand(1).getFirst();
+        JsonNode closed = cluster.http(1).post("/v1/transactions/" + partial.id() + "/acknowledge", "{\"note\": \"phoned\"}").ok();
+        assertThat(closed.at("/closure/acknowledged").asText()).isEqualTo("phoned");
+
+        cluster.nodes().killAll();
+        cluster.nodes().up();
+
+        assertThat(landfall.repair(partial, tx -> tx.add(invoices, partial.id(), -950)))
+                .isInstanceOfSatisfying(Outcome.Lost.class, lost -> assertThat(lost.reason()).isEqualTo(Reason.PARTIAL_CLOSED));
+        assertThat(landfall.read(invoices, partial.id()).getInt()).isEqualTo(950);
+        assertThat(landfall.acknowledge(partial.id(), "again").closure().map(Closure::getAcknowledged)).contains("phoned");
+        assertThat(landfall.partials()).map(Outcome::id).doesNotContain(partial.id());
+    }
+
+    @Test
+    void onlyAPartialCanBeClosed() {
+        String whole = landfall.transact(unique("whole"), tx -> tx.put(invoices, "k", 1)).id();
+
+        assertRefused(Status.Code.FAILED_PRECONDITION, () -> landfall.acknowledge(whole, ""));
+        assertRefused(Status.Code.NOT_FOUND, () -> landfall.acknowledge(unique("unknown"), ""));
+        assertRefused(Status.Code.FAILED_PRECONDITION, () -> landfall.submit(new Draft().put(invoices, "k", 2).build(whole + "~repair")));
+        assertRefused(Status.Code.INVALID_ARGUMENT, () -> landfall.lookup(whole + "~2~repair"));
+        assertThat(landfall.read(invoices, "k").getInt()).isEqualTo(1);
+    }
+
+    @Test
+    void theCommandLineWritesAndReads(@TempDir Path folder) throws IOException {
+        String lanes = unique("lanes");
+        assertThat(run("collections", "--create", lanes).succeeded().out()).contains("COLLECTION", lanes);
+        run("submit", "--id", lanes, "--put-int", lanes + "/lane/a=2", "--put", lanes + "/lane/b=x=\u001b", "--check", lanes + "/lane/a=0").succeeded();
+        Path file = Files.writeString(folder.resolve("booking.json"), """
+                {"id": "%s-2", "parts": [{"collection": "%1$s", "actions": [{"add": {"key": "lane/a", "delta": "-2"}}]}]}
+                """.formatted(lanes));
+        assertThat(run("submit", "--file", file, "--json").succeeded().json().at("/parts/0/revision").asText()).isEqualTo("2");
+
+        assertThat(run("get", lanes, "lane/a", "lane/b", "none").succeeded().out().replaceAll(" +", " ").lines())
+                .containsExactly("KEY REVISION WRITTEN BY VALUE", "lane/a 2 " + lanes + "-2 0", "lane/b 1 " + lanes + " \"x=\\x1b\"", "none 0 (absent)");
+        assertThat(run("scan", lanes, "--prefix", "lane/", "--limit", 1, "--json").succeeded().json().path("key").asText()).isEqualTo("lane/a");
+        try (Command follower = start("changes", lanes, "--after", 1, "--follow", "--limit", 2, "--json")) {
+            Await.until("the follower has caught up", () -> follower.outputSoFar().contains(lanes + "-2"));
+            landfall.transact(unique("later"), tx -> tx.delete(lanes, "lane/b"));
+            assertThat(follower.finish().succeeded().json().at("/writes/0/deleted").asBoolean()).isTrue();
+        }
+    }
+
+    @Test
+    void exitCodesTellTheOutcomesApart() {
+        String partial = strand(1).getFirst().id();
+        String pending = unique("pending");
+        String unknown = unique("unknown");
+        cluster.setFaults(stall(capacity, COMMIT));
+
+        assertThat(exits(
+                        start("outcome", "rival-" + partial),
+                        start("get", "no-such-collection", "key"),
+                        start("submit", "--put", "no key"),
+                        start("submit", "--add", invoices + "/none=-1,min=0"),
+                        start("outcome", partial),
+                        start("submit", "--id", pending, "--put", capacity + "/k=v", "--deadline", "3s"),
+                        start("outcome", unknown)))
+                .containsExactly(0, 1, 2, 3, 4, 5, 6);
+        cluster.heal();
+        assertThat(exits(start("resolve", pending), start("resolve", unknown))).containsExactly(0, 3);
+    }
+
+    @Test
+    void theCommandLineClosesPartials() {
+        List<String> ids = strand(2).stream().map(Outcome::id).toList();
+        String credit = invoices + "/" + ids.get(0) + "=-950";
+        assertThat(run("partials").succeeded().out()).contains(ids).contains(capacity + " (out of bounds");
+        assertThat(Command.landfall("partials", "--cluster", cluster.addresses(), "acknowledge", ids.get(0)).error()).contains("after 'acknowledge'");
+
+        assertThat(run("partials", "repair", ids.get(0), "--redo").exit()).as("still sold out").isEqualTo(3);
+        run("partials", "repair", ids.get(0), "--add", credit).succeeded();
+        assertThat(run("partials", "repair", ids.get(0), "--add", credit).succeeded().err()).contains("earlier repair");
+        run("partials", "acknowledge", ids.get(1), "--note", "phoned").succeeded();
+
+        assertThat(landfall.read(invoices, ids.get(0)).getInt()).isZero();
+        assertThat(run("partials").succeeded().out()).doesNotContain(ids);
+        assertThat(run("partials", "--all").succeeded().out()).contains("repaired by " + ids.get(0) + "~repair~2", "acknowledged \"phoned\"");
+    }
+
+    @Test
+    void theTidewellExampleIssuesOneCreditNote() {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        String classPath = System.getProperty("java.class.path");
+        String out = Command.run(Map.of(), java, "-cp", classPath, "examples/tidewell/Tidewell.java", cluster.nodes().node(0).api())
+                .succeeded()
+                .out();
+
+        assertThat(out).containsSubsequence("PARTIAL", "Ada owes 950", "repaired by", "repaired by", "Ada owes 0.");
+        assertThat(landfall.scan("example-invoices", "credit-note/"))
+                .singleElement()
+                .satisfies(note -> assertThat(note.getTransaction()).matches("booking-ada-.*~repair~2"));
+        assertThat(landfall.scan("example-capacity", "lane/"))
+                .singleElement()
+                .satisfies(lane -> assertThat(lane.getTransaction()).startsWith("booking-bob"));
+    }
+
+    private List<Outcome.Partial> strand(int count) {
+        return Stranded.bookings(cluster, invoices, capacity, count);
+    }
+
+    private static void assertRefused(Status.Code code, Runnable call) {
+        assertThatThrownBy(call::run).isInstanceOfSatisfying(LandfallException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+
+    private static Command start(Object... arguments) {
+        return Command.start(Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster.addresses())).toArray());
+    }
+
+    private static Command.Result run(Object... arguments) {
+        try (Command command = start(arguments)) {
+            return command.finish();
+        }
+    }
+
+    private static List<Integer> exits(Command... commands) {
+        List<Integer> exits = Stream.of(commands).map(command -> command.finish().exit()).toList();
+        Stream.of(commands).forEach(Command::close);
+        return exits;
+    }
+}

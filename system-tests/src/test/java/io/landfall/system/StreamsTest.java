@@ -1,0 +1,185 @@
+package io.landfall.system;
+
+import static io.landfall.system.TestCluster.unique;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Streams;
+import io.grpc.ManagedChannel;
+import io.landfall.api.Change;
+import io.landfall.api.ChangesRequest;
+import io.landfall.api.LandfallGrpc;
+import io.landfall.api.PartialFeedRequest;
+import io.landfall.client.Credentials;
+import io.landfall.client.Landfall;
+import io.landfall.client.Outcome;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/// The same streams through the Java client, gRPC and server-sent events, while nodes die under them.
+class StreamsTest {
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster(5);
+
+    /// @param position resumes after it
+    private record Item(String position, String transaction) {}
+
+    private final Landfall landfall = cluster.client();
+    private final String invoices = cluster.newCollection("invoices");
+    private final String capacity = cluster.newCollection("capacity");
+    private final List<AutoCloseable> connections = new CopyOnWriteArrayList<>();
+
+    @AfterEach
+    void hangUp() throws Exception {
+        for (AutoCloseable connection : connections) {
+            connection.close();
+        }
+    }
+
+    @Test
+    void changesComeOnceAndInOrderWhileTwoLeadersDie() {
+        int bystander = (cluster.leaderOf(invoices) + 1) % 5;
+        List<List<Item>> readers = List.of(
+                collect(() -> ownClient().followChanges(invoices, 0).map(StreamsTest::item)),
+                collect(() -> grpcChanges(bystander, 0)),
+                collect(() -> events(bystander, "/v1/collections/" + invoices + "/changes/follow", "", "transaction")));
+
+        write(40);
+        cluster.nodes().kill(cluster.leaderOf(invoices));
+        write(40);
+        int second = cluster.leaderOf(invoices);
+        cluster.nodes().kill(second != bystander ? second : otherThan(bystander));
+        write(40);
+
+        List<Item> all = landfall.changes(invoices, 0).map(StreamsTest::item).toList();
+        assertThat(all).hasSize(120);
+        assertAllRead(readers, all.stream().map(Item::transaction).toList());
+        assertThat(readers).containsOnly(all);
+        int another = otherThan(bystander);
+        assertThat(grpcChanges(another, 70).limit(50).toList()).isEqualTo(all.subList(70, 120));
+        assertThat(events(another, "/v1/collections/" + invoices + "/changes/follow?after=3", "70", "transaction").limit(50).toList())
+                .isEqualTo(all.subList(70, 120));
+    }
+
+    @Test
+    void partialsComeOnceWhileCoordinatorsDieAndWhereverTheStreamResumes() {
+        List<List<Item>> readers = List.of(
+                collect(() -> ownClient().followPartials("").map(next -> new Item(next.cursor(), next.partial().id()))),
+                collect(() -> grpcPartials(0, "")),
+                collect(() -> events(0, "/v1/partials/follow", "", "id")));
+        List<String> all = new ArrayList<>(strand());
+        landfall.acknowledge(all.getFirst(), "a closed partial is no gap");
+
+        cluster.nodes().kill(1);
+        cluster.nodes().kill(2);
+        cluster.nodes().awaitServing();
+        all.addAll(strand());
+
+        assertAllRead(readers, all);
+        List<Item> head = readers.getFirst().subList(0, 7);
+        List<String> rest = transactions(readers.getFirst().subList(7, all.size()));
+        String cursor = head.getLast().position();
+        assertThat(transactions(grpcPartials(3, cursor).limit(rest.size()).toList())).containsExactlyInAnyOrderElementsOf(rest);
+        assertThat(transactions(events(4, "/v1/partials/follow", cursor, "id").limit(rest.size()).toList())).containsExactlyInAnyOrderElementsOf(rest);
+        assertThat(landfall.partialFeed(PartialFeedRequest.newBuilder().setOnlyOpen(true).build()).getEventsList())
+                .map(event -> event.getPartial().getId())
+                .containsExactlyInAnyOrderElementsOf(all.subList(1, all.size()));
+    }
+
+    @Test
+    void aMistakeIsAnErrorAndNotASilentStream() {
+        cluster.http(0).get("/v1/collections/none/changes/follow").refused(404);
+        cluster.http(0).get("/v1/collections/" + invoices + "/changes/follow?local=true").refused(400);
+        cluster.http(0).get("/v1/partials/follow?cursor=nonsense").refused(400);
+        assertThat(cluster.http(0).get("/v1/partials/feed?cursor=AQH_fw").refused(400)).contains("not from this cluster");
+        assertThatThrownBy(() -> grpcPartials(0, "nonsense").findFirst()).hasMessageContaining("INVALID_ARGUMENT");
+    }
+
+    private void write(int count) {
+        LongStream.range(0, count)
+                .mapToObj(_ -> landfall.async().transact(unique("write"), tx -> CompletableFuture.completedFuture(tx.add(invoices, "owed", 1))))
+                .toList()
+                .forEach(outcome -> assertThat(outcome.join()).isInstanceOf(Outcome.Committed.class));
+    }
+
+    private List<String> strand() {
+        return Stranded.bookings(cluster, invoices, capacity, 12).stream().map(Outcome::id).toList();
+    }
+
+    private static int otherThan(int node) {
+        return cluster.running().stream().filter(other -> other != node).findFirst().orElseThrow();
+    }
+
+    private static void assertAllRead(List<List<Item>> readers, List<String> expected) {
+        Await.until("every reader has caught up", () -> readers.stream().allMatch(read -> transactions(read).containsAll(expected)));
+        readers.forEach(read -> assertThat(transactions(read)).containsExactlyInAnyOrderElementsOf(expected));
+    }
+
+    /// Reads in the background, until its connection is closed.
+    private static List<Item> collect(Supplier<Stream<Item>> source) {
+        List<Item> items = new CopyOnWriteArrayList<>();
+        var _ = CompletableFuture.runAsync(() -> source.get().forEach(items::add), Thread::startVirtualThread);
+        return items;
+    }
+
+    private Landfall ownClient() {
+        Landfall own = Landfall.connect(cluster.addresses());
+        connections.add(own);
+        return own;
+    }
+
+    private Stream<Item> grpcChanges(int node, long after) {
+        var request = ChangesRequest.newBuilder().setCollection(invoices).setAfter(after).setLimit(7);
+        return Streams.stream(stub(node).followChanges(request.build()))
+                .flatMap(page -> page.getChangesList().stream())
+                .map(StreamsTest::item);
+    }
+
+    private Stream<Item> grpcPartials(int node, String cursor) {
+        var request = PartialFeedRequest.newBuilder().setCursor(cursor).setLimit(3);
+        return Streams.stream(stub(node).followPartials(request.build()))
+                .flatMap(page -> page.getEventsList().stream())
+                .map(event -> new Item(event.getCursor(), event.getPartial().getId()));
+    }
+
+    private LandfallGrpc.LandfallBlockingStub stub(int node) {
+        ManagedChannel channel = Credentials.none().channelTo(cluster.nodes().node(node).api()).build();
+        connections.add(channel::shutdownNow);
+        return LandfallGrpc.newBlockingStub(channel);
+    }
+
+    private Stream<Item> events(int node, String path, String lastEventId, String field) {
+        HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        connections.add(client::shutdownNow);
+        var request = HttpRequest.newBuilder(URI.create("http://" + cluster.nodes().node(node).api() + path))
+                .header("Last-Event-ID", lastEventId);
+        Iterator<String> lines = client.sendAsync(request.build(), BodyHandlers.ofLines())
+                .join()
+                .body()
+                .filter(line -> line.startsWith("id: ") || line.startsWith("data: "))
+                .map(line -> line.substring(line.indexOf(' ') + 1))
+                .iterator();
+        return Stream.generate(() -> new Item(lines.next(), Http.json(lines.next()).path(field).asText()));
+    }
+
+    private static Item item(Change change) {
+        return new Item(Long.toString(change.getRevision()), change.getTransaction());
+    }
+
+    private static List<String> transactions(List<Item> items) {
+        return items.stream().map(Item::transaction).toList();
+    }
+}
