@@ -39,7 +39,8 @@ class RepairTest {
     void ofManyRepairsAtOnceOneLandsAndEveryCallerHearsOfIt() {
         Outcome.Partial partial = strand(1).getFirst();
         assertThat(landfall.repair(partial, tx -> partial.notLanded().forEach(tx::redo)))
-                .isInstanceOfSatisfying(Outcome.Lost.class, lost -> assertThat(lost.reason()).isEqualTo(Reason.OUT_OF_BOUNDS));
+                .isInstanceOfSatisfying(
+                        Outcome.Lost.class, lost -> assertThat(lost.reason()).isEqualTo(Reason.OUT_OF_BOUNDS));
         assertThat(landfall.partials()).as("a lost repair closes nothing").contains(partial);
 
         List<Outcome> outcomes = IntStream.range(0, 10)
@@ -64,46 +65,60 @@ class RepairTest {
         Outcome.Partial partial = strand(1).getFirst();
         cluster.awaitQuiet();
         cluster.setFaults(stall(capacity, COMMIT));
-        var _ = landfall.async().submit(new Draft()
-                .add(invoices, partial.id(), -950)
-                .put(capacity, "waiting-list", partial.id())
-                .build(partial.repairName()));
-        Await.until("the credit lands", () -> landfall.read(invoices, partial.id()).getInt() == 0);
+        var _ = landfall.async()
+                .submit(new Draft()
+                        .add(invoices, partial.id(), -950)
+                        .put(capacity, "waiting-list", partial.id())
+                        .build(partial.repairName()));
+        Await.until(
+                "the credit lands", () -> landfall.read(invoices, partial.id()).getInt() == 0);
         int coordinator = cluster.onlyCoordinator();
         cluster.nodes().kill(coordinator);
 
         Http http = cluster.http((coordinator + 1) % 5);
-        assertThat(http.post("/v1/transactions/" + partial.id() + "/acknowledge", "").refused(409)).contains(partial.repairName());
+        assertThat(http.post("/v1/transactions/" + partial.id() + "/acknowledge", "")
+                        .refused(409))
+                .contains(partial.repairName());
         cluster.heal();
 
-        assertThat(landfall.repair(partial, tx -> tx.add(invoices, partial.id(), -950)).id()).isEqualTo(partial.repairName());
+        assertThat(landfall.repair(partial, tx -> tx.add(invoices, partial.id(), -950))
+                        .id())
+                .isEqualTo(partial.repairName());
         assertThat(landfall.read(invoices, partial.id()).getInt()).isZero();
-        assertThat(landfall.acknowledge(partial.id(), "").closure().map(Closure::getRepair)).contains(partial.repairName());
+        assertThat(landfall.acknowledge(partial.id(), "").closure().map(Closure::getRepair))
+                .contains(partial.repairName());
     }
 
     @Test
     void anAcknowledgementShutsOutRepairsEvenAfterEveryNodeHasCrashed() {
         Outcome.Partial partial = strand(1).getFirst();
-        JsonNode closed = cluster.http(1).post("/v1/transactions/" + partial.id() + "/acknowledge", "{\"note\": \"phoned\"}").ok();
+        JsonNode closed = cluster.http(1)
+                .post("/v1/transactions/" + partial.id() + "/acknowledge", "{\"note\": \"phoned\"}")
+                .ok();
         assertThat(closed.at("/closure/acknowledged").asText()).isEqualTo("phoned");
 
         cluster.nodes().killAll();
         cluster.nodes().up();
 
         assertThat(landfall.repair(partial, tx -> tx.add(invoices, partial.id(), -950)))
-                .isInstanceOfSatisfying(Outcome.Lost.class, lost -> assertThat(lost.reason()).isEqualTo(Reason.PARTIAL_CLOSED));
+                .isInstanceOfSatisfying(
+                        Outcome.Lost.class, lost -> assertThat(lost.reason()).isEqualTo(Reason.PARTIAL_CLOSED));
         assertThat(landfall.read(invoices, partial.id()).getInt()).isEqualTo(950);
-        assertThat(landfall.acknowledge(partial.id(), "again").closure().map(Closure::getAcknowledged)).contains("phoned");
+        assertThat(landfall.acknowledge(partial.id(), "again").closure().map(Closure::getAcknowledged))
+                .contains("phoned");
         assertThat(landfall.partials()).map(Outcome::id).doesNotContain(partial.id());
     }
 
     @Test
     void onlyAPartialCanBeClosed() {
-        String whole = landfall.transact(unique("whole"), tx -> tx.put(invoices, "k", 1)).id();
+        String whole = landfall.transact(unique("whole"), tx -> tx.put(invoices, "k", 1))
+                .id();
 
         assertRefused(Status.Code.FAILED_PRECONDITION, () -> landfall.acknowledge(whole, ""));
         assertRefused(Status.Code.NOT_FOUND, () -> landfall.acknowledge(unique("unknown"), ""));
-        assertRefused(Status.Code.FAILED_PRECONDITION, () -> landfall.submit(new Draft().put(invoices, "k", 2).build(whole + "~repair")));
+        assertRefused(
+                Status.Code.FAILED_PRECONDITION,
+                () -> landfall.submit(new Draft().put(invoices, "k", 2).build(whole + "~repair")));
         assertRefused(Status.Code.INVALID_ARGUMENT, () -> landfall.lookup(whole + "~2~repair"));
         assertThat(landfall.read(invoices, "k").getInt()).isEqualTo(1);
     }
@@ -112,19 +127,53 @@ class RepairTest {
     void theCommandLineWritesAndReads(@TempDir Path folder) throws IOException {
         String lanes = unique("lanes");
         assertThat(run("collections", "--create", lanes).succeeded().out()).contains("COLLECTION", lanes);
-        run("submit", "--id", lanes, "--put-int", lanes + "/lane/a=2", "--put", lanes + "/lane/b=x=\u001b", "--check", lanes + "/lane/a=0").succeeded();
+        run(
+                        "submit",
+                        "--id",
+                        lanes,
+                        "--put-int",
+                        lanes + "/lane/a=2",
+                        "--put",
+                        lanes + "/lane/b=x=\u001b",
+                        "--check",
+                        lanes + "/lane/a=0")
+                .succeeded();
         Path file = Files.writeString(folder.resolve("booking.json"), """
                 {"id": "%s-2", "parts": [{"collection": "%1$s", "actions": [{"add": {"key": "lane/a", "delta": "-2"}}]}]}
                 """.formatted(lanes));
-        assertThat(run("submit", "--file", file, "--json").succeeded().json().at("/parts/0/revision").asText()).isEqualTo("2");
+        assertThat(run("submit", "--file", file, "--json")
+                        .succeeded()
+                        .json()
+                        .at("/parts/0/revision")
+                        .asText())
+                .isEqualTo("2");
 
-        assertThat(run("get", lanes, "lane/a", "lane/b", "none").succeeded().out().replaceAll(" +", " ").lines())
-                .containsExactly("KEY REVISION WRITTEN BY VALUE", "lane/a 2 " + lanes + "-2 0", "lane/b 1 " + lanes + " \"x=\\x1b\"", "none 0 (absent)");
-        assertThat(run("scan", lanes, "--prefix", "lane/", "--limit", 1, "--json").succeeded().json().path("key").asText()).isEqualTo("lane/a");
+        assertThat(run("get", lanes, "lane/a", "lane/b", "none")
+                        .succeeded()
+                        .out()
+                        .replaceAll(" +", " ")
+                        .lines())
+                .containsExactly(
+                        "KEY REVISION WRITTEN BY VALUE",
+                        "lane/a 2 " + lanes + "-2 0",
+                        "lane/b 1 " + lanes + " \"x=\\x1b\"",
+                        "none 0 (absent)");
+        assertThat(run("scan", lanes, "--prefix", "lane/", "--limit", 1, "--json")
+                        .succeeded()
+                        .json()
+                        .path("key")
+                        .asText())
+                .isEqualTo("lane/a");
         try (Command follower = start("changes", lanes, "--after", 1, "--follow", "--limit", 2, "--json")) {
-            Await.until("the follower has caught up", () -> follower.outputSoFar().contains(lanes + "-2"));
+            Await.until(
+                    "the follower has caught up", () -> follower.outputSoFar().contains(lanes + "-2"));
             landfall.transact(unique("later"), tx -> tx.delete(lanes, "lane/b"));
-            assertThat(follower.finish().succeeded().json().at("/writes/0/deleted").asBoolean()).isTrue();
+            assertThat(follower.finish()
+                            .succeeded()
+                            .json()
+                            .at("/writes/0/deleted")
+                            .asBoolean())
+                    .isTrue();
         }
     }
 
@@ -153,23 +202,37 @@ class RepairTest {
         List<String> ids = strand(2).stream().map(Outcome::id).toList();
         String credit = invoices + "/" + ids.get(0) + "=-950";
         assertThat(run("partials").succeeded().out()).contains(ids).contains(capacity + " (out of bounds");
-        assertThat(Command.landfall("partials", "--cluster", cluster.addresses(), "acknowledge", ids.get(0)).error()).contains("after 'acknowledge'");
+        assertThat(Command.landfall("partials", "--cluster", cluster.addresses(), "acknowledge", ids.get(0))
+                        .error())
+                .contains("after 'acknowledge'");
 
-        assertThat(run("partials", "repair", ids.get(0), "--redo").exit()).as("still sold out").isEqualTo(3);
+        assertThat(run("partials", "repair", ids.get(0), "--redo").exit())
+                .as("still sold out")
+                .isEqualTo(3);
         run("partials", "repair", ids.get(0), "--add", credit).succeeded();
-        assertThat(run("partials", "repair", ids.get(0), "--add", credit).succeeded().err()).contains("earlier repair");
+        assertThat(run("partials", "repair", ids.get(0), "--add", credit)
+                        .succeeded()
+                        .err())
+                .contains("earlier repair");
         run("partials", "acknowledge", ids.get(1), "--note", "phoned").succeeded();
 
         assertThat(landfall.read(invoices, ids.get(0)).getInt()).isZero();
         assertThat(run("partials").succeeded().out()).doesNotContain(ids);
-        assertThat(run("partials", "--all").succeeded().out()).contains("repaired by " + ids.get(0) + "~repair~2", "acknowledged \"phoned\"");
+        assertThat(run("partials", "--all").succeeded().out())
+                .contains("repaired by " + ids.get(0) + "~repair~2", "acknowledged \"phoned\"");
     }
 
     @Test
     void theTidewellExampleIssuesOneCreditNote() {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         String classPath = System.getProperty("java.class.path");
-        String out = Command.run(Map.of(), java, "-cp", classPath, "examples/tidewell/Tidewell.java", cluster.nodes().node(0).api())
+        String out = Command.run(
+                        Map.of(),
+                        java,
+                        "-cp",
+                        classPath,
+                        "examples/tidewell/Tidewell.java",
+                        cluster.nodes().node(0).api())
                 .succeeded()
                 .out();
 
@@ -187,11 +250,14 @@ class RepairTest {
     }
 
     private static void assertRefused(Status.Code code, Runnable call) {
-        assertThatThrownBy(call::run).isInstanceOfSatisfying(LandfallException.class, e -> assertThat(e.code()).isEqualTo(code));
+        assertThatThrownBy(call::run)
+                .isInstanceOfSatisfying(
+                        LandfallException.class, e -> assertThat(e.code()).isEqualTo(code));
     }
 
     private static Command start(Object... arguments) {
-        return Command.start(Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster.addresses())).toArray());
+        return Command.start(Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster.addresses()))
+                .toArray());
     }
 
     private static Command.Result run(Object... arguments) {
@@ -201,7 +267,8 @@ class RepairTest {
     }
 
     private static List<Integer> exits(Command... commands) {
-        List<Integer> exits = Stream.of(commands).map(command -> command.finish().exit()).toList();
+        List<Integer> exits =
+                Stream.of(commands).map(command -> command.finish().exit()).toList();
         Stream.of(commands).forEach(Command::close);
         return exits;
     }

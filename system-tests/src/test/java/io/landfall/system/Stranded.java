@@ -19,10 +19,12 @@ final class Stranded {
     /// Each adds 950 to the key of its ID in `invoices`, and misses an add of 1, up to 1, to that key in `capacity`.
     static List<Outcome.Partial> bookings(TestCluster cluster, String invoices, String capacity, int count) {
         Landfall landfall = cluster.client();
-        List<String> ids = Stream.generate(() -> unique("stranded")).limit(count).toList();
+        List<String> ids =
+                Stream.generate(() -> unique("stranded")).limit(count).toList();
         cluster.setFaults(stall(capacity, COMMIT));
-        List<CompletableFuture<Outcome>> outcomes =
-                ids.stream().map(id -> book(landfall, id, invoices, capacity, 1)).toList();
+        List<CompletableFuture<Outcome>> outcomes = ids.stream()
+                .map(id -> book(landfall, id, invoices, capacity, 1))
+                .toList();
         Await.until("every invoice lands", () -> allAre(landfall, invoices, ids, 950));
         ids.forEach(id -> {
             var _ = book(landfall, "rival-" + id, invoices, capacity, 60);
@@ -30,13 +32,19 @@ final class Stranded {
         List<String> rivals = ids.stream().map(id -> "rival-" + id).toList();
         Await.until("every rival has taken its lane", () -> allAre(landfall, invoices, rivals, 950));
         cluster.heal();
-        return outcomes.stream().map(outcome -> (Outcome.Partial) outcome.join()).toList();
+        return outcomes.stream()
+                .map(outcome -> (Outcome.Partial) outcome.join())
+                .toList();
     }
 
     private static CompletableFuture<Outcome> book(
             Landfall landfall, String id, String invoices, String capacity, int holdSeconds) {
         Draft draft = new Draft().add(invoices, id, 950).add(capacity, id.replace("rival-", ""), 1, 0, 1);
-        return landfall.async().submit(draft.toBuilder(id).setHold(seconds(holdSeconds)).setTimeout(seconds(30)).build());
+        return landfall.async()
+                .submit(draft.toBuilder(id)
+                        .setHold(seconds(holdSeconds))
+                        .setTimeout(seconds(30))
+                        .build());
     }
 
     private static boolean allAre(Landfall landfall, String collection, List<String> keys, long value) {

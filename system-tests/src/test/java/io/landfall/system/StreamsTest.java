@@ -70,14 +70,18 @@ class StreamsTest {
         assertThat(readers).containsOnly(all);
         int another = otherThan(bystander);
         assertThat(grpcChanges(another, 70).limit(50).toList()).isEqualTo(all.subList(70, 120));
-        assertThat(events(another, "/v1/collections/" + invoices + "/changes/follow?after=3", "70", "transaction").limit(50).toList())
+        assertThat(events(another, "/v1/collections/" + invoices + "/changes/follow?after=3", "70", "transaction")
+                        .limit(50)
+                        .toList())
                 .isEqualTo(all.subList(70, 120));
     }
 
     @Test
     void partialsComeOnceWhileCoordinatorsDieAndWhereverTheStreamResumes() {
         List<List<Item>> readers = List.of(
-                collect(() -> ownClient().followPartials("").map(next -> new Item(next.cursor(), next.partial().id()))),
+                collect(() -> ownClient()
+                        .followPartials("")
+                        .map(next -> new Item(next.cursor(), next.partial().id()))),
                 collect(() -> grpcPartials(0, "")),
                 collect(() -> events(0, "/v1/partials/follow", "", "id")));
         List<String> all = new ArrayList<>(strand());
@@ -85,16 +89,23 @@ class StreamsTest {
 
         cluster.nodes().kill(1);
         cluster.nodes().kill(2);
-        cluster.nodes().awaitServing();
+        Await.until("the other three serve", () -> cluster.nodes().health().isServing());
         all.addAll(strand());
 
         assertAllRead(readers, all);
         List<Item> head = readers.getFirst().subList(0, 7);
         List<String> rest = transactions(readers.getFirst().subList(7, all.size()));
         String cursor = head.getLast().position();
-        assertThat(transactions(grpcPartials(3, cursor).limit(rest.size()).toList())).containsExactlyInAnyOrderElementsOf(rest);
-        assertThat(transactions(events(4, "/v1/partials/follow", cursor, "id").limit(rest.size()).toList())).containsExactlyInAnyOrderElementsOf(rest);
-        assertThat(landfall.partialFeed(PartialFeedRequest.newBuilder().setOnlyOpen(true).build()).getEventsList())
+        assertThat(transactions(grpcPartials(3, cursor).limit(rest.size()).toList()))
+                .containsExactlyInAnyOrderElementsOf(rest);
+        assertThat(transactions(events(4, "/v1/partials/follow", cursor, "id")
+                        .limit(rest.size())
+                        .toList()))
+                .containsExactlyInAnyOrderElementsOf(rest);
+        assertThat(landfall.partialFeed(PartialFeedRequest.newBuilder()
+                                .setOnlyOpen(true)
+                                .build())
+                        .getEventsList())
                 .map(event -> event.getPartial().getId())
                 .containsExactlyInAnyOrderElementsOf(all.subList(1, all.size()));
     }
@@ -102,29 +113,41 @@ class StreamsTest {
     @Test
     void aMistakeIsAnErrorAndNotASilentStream() {
         cluster.http(0).get("/v1/collections/none/changes/follow").refused(404);
-        cluster.http(0).get("/v1/collections/" + invoices + "/changes/follow?local=true").refused(400);
+        cluster.http(0)
+                .get("/v1/collections/" + invoices + "/changes/follow?local=true")
+                .refused(400);
         cluster.http(0).get("/v1/partials/follow?cursor=nonsense").refused(400);
-        assertThat(cluster.http(0).get("/v1/partials/feed?cursor=AQH_fw").refused(400)).contains("not from this cluster");
+        assertThat(cluster.http(0).get("/v1/partials/feed?cursor=AQH_fw").refused(400))
+                .contains("not from this cluster");
         assertThatThrownBy(() -> grpcPartials(0, "nonsense").findFirst()).hasMessageContaining("INVALID_ARGUMENT");
     }
 
     private void write(int count) {
         LongStream.range(0, count)
-                .mapToObj(_ -> landfall.async().transact(unique("write"), tx -> CompletableFuture.completedFuture(tx.add(invoices, "owed", 1))))
+                .mapToObj(_ -> landfall.async()
+                        .transact(
+                                unique("write"), tx -> CompletableFuture.completedFuture(tx.add(invoices, "owed", 1))))
                 .toList()
                 .forEach(outcome -> assertThat(outcome.join()).isInstanceOf(Outcome.Committed.class));
     }
 
     private List<String> strand() {
-        return Stranded.bookings(cluster, invoices, capacity, 12).stream().map(Outcome::id).toList();
+        return Stranded.bookings(cluster, invoices, capacity, 12).stream()
+                .map(Outcome::id)
+                .toList();
     }
 
     private static int otherThan(int node) {
-        return cluster.running().stream().filter(other -> other != node).findFirst().orElseThrow();
+        return cluster.running().stream()
+                .filter(other -> other != node)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static void assertAllRead(List<List<Item>> readers, List<String> expected) {
-        Await.until("every reader has caught up", () -> readers.stream().allMatch(read -> transactions(read).containsAll(expected)));
+        Await.until(
+                "every reader has caught up",
+                () -> readers.stream().allMatch(read -> transactions(read).containsAll(expected)));
         readers.forEach(read -> assertThat(transactions(read)).containsExactlyInAnyOrderElementsOf(expected));
     }
 
@@ -142,7 +165,10 @@ class StreamsTest {
     }
 
     private Stream<Item> grpcChanges(int node, long after) {
-        var request = ChangesRequest.newBuilder().setCollection(invoices).setAfter(after).setLimit(7);
+        var request = ChangesRequest.newBuilder()
+                .setCollection(invoices)
+                .setAfter(after)
+                .setLimit(7);
         return Streams.stream(stub(node).followChanges(request.build()))
                 .flatMap(page -> page.getChangesList().stream())
                 .map(StreamsTest::item);
@@ -156,15 +182,18 @@ class StreamsTest {
     }
 
     private LandfallGrpc.LandfallBlockingStub stub(int node) {
-        ManagedChannel channel = Credentials.none().channelTo(cluster.nodes().node(node).api()).build();
+        ManagedChannel channel =
+                Credentials.none().channelTo(cluster.nodes().node(node).api()).build();
         connections.add(channel::shutdownNow);
         return LandfallGrpc.newBlockingStub(channel);
     }
 
     private Stream<Item> events(int node, String path, String lastEventId, String field) {
-        HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
         connections.add(client::shutdownNow);
-        var request = HttpRequest.newBuilder(URI.create("http://" + cluster.nodes().node(node).api() + path))
+        var request = HttpRequest.newBuilder(
+                        URI.create("http://" + cluster.nodes().node(node).api() + path))
                 .header("Last-Event-ID", lastEventId);
         Iterator<String> lines = client.sendAsync(request.build(), BodyHandlers.ofLines())
                 .join()
@@ -172,7 +201,8 @@ class StreamsTest {
                 .filter(line -> line.startsWith("id: ") || line.startsWith("data: "))
                 .map(line -> line.substring(line.indexOf(' ') + 1))
                 .iterator();
-        return Stream.generate(() -> new Item(lines.next(), Http.json(lines.next()).path(field).asText()));
+        return Stream.generate(
+                () -> new Item(lines.next(), Http.json(lines.next()).path(field).asText()));
     }
 
     private static Item item(Change change) {
