@@ -24,6 +24,7 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     private final Map<Key, Entry> seen = new HashMap<>(8);
     private final List<ReadRequest> turns = new ArrayList<>(4);
     private Outcome.@Nullable Lost refusal;
+    private boolean contended;
 
     ReadingDraft(Attempts attempts) {
         this.attempts = attempts;
@@ -93,6 +94,7 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     }
 
     private synchronized List<Entry> onRead(String collection, List<String> keys, ReadResponse response) {
+ contended |= response.getContended();
         if (attempts.checksWholeCollections()) {
             expectCollection(collection, response.getRevision());
         }
@@ -162,6 +164,11 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
             }
         }
         return null;
+    }
+
+    /** Whether a read had to wait for its turn, so that others are likely to be waiting for this transaction. */
+    synchronized boolean isContended() {
+        return contended;
     }
 
     synchronized boolean readAnything() {

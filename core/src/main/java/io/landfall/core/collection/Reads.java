@@ -48,7 +48,7 @@ final class Reads {
     /// Takes no lock, and never waits for a staged part.
     void read(Address from, ToCollection.Read request) {
         List<Slot> slots = pin(request);
-        cache.whenLoaded(slots, () -> answer(from, slots));
+        cache.whenLoaded(slots, () -> answer(from, slots, false));
     }
 
     void takeTurn(Address from, ToCollection.TakeTurn request) {
@@ -59,7 +59,7 @@ final class Reads {
         }
         List<Slot> slots = pin(request.read());
         long askedNanos = host.nanoTime();
-        cache.whenLoaded(slots, () -> admission.enqueue(turns.join(request, askedNanos, () -> answer(from, slots))));
+        cache.whenLoaded(slots, () -> admission.enqueue(turns.join(request, askedNanos, waited -> answer(from, slots, waited))));
     }
 
     void endTurn(Address from, ToCollection.EndTurn request) {
@@ -81,7 +81,7 @@ final class Reads {
         return slots;
     }
 
-    private void answer(Address to, List<Slot> slots) {
+    private void answer(Address to, List<Slot> slots, boolean contended) {
         List<Cell> cells = new ArrayList<>(slots.size());
         boolean anyElsewhere = false;
         for (Slot slot : slots) {
@@ -93,10 +93,10 @@ final class Reads {
         if (anyElsewhere) {
             List<Bytes> keys = slots.stream().map(slot -> slot.key).toList();
             rounds.hold(() -> replica.read(
-                    rows -> withLargeValues(rows, revision, keys, cells),
+                    rows -> withLargeValues(rows, revision, keys, cells, contended),
                     answer -> answer.ifPresentOrElse(whole -> host.reply(to, whole), () -> readAgain(to, keys))));
         } else {
-            rounds.answer(to, withinLimit(revision, cells));
+            rounds.answer(to, withinLimit(revision, cells, contended));
         }
     }
 
@@ -109,7 +109,7 @@ final class Reads {
 
     /// Empty if one of them is gone.
     private static Optional<ToGateway> withLargeValues(
-            Rows.View rows, long revision, List<Bytes> keys, List<Cell> cells) {
+            Rows.View rows, long revision, List<Bytes> keys, List<Cell> cells, boolean contended) {
         LargeValues large = new LargeValues(rows);
         long bytes = 0;
         for (int i = 0; i < cells.size() && bytes <= MAX_ANSWER_BYTES; i++) {
@@ -120,10 +120,10 @@ final class Reads {
             cells.set(i, whole);
             bytes += whole.size();
         }
-        return Optional.of(withinLimit(revision, cells));
+        return Optional.of(withinLimit(revision, cells, contended));
     }
 
-    private static ToGateway withinLimit(long revision, List<Cell> cells) {
+    private static ToGateway withinLimit(long revision, List<Cell> cells, boolean contended) {
         long bytes = 0;
         for (Cell cell : cells) {
             bytes += cell.size();
@@ -132,6 +132,6 @@ final class Reads {
             String advice = "these keys hold more than " + (MAX_ANSWER_BYTES >> 20) + " MiB; read fewer at a time";
             return new ToGateway.Declined(ToGateway.Declined.Why.INVALID, advice);
         }
-        return new ToGateway.Cells(revision, cells);
+        return new ToGateway.Cells(revision, cells, contended);
     }
 }

@@ -7,10 +7,15 @@ import java.util.List;
 /// A reader's place in line for keys that it is about to write. It lives only in the leader's memory, and gives
 /// fairness, never safety: a loser would otherwise read again and lose again to newcomers.
 final class Turn extends Waiter {
+    interface Read {
+        /// @param waited whether it found others in its way
+        void answer(boolean waited);
+    }
+
     /// The slots that it has pinned and may hold, which grow if the transaction reads again.
     final List<Slot> slots = new ArrayList<>(2);
     /// The reads that are waiting for it.
-    final List<Runnable> reads = new ArrayList<>(1);
+    final List<Read> reads = new ArrayList<>(1);
 
     /// However often the transaction reads, its turn ends by then. It is fixed once the turn has begun.
     long lastChanceNanos;

@@ -34,7 +34,7 @@ final class Turns {
     }
 
     /// Adds a read, whose slots are loaded, to its transaction's turn.
-    Turn join(ToCollection.TakeTurn request, long askedNanos, Runnable read) {
+    Turn join(ToCollection.TakeTurn request, long askedNanos, Turn.Read read) {
         Turn turn = byName.computeIfAbsent(
                 request.name(), name -> new Turn(name, request.sinceMicros(), host.nanoTime() + LONGEST_WAIT_NANOS));
         request.read().keys().forEach(key -> turn.slots.add(cache.pin(key)));
@@ -76,7 +76,7 @@ final class Turns {
         turn.begun = true;
         long now = host.nanoTime();
         turn.expiresNanos = now + Math.min(turnNanos, turn.lastChanceNanos + turnNanos - now);
-        turn.reads.forEach(Runnable::run);
+        turn.reads.forEach(read -> read.answer(turn.blockedOnce));
         turn.reads.clear();
     }
 

@@ -95,6 +95,9 @@ final class Run {
             durablyBegun = true;
             advance();
         });
+        if (header.urgent()) {
+            ledger.rounds().hurry();
+        }
     }
 
     /// Starts as a successor.

@@ -41,7 +41,8 @@ public final class Rounds {
     private int demand;
     private int inFlight;
     private int bytesInFlight;
-    private boolean startRequested;
+    private boolean hurried;
+ private boolean startRequested;
     private boolean timerSet;
     private boolean ended;
 
@@ -86,6 +87,13 @@ public final class Rounds {
         }
     }
 
+    /// Starts the next round without waiting for the pace. A key with a line of rivals serves one of them for every two
+    /// rounds, so each wait would lower its rate.
+    public void hurry() {
+        hurried = true;
+        request();
+    }
+
     /// Whether more has been decided than the next round can carry, so that new work should wait.
     public boolean isFull() {
         return !sealed.isEmpty();
@@ -126,7 +134,7 @@ public final class Rounds {
     }
 
     private boolean skipsThePace() {
-        return inFlight == 0 && demand >= host.settings().fullRound();
+        return hurried || (inFlight == 0 && demand >= host.settings().fullRound());
     }
 
     private void startSoonIfWanted() {
@@ -166,6 +174,7 @@ public final class Rounds {
             beforeEach.run();
             seal();
             demand = sealed.size() > 1 ? 1 : 0;
+ hurried = false;
         }
         Round round = sealed.remove();
         if (round.entry.length == 0 && round.held.isEmpty()) {

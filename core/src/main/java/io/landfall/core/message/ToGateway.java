@@ -13,14 +13,19 @@ import java.util.List;
 
 /// What the node that took a client's call is told.
 public sealed interface ToGateway extends Message {
-    record Cells(long revision, List<Cell> cells) implements ToGateway {
+    /// @param contended whether the read had to wait for its turn
+    record Cells(long revision, List<Cell> cells, boolean contended) implements ToGateway {
+        public Cells(long revision, List<Cell> cells) {
+            this(revision, cells, false);
+        }
+
         @Override
         public void write(Encoder out) {
-            out.number(revision).list(cells, Cell::write);
+            out.number(revision).list(cells, Cell::write).flag(contended);
         }
 
         static Cells read(Decoder in) {
-            return new Cells(in.number(), in.list(Cell::read));
+            return new Cells(in.number(), in.list(Cell::read), in.flag());
         }
     }
 

@@ -19,7 +19,7 @@ public final class NettyLoop implements Loop {
     /// read.
     private static final long TURN_NANOS = 2_000_000;
 
-    private static final long BEAT_NANOS = 700_000;
+    private static final long BEAT_NANOS = Long.getLong("beat", 700) * 1000;
     private static final int TASKS_PER_CLOCK_READ = 16;
 
     private record Timer(long dueNanos, long sequence, Runnable task) implements Comparable<Timer> {
