@@ -30,7 +30,9 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
 
     /// The other third of the cores is for the API, the log, RocksDB and the collector.
     public int loops() {
-        return Math.clamp(cores() * 2 / 3, 1, 8);
+        int loops = Math.clamp(cores() * 2 / 3, 1, 8);
+        // Five loops would put all that one of five nodes leads on the same loop.
+        return loops > 4 ? Integer.highestOneBit(loops) : loops;
     }
 
     /// Leaves more than half of the memory to RocksDB, network buffers and the page cache.

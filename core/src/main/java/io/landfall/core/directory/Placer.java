@@ -46,8 +46,10 @@ final class Placer {
     }
 
     private static Group group(int id, String name, List<Node> nodes, Cells cells, Shares shares) {
-        Comparator<Node> fewestHomes =
-                comparingInt(shares::homes).thenComparingInt(shares::held).thenComparingInt(shares::homesOnMachineOf);
+        Comparator<Node> fewestHomes = comparingInt(shares::homes)
+                .thenComparingInt(node -> shares.homesOnLoopOf(id, node))
+                .thenComparingInt(shares::held)
+                .thenComparingInt(shares::homesOnMachineOf);
         Node first = nodes.stream().filter(Node::isActive).min(fewestHomes).orElseThrow();
         List<Node> set = cells.spread()
                 .pick(

@@ -9,16 +9,21 @@ import java.util.Map;
 /// How many groups of one kind each node holds and is home to. Shards and collections are shared out separately,
 /// because a shard is much more work.
 final class Shares {
+    /// A group runs on the loop that its number gives, modulo the node's loops. This suits one, two and four.
+    private static final int USUAL_LOOPS = 4;
+
     private final int[] held;
     private final int[] homes;
     private final int[] machineOf;
     private final int[] homesOnMachine;
+    private final int[] homesOnLoop;
 
     Shares(List<Node> nodes, List<Group> groups) {
         held = new int[nodes.size()];
         homes = new int[nodes.size()];
         machineOf = new int[nodes.size()];
         homesOnMachine = new int[nodes.size()];
+        homesOnLoop = new int[nodes.size() * USUAL_LOOPS];
         Map<String, Integer> firstOnMachine = new HashMap<>();
         nodes.forEach(node -> machineOf[node.id()] = firstOnMachine.computeIfAbsent(node.machine(), _ -> node.id()));
         groups.forEach(this::add);
@@ -40,6 +45,11 @@ final class Shares {
         return homes[node.id()];
     }
 
+    /// Those of the node's homes that run on the same loop as the group would.
+    int homesOnLoopOf(int group, Node node) {
+        return homesOnLoop[node.id() * USUAL_LOOPS + group % USUAL_LOOPS];
+    }
+
     int homesOnMachineOf(Node node) {
         return homesOnMachine[machineOf[node.id()]];
     }
@@ -49,6 +59,7 @@ final class Shares {
             held[member] += change;
         }
         homes[group.home()] += change;
+        homesOnLoop[group.home() * USUAL_LOOPS + group.id() % USUAL_LOOPS] += change;
         homesOnMachine[machineOf[group.home()]] += change;
     }
 }
