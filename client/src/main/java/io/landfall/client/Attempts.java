@@ -281,7 +281,8 @@ final class Attempts {
     }
 
     private Transaction transaction(ReadingDraft draft) {
-        Transaction.Builder transaction = draft.toBuilder(id()).setSinceMicros(turn.getSinceMicros()).setUrgent(draft.isContended());
+        Transaction.Builder transaction =
+                draft.toBuilder(id()).setSinceMicros(turn.getSinceMicros()).setUrgent(draft.isContended());
         if (settings.hold != null) {
             transaction.setHold(Ledger.duration(settings.hold.toNanos()));
         }

@@ -94,7 +94,7 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     }
 
     private synchronized List<Entry> onRead(String collection, List<String> keys, ReadResponse response) {
- contended |= response.getContended();
+        contended |= response.getContended();
         if (attempts.checksWholeCollections()) {
             expectCollection(collection, response.getRevision());
         }

@@ -157,7 +157,7 @@ class CollectionTest {
         rig.receive(new ToCollection.TakeTurn(new ToCollection.Read(List.of(KEY)), Bytes.of("t2"), 2, false));
         step(Verb.COMMIT, 1, 2);
         assertThat(rig.answers)
-                .contains(new ToGateway.Cells(1, List.of(new Cell(1, Bytes.of("t1"), new Value.Int(5)))));
+                .contains(new ToGateway.Cells(1, List.of(new Cell(1, Bytes.of("t1"), new Value.Int(5))), true));
     }
 
     @Test
@@ -190,7 +190,7 @@ class CollectionTest {
             step(Verb.COMMIT, i, 2);
         }
         assertThat(rig.answers)
-                .contains(new ToGateway.Cells(25, List.of(new Cell(25, Bytes.of("t25"), new Value.Int(25)))));
+                .contains(new ToGateway.Cells(25, List.of(new Cell(25, Bytes.of("t25"), new Value.Int(25))), true));
     }
 
     @Test
@@ -201,7 +201,23 @@ class CollectionTest {
             rig.receive(read);
             rig.pass(100);
         }
-        assertThat(rig.answers).contains(new ToGateway.Cells(0, List.of(Cell.ABSENT)));
+        assertThat(rig.answers).contains(new ToGateway.Cells(0, List.of(Cell.ABSENT), true));
+    }
+
+    @Test
+    void anUrgentPartWaitsForNoPaceAndAnOrdinaryOneDoes() {
+        for (int number = 1; number <= 2; number++) {
+            boolean urgent = number == 2;
+            rig.pass(100);
+            rig.receiveNow(new ToCollection.Read(List.of()));
+            Encoder body = new Encoder();
+            add(1).write(body);
+            Header header = new Header(new TransactionId(Bytes.of("t" + number), 1), 7, number, HOLD_MILLIS, urgent);
+            rig.receiveNow(new ToCollection.Pend(ticket(number), header, body.toArray(), 5_000));
+            assertThat(standing(number)).isEqualTo(urgent ? Standing.staged() : Standing.absent());
+        }
+        rig.receiveNow(new ToCollection.Step(Verb.COMMIT, ticket(2), 2));
+        assertThat(standing(2)).isEqualTo(new Standing.Committed(1));
     }
 
     @Test

@@ -64,8 +64,14 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     }
 
     void receive(Message message) {
-        leadership.receive(CALLER, message);
+        receiveNow(message);
         pass(5);
+    }
+
+    /// No time passes.
+    void receiveNow(Message message) {
+        leadership.receive(CALLER, message);
+        pass(0);
     }
 
     void pass(long millis) {

@@ -101,7 +101,9 @@ final class CollectionLeader implements Leader {
         cache.whenLoaded(part.slots, () -> {
             if (part.isNew()) {
                 admission.enqueue(part);
- hurryIfUrgent(part); } });
+                hurryIfUrgent(part);
+            }
+        });
     }
 
     private void step(Address from, ToCollection.Step step) {

@@ -59,7 +59,8 @@ final class Reads {
         }
         List<Slot> slots = pin(request.read());
         long askedNanos = host.nanoTime();
-        cache.whenLoaded(slots, () -> admission.enqueue(turns.join(request, askedNanos, waited -> answer(from, slots, waited))));
+        cache.whenLoaded(
+                slots, () -> admission.enqueue(turns.join(request, askedNanos, waited -> answer(from, slots, waited))));
     }
 
     void endTurn(Address from, ToCollection.EndTurn request) {

@@ -42,7 +42,7 @@ public final class Rounds {
     private int inFlight;
     private int bytesInFlight;
     private boolean hurried;
- private boolean startRequested;
+    private boolean startRequested;
     private boolean timerSet;
     private boolean ended;
 
@@ -174,7 +174,7 @@ public final class Rounds {
             beforeEach.run();
             seal();
             demand = sealed.size() > 1 ? 1 : 0;
- hurried = false;
+            hurried = false;
         }
         Round round = sealed.remove();
         if (round.entry.length == 0 && round.held.isEmpty()) {

@@ -20,7 +20,11 @@ public record Header(TransactionId id, long fingerprint, long sinceMicros, int h
     }
 
     public Encoder write(Encoder out) {
-        return id.write(out).fixed(fingerprint).number(sinceMicros).number(holdMillis).flag(urgent);
+        return id.write(out)
+                .fixed(fingerprint)
+                .number(sinceMicros)
+                .number(holdMillis)
+                .flag(urgent);
     }
 
     public static Header read(Decoder in) {

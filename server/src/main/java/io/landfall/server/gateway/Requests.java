@@ -72,7 +72,12 @@ public final class Requests {
             }
             collections.add(group);
         }
-        Header header = new Header(id, fingerprint(collections, bodies), since(transaction.getSinceMicros()), hold, transaction.getUrgent());
+        Header header = new Header(
+                id,
+                fingerprint(collections, bodies),
+                since(transaction.getSinceMicros()),
+                hold,
+                transaction.getUrgent());
         return new ToLedger.Submit(header, collections, bodies, timeout, 0);
     }
 

@@ -20,7 +20,8 @@ final class Responses {
     private Responses() {}
 
     static ReadResponse read(List<ByteString> keys, ToGateway.Cells answer) {
-        ReadResponse.Builder response = ReadResponse.newBuilder().setRevision(answer.revision()).setContended(answer.contended());
+        ReadResponse.Builder response =
+                ReadResponse.newBuilder().setRevision(answer.revision()).setContended(answer.contended());
         for (int i = 0; i < keys.size(); i++) {
             response.addEntries(entry(keys.get(i), answer.cells().get(i)));
         }
