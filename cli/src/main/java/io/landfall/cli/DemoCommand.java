@@ -1,5 +1,13 @@
 package io.landfall.cli;
 
+import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
+import java.io.InputStreamReader;
+import java.io.BufferedReader;
+import io.landfall.cli.demo.Story;
+import io.landfall.cli.demo.Stories;
+import io.landfall.cli.demo.Narrator;
+import io.landfall.cli.demo.DemoServer;
 import io.landfall.bench.Freight;
 import io.landfall.client.Landfall;
 import io.landfall.local.FreePorts;
@@ -14,6 +22,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "demo", description = "Starts five nodes and books freight on them. Ctrl-C stops it all.")
 final class DemoCommand implements Callable<Integer> {
+    private static final int CONSOLE_PORT_OFFSET = 50;
     private static final boolean SMALL_MACHINE = Runtime.getRuntime().availableProcessors() < 8;
 
     @Option(names = "--rate", paramLabel = "R", description = "Bookings a second (default here: ${DEFAULT-VALUE}).")
@@ -41,7 +50,7 @@ final class DemoCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--rate must be positive, and --collections 15, 20, 25 or so on");
         }
         int port = basePort != null ? basePort : FreePorts.base(ClusterCommand.DEFAULT_BASE_PORT);
-        Settings settings = Settings.of(ClusterCommand.DEFAULT_NODES, port);
+        Settings settings = Settings.of(ClusterCommand.DEFAULT_NODES, port).withTestFaults(true);
         LocalCluster cluster = LocalCluster.create(Files.createTempDirectory("landfall-demo-"), settings);
         // Every way out passes here: Ctrl-C, a failure, and the end of --seconds.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -59,23 +68,28 @@ final class DemoCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void run(LocalCluster cluster) {
+    private void run(LocalCluster cluster) throws IOException {
         System.out.println("Starting five nodes in " + cluster.dir());
         cluster.up();
         System.out.println("Creating " + collections + " collections, and stocking the lanes");
         try (Landfall landfall = Landfall.connect(cluster.addresses())) {
             Freight freight = Freight.prepare(landfall, collections, rate);
+            Narrator narrator = new Narrator(new Stories(cluster, landfall), line -> {
+                if (!stopping) {
+                    System.out.println("  >> " + line);
+                }
+            });
+            DemoServer console = DemoServer.start(cluster.settings().basePort() + CONSOLE_PORT_OFFSET, cluster, narrator);
             System.out.print(
                     """
-
                     Console:        http://%1$s/
-                    Read a lane:    curl %1$s/v1/collections/capacity-000/read -d '{"keys": ["lane/0"]}'
-                    See health:     ./landfall status --cluster %1$s
-                    Kill a node:    kill -9 %2$d
-                    Bring it back:  ./landfall cluster start 4 --dir %3$s
-
+                    Read a lane:    curl %2$s/v1/collections/capacity-000/read -d '{"keys": ["lane/0"]}'
+                    See health:     ./landfall status --cluster %2$s
+                    Break things:   use the console's buttons, or type here and press Enter:
+                                    k kills a coordinator, and c cuts capacity off to make a partial
                     Booking Tidewell's freight. Ctrl-C stops it all.
-                    """.formatted(cluster.node(0).api(), cluster.node(4).pid(), cluster.dir()));
+                    """.formatted(console.address(), cluster.node(0).api()));
+            Thread.ofPlatform().daemon().start(() -> readRequests(narrator));
             Thread booking = Thread.currentThread();
             freight.bookUntilInterrupted(progress -> {
                 if (!stopping) {
@@ -89,5 +103,14 @@ final class DemoCommand implements Callable<Integer> {
         } catch (InterruptedException _) {
             // The time is up.
         }
+    }
+
+    private static void readRequests(Narrator narrator) {
+        var typed = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+        typed.lines().map(String::strip).filter(line -> line.matches("[kc]")).forEach(line -> {
+            if (!narrator.start(line.equals("k") ? Story.KILL_A_COORDINATOR : Story.CUT_CAPACITY_OFF)) {
+                System.out.println("  >> Wait for this story to end.");
+            }
+        });
     }
 }

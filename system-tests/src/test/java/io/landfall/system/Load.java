@@ -88,6 +88,12 @@ final class Load implements AutoCloseable {
         return committed.get();
     }
 
+    List<Outcome> toldOtherThanCommitted() {
+        return told.values().stream()
+                .filter(outcome -> !(outcome instanceof Outcome.Committed))
+                .toList();
+    }
+
     void awaitMore(int bookings) {
         long wanted = committed() + bookings;
         Await.until(bookings + " more bookings commit", () -> committed() >= wanted);
