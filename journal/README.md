@@ -12,6 +12,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [The shared log](shared-log.md) | One log, a few loops and the peer network for all groups |
 | [Storage](storage.md) | Every group's state in one RocksDB |
 | [The API and the process](api.md) | How a node is started and spoken to |
+| [Watching a cluster](console.md) | The console at 1,000 nodes, what counting costs, the demo, and a handover that loses nothing |
 | [The Java client](client.md) | Fail-over, resending and retrying |
 | [Closing a partial](repair.md) | Why a repair lands at most once, and how streams resume |
 | [Contention](contention.md) | Naive, wait-die, turns and `add` on the same traffic, and three collapses that were fixed |

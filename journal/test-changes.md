@@ -20,6 +20,7 @@ commit (marked \*), so only the result could be judged.
 | `GrpcApiTest`: its client's limits on response size raised (4a728bd) | Yes. They were the test client's limits, not the node's. | Yes. |
 | `SlowRoundsTest`\*: the limit of 435 ms moved from p99 to the median | Partly. The 35 ms of allowance was a guess, and p99 is 438 ms. No promise names either figure. | **No:** nothing held the tail. Now the slowest of all must also stay under 480 ms, the cost of a third round. That is still looser at p99 than the first limit. |
 | `aLateAnswerToAnEarlierQuestionSaysNothingAboutTheHold` was removed (df42dec) | No. It passes. | Restored. |
+| `closed-once`: a submit that is answered *pending* with every part unknown need not carry the closure | Its author thinks so. In two seeds a resend with a deadline of about 100 ms ran out at its node, which then answers *pending* by design, and only a partial has a closure. **Not yet judged by another.** | A pending lookup, and a pending submit that shows any part's state, still break it. `CheckerTest` has all three. |
 
 **The run on two cores also had 182 partials and 144 IDs without an outcome.** Both follow from the set-up. The test
 waited two minutes for 1,250 outcomes among only 1,428 transactions, and kept COMMITs stalled meanwhile, for longer than

@@ -2,6 +2,8 @@
 
 const TOKEN = 'landfall-token';
 const PATIENCE_MILLIS = 10_000;
+/** Shorter, so that a node that is waiting for others says so, and is not taken for dead. */
+const NODE_PATIENCE = '4S';
 const forget = document.getElementById('forget');
 let asking = null;
 
@@ -20,7 +22,11 @@ export async function call(path, body) {
     forget.hidden = !token;
     const response = await fetch(path, {
       method: body ? 'POST' : 'GET',
-      headers: {...token && {authorization: `Bearer ${token}`}, ...body && {'content-type': 'application/json'}},
+      headers: {
+        'grpc-timeout': NODE_PATIENCE,
+        ...token && {authorization: `Bearer ${token}`},
+        ...body && {'content-type': 'application/json'},
+      },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(PATIENCE_MILLIS),
     }).catch(() => {

@@ -15,8 +15,7 @@ export function chart(points, series, {least, format, label}) {
   const now = points.at(-1)?.at;
   const x = point => (WIDTH * (1 - (now - point.at) / WINDOW_MILLIS)).toFixed(1);
   const y = value => (HEIGHT * (1 - value / top)).toFixed(1);
-  const shapes = series.flatMap(({name, of, filled}) => stretches(points.filter(point => of(point) !== undefined))
-    .filter(stretch => stretch.some(of))
+  const shapes = series.flatMap(({name, of, filled}) => stretches(points, of)
     .flatMap(stretch => {
       const line = stretch.map(point => `${x(point)},${y(of(point))}`).join(' ');
       const area = `${x(stretch[0])},${HEIGHT} ${line} ${x(stretch.at(-1))},${HEIGHT}`;
@@ -29,10 +28,13 @@ export function chart(points, series, {least, format, label}) {
     h('figcaption', h('span', 'a minute ago'), h('span', 'now')));
 }
 
-function stretches(points) {
+/** The runs of points to join. Zeros are drawn only beside other values, so that a lone partial stands out. */
+function stretches(points, of) {
   const all = [];
   points.forEach((point, i) => {
-    if (i === 0 || point.at - points[i - 1].at > GAP_MILLIS) all.push([]);
+    if (of(point) === undefined || !points.slice(Math.max(0, i - 1), i + 2).some(of)) return;
+    const previous = all.at(-1)?.at(-1);
+    if (!previous || previous !== points[i - 1] || point.at - previous.at > GAP_MILLIS) all.push([]);
     all.at(-1).push(point);
   });
   return all;

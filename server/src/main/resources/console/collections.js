@@ -29,7 +29,7 @@ export function collections(overview) {
           h('button', {'data-measure': measure, 'aria-pressed': String(measure === view.measure)}, name)))),
       shown.length === 0 && h('p.empty', 'No collections to show.'),
       h(`div.heat.${size}`, families(shown).map(([family, members]) => [
-        h('span.id', family),
+        h('span.id', members.length === 1 ? members[0].name : family),
         h('div', members.map(collection => cell(collection, most, size)))])),
       h('p.legend', '0', Array.from({length: LEVELS + 1}, (_, level) => h(`i.heat${level}`)),
         `${number(most)} a second`, h('i.down'), 'not serving')),

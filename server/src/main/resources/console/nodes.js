@@ -3,7 +3,7 @@ import {h, number, plural, table} from './dom.js';
 /** More than these are drawn as dots, and only those in trouble get a row. */
 const MOST_ROWS = 7;
 const STATES = {
-  SERVING: ['good', 'serving'],
+  SERVING: ['good', 'up'],
   CATCHING_UP: ['warn', 'catching up'],
   NOT_ANSWERING: ['bad', 'no answer'],
   NOT_ASKED: ['unknown', 'not reached'],
@@ -16,7 +16,7 @@ export function nodes(overview) {
   const troubled = all.filter(node => node.state !== 'SERVING');
   const listed = all.length <= MOST_ROWS ? all : troubled;
   return h('section', {id: 'nodes'},
-    h('h2', `Nodes: ${number(all.length - troubled.length)} of ${number(all.length)} serving`),
+    h('h2', `Nodes: ${number(all.length - troubled.length)} of ${number(all.length)} up`),
     margin(overview, troubled.length > 0),
     all.length > MOST_ROWS && h(all.length > 100 ? 'div.dots.many' : 'div.dots', all.map(dot)),
     listed.length > 0 && h('div.scroll.short', table(['Node', 'Address', 'State', 'Leads', 'Coordinates'], listed.map(row))));

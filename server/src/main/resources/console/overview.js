@@ -98,7 +98,7 @@ function waits(overview) {
   const series = [{name: 'slowest', of: point => point.p99Millis}, {name: 'median', of: point => point.p50Millis}];
   return h('section', {id: 'waits'},
     h('h2', {title: 'From a submit reaching a node to its answer. Reads and retries come on top.'}, 'Wait for an outcome'),
-    h('p.big', h(submit?.p99Millis > TARGET_MILLIS ? 'b.warn' : 'b', submit ? millis(submit.p99Millis) : '…'),
+    h('p.big', h(submit?.p99Millis > TARGET_MILLIS ? 'b.warn' : 'b', submit ? millis(submit.p99Millis) : '–'),
       h('span.key.slowest', 'p99'), submit && h('span.key.median', `median ${millis(submit.p50Millis)}`)),
     chart(points, series, {least: 10, format: millis, label: 'Waits over the last minute'}),
     h('dl', PHASES.map(([phase, meaning]) => {

@@ -224,6 +224,24 @@ class CheckerTest {
     }
 
     @Test
+    void onlySilenceMayLeaveAClosedPartialPending() {
+        Story silence = new Story().acknowledge().resendThePartial("UNKNOWN");
+        Story staleLedger = new Story().acknowledge().resendThePartial("STAGED");
+        Story staleLookup =
+                new Story().acknowledge().answer("acknowledged", "{outcome:{id:'half', outcome:'PENDING'}}");
+
+        assertThat(brokenBy(silence)).doesNotContain("closed-once");
+        assertThat(brokenBy(staleLedger)).contains("closed-once");
+        assertThat(brokenBy(staleLookup)).contains("closed-once");
+    }
+
+    private static List<String> brokenBy(Story story) {
+        return Checker.check(story.history()).broken().stream()
+                .map(Verdict::promise)
+                .toList();
+    }
+
+    @Test
     void silenceMayLeaveOtherContentPending() {
         assertThat(Checker.check(new Story().reuseWhilePending("UNKNOWN").history())
                         .broken())

@@ -162,6 +162,16 @@ final class Story {
         return this;
     }
 
+    /// Adds a last resend of the partial, which is told that it is pending.
+    Story resendThePartial(String stateOfItsLandedPart) {
+        add(
+                "last resend",
+                steps.get(indexOf("half")).call(),
+                "{outcome:{id:'half', outcome:'PENDING', parts:[{collection:'a', state:'UNKNOWN'}, {collection:'b', state:'"
+                        + stateOfItsLandedPart + "'}]}}");
+        return this;
+    }
+
     private static String closedBy(String closure) {
         return "{outcome:{closure:{" + closure + "}, " + HALF.substring(1) + "}";
     }

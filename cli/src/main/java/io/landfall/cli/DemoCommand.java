@@ -1,19 +1,19 @@
 package io.landfall.cli;
 
-import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
-import java.io.InputStreamReader;
-import java.io.BufferedReader;
-import io.landfall.cli.demo.Story;
-import io.landfall.cli.demo.Stories;
-import io.landfall.cli.demo.Narrator;
-import io.landfall.cli.demo.DemoServer;
 import io.landfall.bench.Freight;
+import io.landfall.cli.demo.DemoServer;
+import io.landfall.cli.demo.Narrator;
+import io.landfall.cli.demo.Stories;
+import io.landfall.cli.demo.Story;
 import io.landfall.client.Landfall;
 import io.landfall.local.FreePorts;
 import io.landfall.local.LocalCluster;
 import io.landfall.local.Settings;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -79,9 +79,9 @@ final class DemoCommand implements Callable<Integer> {
                     System.out.println("  >> " + line);
                 }
             });
-            DemoServer console = DemoServer.start(cluster.settings().basePort() + CONSOLE_PORT_OFFSET, cluster, narrator);
-            System.out.print(
-                    """
+            DemoServer console =
+                    DemoServer.start(cluster.settings().basePort() + CONSOLE_PORT_OFFSET, cluster, narrator);
+            System.out.print("""
                     Console:        http://%1$s/
                     Read a lane:    curl %2$s/v1/collections/capacity-000/read -d '{"keys": ["lane/0"]}'
                     See health:     ./landfall status --cluster %2$s
@@ -92,7 +92,8 @@ final class DemoCommand implements Callable<Integer> {
             Thread.ofPlatform().daemon().start(() -> readRequests(narrator));
             Thread booking = Thread.currentThread();
             freight.bookUntilInterrupted(progress -> {
-                if (!stopping) {
+                // Seldom enough that the console's address and the stories stay on the screen.
+                if (!stopping && (progress.seconds() <= 5 || progress.seconds() % 20 == 0)) {
                     System.out.println(progress);
                 }
                 if (seconds != null && progress.seconds() >= seconds) {
@@ -107,10 +108,17 @@ final class DemoCommand implements Callable<Integer> {
 
     private static void readRequests(Narrator narrator) {
         var typed = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-        typed.lines().map(String::strip).filter(line -> line.matches("[kc]")).forEach(line -> {
-            if (!narrator.start(line.equals("k") ? Story.KILL_A_COORDINATOR : Story.CUT_CAPACITY_OFF)) {
-                System.out.println("  >> Wait for this story to end.");
-            }
-        });
+        try {
+            typed.lines()
+                    .map(String::strip)
+                    .filter(line -> line.matches("[kc]"))
+                    .forEach(line -> {
+                        if (!narrator.start(line.equals("k") ? Story.KILL_A_COORDINATOR : Story.CUT_CAPACITY_OFF)) {
+                            System.out.println("  >> Wait for this story to end.");
+                        }
+                    });
+        } catch (UncheckedIOException _) {
+            // It runs in the background, without a keyboard. The buttons still work.
+        }
     }
 }

@@ -50,6 +50,9 @@ public interface Groups {
     /// Hands the leadership of every group that this node leads to another member.
     CompletableFuture<Void> stepDown();
 
+    /// The same, but cutting off whatever the state machines are doing. It is a fault, for tests.
+    void stepDownAbruptly();
+
     CompletableFuture<List<Status>> status();
 
     /// For each other node: the most committed entries that it lacks of any group that this node leads.

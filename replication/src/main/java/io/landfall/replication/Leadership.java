@@ -12,4 +12,9 @@ public interface Leadership {
 
     /// Calls back once a majority has confirmed, after this call, that this member still leads.
     void confirm(Runnable confirmed);
+
+    /// Whether this member is about to hand over, so that new work is better left to its successor.
+    default boolean isHandingOver() {
+        return false;
+    }
 }

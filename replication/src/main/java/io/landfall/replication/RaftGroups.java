@@ -132,6 +132,11 @@ public final class RaftGroups implements Groups {
     }
 
     @Override
+    public void stepDownAbruptly() {
+        onEveryLoop(Host::stepDownAbruptly);
+    }
+
+    @Override
     public CompletableFuture<List<Status>> status() {
         Map<Integer, Status> byGroup = new ConcurrentSkipListMap<>();
         CompletableFuture<List<Status>> all = new CompletableFuture<>();

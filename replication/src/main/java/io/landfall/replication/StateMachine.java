@@ -19,6 +19,11 @@ public interface StateMachine {
     /// The leadership has ended, and none of its callbacks will run. What it appended may or may not commit.
     void follow();
 
+    /// Whether this leader has work that a successor might not be able to finish. A handover waits a while for it.
+    default boolean hasFragileWork() {
+        return false;
+    }
+
     /// A hint for routing: the node that leads, or -1.
     void leaderChanged(int node);
 

@@ -40,6 +40,12 @@ public interface Front {
     /// Replaces the stalls, and steps down if asked to. Faults on links are the network's business.
     void setFaults(Faults faults);
 
-    /// Hands over every leadership, as before a planned stop.
-    CompletableFuture<Void> stepDown();
+    /// Hands over every leadership, once what its coordinators have begun is staged. For a planned stop.
+    CompletableFuture<Void> handOver();
+
+    /// Hands over every leadership without waiting. It is a fault, for tests.
+    void stepDown();
+
+    /// Completes once every submit that is under way now has been answered.
+    CompletableFuture<Void> finishSubmits();
 }

@@ -33,6 +33,7 @@ public final class Node implements Front {
     private final CatalogCache catalog;
     private final Groups groups;
     private final Stalls stalls;
+    private final List<Gateway> gateways;
     private final Calls calls;
     private final StatusReport report;
     private final Meters meters;
@@ -53,7 +54,7 @@ public final class Node implements Front {
                         new Marks()))
                 .toList();
         Members members = new Members(posts, platform.store(), settings.protocol(), catalog.founded());
-        List<Gateway> gateways = posts.stream()
+        gateways = posts.stream()
                 .map(post -> new Gateway(post, platform.random().nextLong(Long.MAX_VALUE / 2)))
                 .toList();
         groups = RaftGroups.start(
@@ -126,12 +127,23 @@ public final class Node implements Front {
     public void setFaults(Faults faults) {
         stalls.set(faults.getStallsList());
         if (faults.getStepDown()) {
-            var _ = groups.stepDown();
+            stepDown();
         }
     }
 
     @Override
-    public CompletableFuture<Void> stepDown() {
+    public CompletableFuture<Void> handOver() {
         return groups.stepDown();
+    }
+
+    @Override
+    public void stepDown() {
+        groups.stepDownAbruptly();
+    }
+
+    @Override
+    public CompletableFuture<Void> finishSubmits() {
+        return CompletableFuture.allOf(
+                gateways.stream().map(Gateway::finishSubmits).toArray(CompletableFuture<?>[]::new));
     }
 }

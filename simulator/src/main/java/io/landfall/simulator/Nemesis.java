@@ -103,7 +103,7 @@ final class Nemesis {
                 if (!host.isUp()) {
                     return false;
                 }
-                var _ = host.front().stepDown();
+                host.front().stepDown();
             }
             case STALL -> stall(world.chance(0.5) ? List.of(host) : cluster.members());
             case BAD_WEATHER -> spoilWeather();

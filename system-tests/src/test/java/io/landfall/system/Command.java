@@ -2,14 +2,17 @@ package io.landfall.system;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /// A running command, usually `./landfall`. Closing it ends it.
@@ -79,6 +82,17 @@ final class Command implements AutoCloseable {
         try (Command command = new Command(environment, List.of(words))) {
             return command.finish();
         }
+    }
+
+    /// The first of these programs on the PATH. Without one the test is skipped, except under `.ci/run`.
+    static Path installed(String... names) {
+        Optional<Path> found = Stream.of(names)
+                .flatMap(name -> Stream.of(String.valueOf(System.getenv("PATH")).split(File.pathSeparator))
+                        .map(folder -> Path.of(folder, name)))
+                .filter(Files::isExecutable)
+                .findFirst();
+        assumeTrue(found.isPresent() || System.getenv("CI") != null, names[0] + " is not installed");
+        return found.orElseThrow();
     }
 
     Process process() {

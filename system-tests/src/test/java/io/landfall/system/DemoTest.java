@@ -1,5 +1,6 @@
 package io.landfall.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -52,6 +53,35 @@ class DemoTest {
             assertThat(demo.finish().err()).doesNotContain("Exception", "landfall: ");
             assertThat(nodes).noneMatch(ProcessHandle::isAlive);
             assertThat(dir).doesNotExist();
+        }
+    }
+
+    @Test
+    void onRequestItShowsARecoveryAndATruePartial() throws IOException {
+        try (Command demo = Command.start("demo", "--base-port", port, "--collections", 15, "--rate", 50)) {
+            Await.until(
+                    "bookings flow",
+                    Duration.ofMinutes(5),
+                    () -> demo.outputSoFar().matches(BOOKINGS_FLOW)
+                            || !demo.process().isAlive());
+            String console = find("Console: +(\\S+)/", demo.outputSoFar());
+            for (String stranger : List.of("Origin: http://evil.example", "Host: evil.example:80")) {
+                assertThat(shell("curl -s -X POST -H '%s' %s/demo/kill-a-coordinator".formatted(stranger, console)))
+                        .contains("only the demo's own page");
+            }
+            try (Tab tab = new Tab(console).open()) {
+                tab.find("text=Kill a coordinator").click();
+                tab.awaitText("#demo", "finished it: committed");
+                tab.awaitText("#nodes", "1 more may fail");
+                tab.awaitText("#demo:not(:has(button:disabled))", "any two nodes may fail again");
+
+                demo.process().getOutputStream().write("c\n".getBytes(UTF_8));
+                demo.process().getOutputStream().flush();
+                tab.awaitText("#demo", "freight-82 is partial");
+                tab.find("#partials a:text-is('freight-82')").click();
+                tab.awaitText(".part.committed", "invoice/freight-82");
+                tab.awaitText(".part.partial", "is now 0, written by rival-82");
+            }
         }
     }
 

@@ -47,7 +47,8 @@ class RollingRestartTest {
         cluster.awaitEvenLeaders();
         long leadersLost = lostLeadersSeenByOthersThan(node);
         cluster.setFaults(stall(orders, COMMIT));
-        var answer = CompletableFuture.supplyAsync(() -> cluster.http(node).post("/v1/transactions", """
+        var answer = CompletableFuture.supplyAsync(
+                () -> cluster.http(node).post("/v1/transactions", """
                 {"id": "%s", "parts": [{"collection": "%s", "actions": [{"put": {"key": "k", "int": "1"}}]}]}
                 """.formatted(id, orders)));
         cluster.onlyCoordinator();
@@ -71,7 +72,8 @@ class RollingRestartTest {
         List<String> before = logs();
         try (Load load = new Load(cluster, 6)) {
             load.awaitMore(1000);
-            for (String page : List.of("/", "/metrics", "/healthz", "/v1/overview", "/v1/transactions/unknown", "/no")) {
+            for (String page :
+                    List.of("/", "/metrics", "/healthz", "/v1/overview", "/v1/transactions/unknown", "/no")) {
                 var _ = cluster.http(1).get(page);
             }
             load.verify();

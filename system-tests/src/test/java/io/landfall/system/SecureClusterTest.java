@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.landfall.client.Credentials;
+import io.landfall.client.Draft;
 import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
 import io.landfall.client.Outcome;
@@ -122,6 +123,40 @@ class SecureClusterTest {
             assertThat(shop.transact("rotated", tx -> tx.put("orders-1", "rotated", 1)))
                     .isInstanceOf(Outcome.Committed.class);
         }
+    }
+
+    @Test
+    void theConsoleAsksForATokenAndShowsOnlyWhatThatMayRead() throws IOException {
+        Issued clerk = token("clerk", "read:orders-");
+        try (Landfall admin = client(authority.resolve("admin.token"), nodes.addresses());
+                Tab tab = new Tab("https://" + nodes.node(0).api()).open()) {
+            signIn(tab, "not-a-token");
+            tab.awaitText("#refusal", "That token was refused");
+            tab.screenshot("token");
+            signIn(tab, Files.readString(clerk.file));
+
+            Await.until("a contended key is shown", () -> {
+                for (String collection : List.of("payroll", "orders-1")) {
+                    admin.submit(new Draft()
+                            .expect(collection, collection + "/hot", 99)
+                            .build(TestCluster.unique("stale")));
+                }
+                return tab.find("main").innerText().contains("orders-1/hot");
+            });
+            assertThat(tab.page().content()).doesNotContain("payroll");
+            admin.submit(new Draft().put("payroll", "bob", 7).build("bonus"));
+            tab.lookUp("bonus");
+            tab.awaitText("h1", "Not shown");
+
+            landfall("token", "revoke", clerk.id, "--dir", dir).succeeded();
+            signIn(tab, Files.readString(authority.resolve("admin.token")));
+            tab.awaitText(".part", "bob = 7");
+        }
+    }
+
+    private static void signIn(Tab tab, String token) {
+        tab.find("#sign-in input").fill(token.strip());
+        tab.find("#sign-in button").click();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.landfall.checker.promises;
 import io.grpc.Status;
 import io.landfall.api.Closure;
 import io.landfall.api.Outcome;
+import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
 import io.landfall.checker.Findings;
 import io.landfall.checker.Operation;
@@ -62,7 +63,8 @@ final class ClosedOnce extends Promise {
         for (Dossier.Told told : dossier.told()) {
             // The first outcome that an error carries has no closure.
             boolean mustKnow = told.by().startNanos() > closed.by().endNanos()
-                    && !told.by().heard().hasFailure();
+                    && !told.by().heard().hasFailure()
+                    && !isSilence(told);
             if (mustKnow || told.outcome().hasClosure()) {
                 findings.require(
                         told.outcome().getClosure().equals(closure),
@@ -73,6 +75,14 @@ final class ClosedOnce extends Promise {
                         told.outcome());
             }
         }
+    }
+
+    /// What a node answers to a submit at its deadline, if it has heard nothing from the ledger.
+    private static boolean isSilence(Dossier.Told told) {
+        return told.by().call().hasSubmit()
+                && told.outcome().getOutcome() == Outcome.Kind.PENDING
+                && told.outcome().getPartsList().stream()
+                        .allMatch(part -> part.getState() == PartOutcome.State.UNKNOWN);
     }
 
     private static void checkAcknowledgement(

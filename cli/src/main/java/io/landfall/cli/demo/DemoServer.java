@@ -27,6 +27,7 @@ public final class DemoServer {
             <link rel="stylesheet" href="/demo/demo.css"><script type="module" src="/demo/demo.js"></script></head>""";
     private static final List<String> HEADERS_PASSED_BACK =
             List.of("content-security-policy", "x-content-type-options", "cache-control");
+    private static final String DEADLINE = "grpc-timeout";
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final HttpServer server;
@@ -104,13 +105,15 @@ public final class DemoServer {
     private void passToANode(HttpExchange exchange) throws IOException {
         byte[] body = exchange.getRequestBody().readAllBytes();
         for (String node : cluster.addresses()) {
-            HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + node + pathAndQuery(exchange)))
+            HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://" + node + pathAndQuery(exchange)))
                     .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body))
-                    .timeout(Duration.ofSeconds(20))
-                    .build();
+                    .timeout(Duration.ofSeconds(20));
+            exchange.getRequestHeaders()
+                    .getOrDefault(DEADLINE, List.of())
+                    .forEach(value -> request.header(DEADLINE, value));
             HttpResponse<byte[]> response;
             try {
-                response = nodes.send(request, HttpResponse.BodyHandlers.ofByteArray());
+                response = nodes.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
             } catch (IOException | InterruptedException _) {
                 continue;
             }

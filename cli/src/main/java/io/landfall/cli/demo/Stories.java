@@ -3,7 +3,6 @@ package io.landfall.cli.demo;
 import com.google.protobuf.util.Durations;
 import io.landfall.api.Faults;
 import io.landfall.api.LongPending;
-import io.landfall.api.OutcomeRequest;
 import io.landfall.api.OverviewRequest;
 import io.landfall.api.PartOutcome;
 import io.landfall.cli.demo.Narrator.Line;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -32,6 +30,7 @@ public final class Stories {
     private static final Duration SHORT_HOLD = Duration.ofSeconds(2);
 
     private static final Duration LONG_HOLD = Duration.ofSeconds(30);
+    private static final Duration TIME_TO_READ = Duration.ofSeconds(2);
     private static final Duration TIME_TO_LOOK = Duration.ofSeconds(5);
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
@@ -78,11 +77,12 @@ public final class Stories {
 
     private void cutCapacityOff(String id, Consumer<Line> say) {
         CompletableFuture<Outcome> outcome = landHalf(id, SHORT_HOLD, say);
-        pause(SHORT_HOLD.plusSeconds(1));
+        pause(SHORT_HOLD);
         say.accept(new Line(
                 "Its hold of %d s is over. Two-phase commit would keep the pallets locked; capacity may free them."
                         .formatted(SHORT_HOLD.toSeconds()),
                 ""));
+        pause(TIME_TO_READ);
         String rival = "rival-" + number;
         var _ = submit(rival, LONG_HOLD);
         await(() -> stateIn(CAPACITY, rival).filter(PartOutcome.State.STAGED::equals));

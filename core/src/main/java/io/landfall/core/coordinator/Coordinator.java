@@ -247,6 +247,6 @@ public final class Coordinator implements Leader {
 
     @Override
     public boolean isStaging() {
-        return runs.oldestFirst().anyMatch(Run::mayGiveUp);
+        return runs.oldestFirst().anyMatch(Run::isStaging);
     }
 }

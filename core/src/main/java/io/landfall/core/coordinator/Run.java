@@ -214,7 +214,7 @@ final class Run {
         ledger.rounds().hold(this::discard);
     }
 
-    boolean mayGiveUp() {
+    private boolean mayGiveUp() {
         return phase == Phase.STAGING && !isInherited();
     }
 
@@ -267,6 +267,12 @@ final class Run {
 
     Outcome soFar() {
         return Outcome.pending(shares());
+    }
+
+    /// Only this coordinator has the parts, so a successor could not stage them. One that waits for a quiet collection
+    /// does not count, since it is unlikely to be staged by anyone.
+    boolean isStaging() {
+        return mayGiveUp() && !any(Leg::isQuiet);
     }
 
     OpenTransaction describe(long nowNanos) {

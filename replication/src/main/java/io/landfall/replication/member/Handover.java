@@ -7,20 +7,24 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// Passes the leadership to another voter: holds back new entries, waits until it has them all, and tells it to
-/// stand at once. MicroRaft's own transfer would wait a whole heartbeat for an entry in flight.
+/// Passes the leadership to another voter: lets the state machine finish its fragile work, holds back new entries,
+/// waits until the successor has them all, and tells it to stand at once. MicroRaft's own transfer would wait a whole
+/// heartbeat for an entry in flight.
 final class Handover {
     private static final int TIMEOUT_TICKS = 4 * Ticks.HEARTBEAT;
 
     private final Host host;
     private final RaftNodeImpl node;
     private final Followers followers;
+    private final Machine machine;
     private final List<Runnable> waiters = new ArrayList<>();
     private @Nullable Peer successor;
+    private boolean windingDown;
     private long giveUpAt;
     private long toldAtIndex;
 
-    Handover(Host host, RaftNodeImpl node, Followers followers) {
+    Handover(Host host, RaftNodeImpl node, Followers followers, Machine machine) {
+        this.machine = machine;
         this.host = host;
         this.node = node;
         this.followers = followers;
@@ -30,12 +34,17 @@ final class Handover {
         return successor != null;
     }
 
+    boolean holdsEntries() {
+        return isUnderWay() && !windingDown;
+    }
+
     void begin(int to) {
         if (successor == null) {
             host.count(Event.HANDOVERS);
             successor = new Peer(to);
             giveUpAt = host.now() + TIMEOUT_TICKS;
             toldAtIndex = 0;
+            windingDown = machine.hasFragileWork();
         }
     }
 
@@ -48,9 +57,10 @@ final class Handover {
     }
 
     void proceed() {
-        if (successor == null) {
+        if (successor == null || (windingDown && machine.hasFragileWork())) {
             return;
         }
+        endWindingDown();
         RaftState state = node.state();
         BaseLogEntry last = state.log().lastLogOrSnapshotEntry();
         long index = last.getIndex();
@@ -71,7 +81,18 @@ final class Handover {
 
     void tick() {
         if (isUnderWay() && host.now() >= giveUpAt) {
-            finish();
+            if (windingDown) {
+                endWindingDown();
+            } else {
+                finish();
+            }
+        }
+    }
+
+    void endWindingDown() {
+        if (windingDown) {
+            windingDown = false;
+            giveUpAt = host.now() + TIMEOUT_TICKS;
         }
     }
 

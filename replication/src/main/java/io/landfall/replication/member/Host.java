@@ -150,6 +150,10 @@ public final class Host {
         handingOver.start();
     }
 
+    public void stepDownAbruptly() {
+        members.forEach(member -> member.asLeader(Leader::stepDownAbruptly));
+    }
+
     public List<Groups.Status> status() {
         return members.stream()
                 .filter(member -> !member.isRetired())

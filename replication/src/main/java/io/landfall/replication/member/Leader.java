@@ -70,7 +70,7 @@ final class Leader implements Leadership {
         followers = new Followers(requireNonNull(state.leaderState()), consensus.clock(), firstIndex);
         outbox = new Outbox(host, consensus, followers);
         feeder = new Feeder(member, state, followers);
-        handover = new Handover(host, node, followers);
+        handover = new Handover(host, node, followers, member.machine());
         mover = new Mover(member, this, followers, handover);
         beatAtNanos = host.loop().nanoTime() + host.heartbeatNanos();
     }
@@ -78,6 +78,11 @@ final class Leader implements Leadership {
     @Override
     public int term() {
         return term;
+    }
+
+    @Override
+    public boolean isHandingOver() {
+        return handover.isUnderWay();
     }
 
     @Override
@@ -108,7 +113,7 @@ final class Leader implements Leadership {
 
     private void appendWaiting() {
         while (!waiting.isEmpty()
-                && !handover.isUnderWay()
+                && !handover.holdsEntries()
                 && !host.writer().isBacklogged()
                 && replicate(waiting.element().entry)) {
             waiting.remove().doneAt = lastIndex();
@@ -197,6 +202,11 @@ final class Leader implements Leadership {
     void stepDown(Runnable done) {
         followers.fittest(member.log().latestMembers().voters(), member.group()).ifPresent(handover::begin);
         handover.whenOver(done);
+    }
+
+    void stepDownAbruptly() {
+        stepDown(() -> {});
+        handover.endWindingDown();
     }
 
     /// Shows how many committed entries each follower lacks.

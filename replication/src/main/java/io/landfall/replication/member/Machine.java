@@ -52,6 +52,10 @@ final class Machine {
         requireNonNull(open).follow();
     }
 
+    boolean hasFragileWork() {
+        return open != null && open.hasFragileWork();
+    }
+
     void leaderChanged(int node) {
         requireNonNull(open).leaderChanged(node);
     }

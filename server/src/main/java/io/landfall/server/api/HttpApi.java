@@ -25,11 +25,13 @@ import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import io.landfall.api.AdminGrpc;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
+import io.landfall.api.OverviewRequest;
 import io.landfall.server.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /// The two services as HTTP/JSON, at the routes that the `.proto` files give. An error's body is its [Failure].
@@ -88,9 +90,11 @@ final class HttpApi implements ServerErrorHandler {
         if (route.streams()) {
             return follow(Feed.of(request), context);
         }
+        // Printing the overview of a large cluster would hold up the bookings on this thread.
+        Executor printer = request instanceof OverviewRequest ? context.blockingTaskExecutor() : context.eventLoop();
         return HttpResponse.of(
                 methods.invoke(route.method(), request, context.request().headers())
-                        .thenApplyAsync(response -> respond(response).toHttpResponse(), context.eventLoop()));
+                        .thenApplyAsync(response -> respond(response).toHttpResponse(), printer));
     }
 
     /// A browser that reconnects keeps its URL, and says in a header how far it got.

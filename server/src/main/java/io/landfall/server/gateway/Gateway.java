@@ -8,12 +8,14 @@ import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.post.Post;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /// Asks groups' leaders on behalf of clients, from one loop. Every request is safe to repeat, so it is sent again
@@ -102,6 +104,26 @@ public final class Gateway {
         Pending waiting = pending.remove(call);
         if (waiting != null) {
             waiting.errand.answered(answer);
+        }
+    }
+
+    /// Completes once every submit that is under way now has been answered. Any thread may call.
+    public CompletableFuture<Void> finishSubmits() {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        loop().execute(() -> awaitAnswers(
+                pending.values().stream()
+                        .filter(call -> call.errand.request(0) instanceof ToLedger.Submit)
+                        .map(call -> call.address.call())
+                        .toList(),
+                done));
+        return done;
+    }
+
+    private void awaitAnswers(List<Long> calls, CompletableFuture<Void> done) {
+        if (calls.stream().anyMatch(pending::containsKey)) {
+            loop().schedule(Term.tickNanos(calls.size()), () -> awaitAnswers(calls, done));
+        } else {
+            done.complete(null);
         }
     }
 

@@ -7,6 +7,7 @@ import io.landfall.core.group.Log;
 import io.landfall.core.group.OpenTransaction;
 import io.landfall.core.group.Replica;
 import io.landfall.core.group.Term;
+import io.landfall.core.message.ToLedger;
 import io.landfall.replication.Leadership;
 import io.landfall.replication.StateMachine;
 import io.landfall.server.post.Post;
@@ -30,7 +31,7 @@ final class Member implements StateMachine {
     private final Post post;
     private final LoopHost host;
     private final Replica replica;
-    /// What arrived between winning an election and being ready to lead.
+    /// What arrived between winning an election and being ready to lead, or was kept for a successor.
     private final List<Early> early = new ArrayList<>();
 
     private int leader = -1;
@@ -50,13 +51,43 @@ final class Member implements StateMachine {
         if (!closed && replica.answerLocally(letter.from(), letter.message())) {
             return;
         }
-        if (term != null) {
+        if (term != null && letter.message() instanceof ToLedger.Submit && isHandingOver()) {
+            keepForSuccessor(letter);
+        } else if (term != null) {
             term.receive(letter.from(), letter.message());
         } else if (leader != post.self()) {
             post.redirect(letter, group, leader);
         } else if (early.size() < MAX_EARLY_LETTERS) {
             early.add(new Early(letter, host.nanoTime()));
         }
+    }
+
+    private boolean isHandingOver() {
+        return log != null && log.leadership.isHandingOver();
+    }
+
+    /// A transaction that was begun now might be cut off half-staged, and be lost. It goes on once a new leader is
+    /// known, or once the handover has failed.
+    private void keepForSuccessor(Post.Letter letter) {
+        if (early.isEmpty()) {
+            host.schedule(STALL_POLL_NANOS, this::awaitHandover);
+        }
+        if (early.size() < MAX_EARLY_LETTERS) {
+            early.add(new Early(letter, host.nanoTime()));
+        }
+    }
+
+    private void awaitHandover() {
+        if (isHandingOver()) {
+            host.schedule(STALL_POLL_NANOS, this::awaitHandover);
+        } else if (term != null) {
+            receiveEarly();
+        }
+    }
+
+    @Override
+    public boolean hasFragileWork() {
+        return term != null && term.isStaging();
     }
 
     int open() {

@@ -64,7 +64,7 @@ public final class NodeCommand implements Callable<Integer> {
         });
         NodeProcess process = NodeProcess.start(options);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            process.stepDown();
+            process.prepareToStop();
             // An ordinary exit would run RocksDB's destructors under its running threads.
             Runtime.getRuntime().halt(0);
         }));

@@ -61,7 +61,9 @@ final class NodeProcess implements Host {
             NodeSettings settings) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
-    private static final Duration STEP_DOWN_LIMIT = Duration.ofSeconds(3);
+    private static final Duration STOP_STEP_LIMIT = Duration.ofSeconds(3);
+    /// For the last answers and forwarded messages to leave the process.
+    private static final Duration LAST_WORDS = Duration.ofMillis(200);
 
     private final Options options;
     private final DataFolder folder;
@@ -70,6 +72,8 @@ final class NodeProcess implements Host {
     private final NettyNetwork network;
     private final CompletableFuture<Front> node = new CompletableFuture<>();
     private final AtomicBoolean refusedInvitation = new AtomicBoolean();
+    private volatile boolean stopping;
+    private volatile boolean refusingCalls;
 
     private NodeProcess(Options options, DataFolder folder, Membership membership) throws IOException {
         this.options = options;
@@ -224,18 +228,30 @@ final class NodeProcess implements Host {
                 : "cannot use the data folder " + data + " (" + cause + "): check its disk and permissions";
     }
 
-    /// Hands over what it leads, so that a planned stop costs no election.
-    void stepDown() {
+    /// Makes a planned stop cost clients nothing: hands over what it leads, and answers the submits that it has taken.
+    /// Each step has a limit, since without a majority none of them can finish.
+    void prepareToStop() {
+        stopping = true;
         if (node.isDone()) {
-            node.join()
-                    .stepDown()
-                    .completeOnTimeout(null, STEP_DOWN_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
+            Front front = node.join();
+            await(front.handOver(), STOP_STEP_LIMIT);
+            refusingCalls = true;
+            await(front.finishSubmits(), STOP_STEP_LIMIT);
+            // A leadership may have come home meanwhile.
+            await(front.handOver(), STOP_STEP_LIMIT);
+            await(new CompletableFuture<>(), LAST_WORDS);
         }
+    }
+
+    private static void await(CompletableFuture<Void> step, Duration limit) {
+        step.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS).join();
     }
 
     @Override
     public Front front() {
+        if (refusingCalls) {
+            throw new Refusal(Status.Code.UNAVAILABLE, "this node is stopping: send the same call to another");
+        }
         if (node.isDone()) {
             return node.join();
         }
@@ -268,6 +284,7 @@ final class NodeProcess implements Host {
                 .setSelf(options.self().toBuilder()
                         .setId(found.getSelf().getId())
                         .setRetired(found.getSelf().getRetired()))
+                .setState(stopping && node.isDone() ? NodeStatus.State.STOPPING : found.getState())
                 .setCpuMillis(cpuMillis)
                 .putAllCounters(network.counters())
                 .build());

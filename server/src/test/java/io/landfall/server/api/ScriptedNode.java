@@ -141,7 +141,17 @@ final class ScriptedNode implements Host, Front, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> stepDown() {
+    public void stepDown() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> handOver() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> finishSubmits() {
         throw new UnsupportedOperationException();
     }
 

@@ -1,0 +1,64 @@
+# Example Prometheus alerts for one cluster, scraped as the job "landfall". monitoring.md explains the metrics.
+groups:
+  - name: landfall
+    rules:
+      - alert: LandfallNodeDown
+        expr: up{job="landfall"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A node does not answer. Its groups can take one failure fewer.
+      - alert: LandfallGroupsWithoutLeader
+        expr: landfall_groups_without_leader > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Some groups have no leader, so their bookings wait. See landfall status.
+      - alert: LandfallPartialOutcome
+        expr: sum(increase(landfall_outcomes_total{outcome="partial"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A transaction landed only in part. The console lists it, and says why.
+      - alert: LandfallSlowOutcomes
+        expr: >
+          1 - sum(rate(landfall_wait_seconds_bucket{phase="submit",le="0.1"}[5m]))
+          / sum(rate(landfall_wait_seconds_count{phase="submit"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: More than 1% of submits take over 100 ms. The other phases say where.
+      - alert: LandfallOverloaded
+        expr: rate(landfall_overloads_total[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node is refusing calls for overload.
+      - alert: LandfallHoldsRunningOut
+        expr: sum(increase(landfall_conflicts_total{kind="revoked"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Rivals took keys whose hold had run out, which is how partials begin.
+      - alert: LandfallPartsPilingUp
+        expr: landfall_staged_parts > 5000
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Parts stay staged. Their coordinators may be cut off.
+      - alert: LandfallLeadersUnstable
+        expr: rate(landfall_leader_losses_total[2m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A node keeps losing leaders. Look for a poor link, a slow disk or long pauses.
+      - alert: LandfallReplicaLagging
+        expr: max by (replica) (landfall_replica_lag_entries) > 2000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica is far behind its leaders, so it cannot help to make a majority.
+      - alert: LandfallSlowDisk
+        expr: histogram_quantile(0.99, rate(landfall_fsync_seconds_bucket[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node's slowest fsyncs take over 50 ms.
