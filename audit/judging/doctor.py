@@ -1,0 +1,203 @@
+"""One lie for each promise. Each is told in a copy of a real record, and that promise's check must catch it."""
+
+from judging.partials import DEFAULT_HOLD_SECONDS, hold_of
+from judging.record import is_up_to_date_read, name_of, revision_of
+from judging.recovery import calls_without_majority
+
+LIES = {}
+
+
+def lie(tell):
+    LIES[tell.__name__.replace("_", "-")] = tell
+    return tell
+
+
+def rewrite(tx, **fields):
+    """Lies consistently, in every answer about this ID."""
+    for _, outcome in tx.finals:
+        outcome.update(fields)
+
+
+def last_lookup(record, kind):
+    return next(line for tx in record.ended(kind) for line in tx.questions
+                if line.get("final") and line["status"] == 200 and line["start"] > tx.known)
+
+
+def final_changes(record):
+    return (change for collection in record.collections.values() for change in collection.changes.values())
+
+
+def nonempty_reads(record):
+    return (line for line in record.calls["read"] if is_up_to_date_read(line) and revision_of(line["answer"]))
+
+
+@lie
+def one_outcome(record):
+    """A loss is later called committed."""
+    last_lookup(record, "LOST")["answer"]["outcome"] = "COMMITTED"
+
+
+@lie
+def outcome_kept(record):
+    """A committed ID becomes unknown."""
+    last_lookup(record, "COMMITTED").update(status=404, answer={"code": 5, "message": "unknown"})
+
+
+@lie
+def true_outcomes(record):
+    """A partial is always called lost."""
+    tx = record.ended("PARTIAL")[0]
+    rewrite(tx, outcome="LOST", parts=[{**part, "state": "NOT_LANDED", "revision": "0"} for _, part in tx.parts()])
+
+
+@lie
+def true_pendings(record):
+    """A part of a lost transaction had been shown as landed."""
+    outcome = next(outcome for tx in record.ended("LOST") for _, outcome in tx.shown
+                   if outcome["outcome"] == "PENDING" and outcome.get("parts"))
+    outcome["parts"][0].update(state="LANDED", revision="1")
+
+
+@lie
+def applied_once(record):
+    """An add counts double."""
+    write = next(write for change in final_changes(record) for write in change["writes"] if write["key"] == "owed")
+    write["int"] = str(2 * int(write["int"]))
+
+
+@lie
+def one_attempt(record):
+    """A second attempt commits too."""
+    landed = {name_of(tx.id) for tx in record.ended("COMMITTED")}
+    rewrite(next(tx for tx in record.ended("LOST") if name_of(tx.id) in landed), outcome="COMMITTED")
+
+
+@lie
+def id_reuse(record):
+    """Other content is given the first one's outcome as its own."""
+    line = next(line for tx in record.ended("COMMITTED") for line in tx.submits
+                if line["answer"].get("first", {}).get("outcome") == "COMMITTED")
+    line.update(status=200, answer=line["answer"]["first"])
+
+
+@lie
+def checks_held(record):
+    """A write lands over a revision that its client had not read."""
+    tx = next(tx for tx in record.ended("COMMITTED") if tx.content["parts"][0].get("checks"))
+    check = tx.content["parts"][0]["checks"][0]
+    check["revision"] = str(revision_of(check) + 1)
+
+
+@lie
+def true_reasons(record):
+    """A booking that met a rival is called sold out, in a lane that had room all along."""
+    for tx in record.ended("LOST"):
+        for sent, said in tx.parts() if tx.outcome["reason"] == "BUSY" else []:
+            collection = record.collections[sent["collection"]]
+            if "min" in sent.get("actions", [{}])[0].get("add", {}) and not any(
+                    collection.obstacles(sent, at) for at in collection.turning_points(sent, tx.sent, tx.known)):
+                said.update(reason="OUT_OF_BOUNDS", key=sent["actions"][0]["add"]["key"])
+                return rewrite(tx, reason="OUT_OF_BOUNDS", retryable=False, parts=tx.outcome["parts"])
+
+
+@lie
+def partials_need_a_rival(record):
+    """A part that nothing could have made invalid does not land."""
+    tx = next(tx for tx in record.ended("COMMITTED") if hold_of(tx) == 0
+              and tx.content["parts"][-1].get("actions", [{}])[0].get("add", {}).get("key") == "owed")
+    *landed, last = tx.outcome["parts"]
+    rewrite(tx, outcome="PARTIAL", parts=[*landed, {"collection": last["collection"], "state": "NOT_LANDED"}])
+
+
+@lie
+def no_partial_by_default(record):
+    """A transaction with the default hold is partial before any fault."""
+    rewrite(min((tx for tx in record.ended("COMMITTED") if hold_of(tx) == DEFAULT_HOLD_SECONDS),
+                key=lambda tx: tx.known), outcome="PARTIAL")
+
+
+@lie
+def partials_listed(record):
+    """The feed leaves a partial out."""
+    events = next(line["answer"]["events"] for line in record.answered("feed")
+                  if any(record.is_ours(event["partial"]) for event in line["answer"].get("events", [])))
+    events.remove(next(event for event in events if record.is_ours(event["partial"])))
+
+
+@lie
+def closed_once(record):
+    """A closed partial shows another closure later."""
+    tx = next(tx for tx in record.ended("PARTIAL") if "closure" in tx.finals[-1][1])
+    tx.finals[-1][1]["closure"] = {"acknowledged": "by someone else"}
+
+
+@lie
+def right_reads(record):
+    """A read shows a value that nobody committed."""
+    entry = next(entry for line in nonempty_reads(record) for entry in line["answer"]["entries"] if "int" in entry)
+    entry["int"] = str(int(entry["int"]) + 1)
+
+
+@lie
+def right_scans(record):
+    """A page leaves out a key."""
+    next(line for line in record.answered("scan") if len(line["answer"].get("entries", [])) > 2)["answer"][
+        "entries"].pop(1)
+
+
+@lie
+def fresh_reads(record):
+    """A read is true to an earlier moment: one revision before what had been reported."""
+    line = list(nonempty_reads(record))[-1]
+    collection = record.collections[line["request"]["collection"]]
+    stale = collection.at_least(line["start"]) - 1
+    line["answer"] = {"revision": str(stale), "entries": [collection.entry(k, stale) for k in line["request"]["keys"]]}
+
+
+@lie
+def one_order(record):
+    """One replica has two commits the other way round."""
+    first, second, *_ = next(line["answer"]["changes"] for line in record.answered("changes")
+                             if line["request"].get("local") and len(line["answer"].get("changes", [])) > 1)
+    for field in ("transaction", "writes"):
+        first[field], second[field] = second[field], first[field]
+
+
+@lie
+def whole_streams(record):
+    """A stream repeats a partial."""
+    record.lines.append(next(line for line in record.notes("partial") if record.is_ours(line["partial"])))
+
+
+@lie
+def needs_a_majority(record):
+    """A node that is cut off reports a commit."""
+    for _, line in calls_without_majority(record, "cut off"):
+        if line["call"] == "submit" and not line.get("invalid") and len(
+                record.transactions[line["request"]["id"]].submits) == 1:
+            line.update(status=200, answer={"id": line["request"]["id"], "outcome": "COMMITTED"})
+
+
+@lie
+def old_disks_do_not_count(record):
+    """A majority that needs a forgetful node answers a read."""
+    next(line for _, line in calls_without_majority(record, "forgetful")
+         if line["call"] == "read" and "turn" not in line["request"]).update(status=200, answer={})
+
+
+@lie
+def finishes(record):
+    """A transaction stays pending."""
+    last_lookup(record, "COMMITTED")["answer"]["outcome"] = "PENDING"
+
+
+@lie
+def stays_up(record):
+    """A node exits."""
+    record.notes("stopped_by_themselves")[0]["stopped_by_themselves"].append({"node": 0, "code": 70})
+
+
+@lie
+def honest_errors(record):
+    """A created collection is not found."""
+    next(nonempty_reads(record)).update(status=404, answer={"code": 5, "message": "no such collection"})

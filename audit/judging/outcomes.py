@@ -1,0 +1,170 @@
+"""The promises about transactions and their outcomes."""
+
+from collections import Counter, defaultdict
+
+from judging.promise import expect, promise
+from judging.record import name_of, revision_of, value_of
+
+RETRYABLE = {"STALE", "EXISTS", "BUSY", "TIMED_OUT", "INTERRUPTED", "RESOLVED"}
+ABOUT_DATA = {"STALE", "EXISTS", "OUT_OF_BOUNDS", "NOT_AN_INTEGER", "OVERFLOW"}
+
+
+def lasting(outcome):
+    return {field: value for field, value in outcome.items() if field not in ("closure", "message")}
+
+
+def landings(record):
+    """ID -> the (collection, revision) pairs at which the commit orders hold it."""
+    found = defaultdict(list)
+    for collection in record.collections.values():
+        for revision, change in collection.changes.items():
+            found[change["transaction"]].append((collection.name, revision))
+    return found
+
+
+@promise
+def one_outcome(record):
+    """Every call that shows an ID's final outcome shows the same one."""
+    for tx in record.ended():
+        for line, outcome in tx.finals:
+            yield expect(lasting(outcome) == lasting(tx.outcome), f"{tx.id} has two outcomes", tx.finals[0][0], line)
+
+
+@promise
+def outcome_kept(record):
+    """An ID whose outcome was reported is never unknown again, whatever crashed."""
+    for tx in record.ended():
+        for line in tx.questions:
+            if line["start"] > tx.known and line["status"]:
+                yield expect(line["status"] != 404, f"{tx.id} was forgotten", tx.finals[0][0], line)
+
+
+@promise
+def true_outcomes(record):
+    """Committed is in every collection, lost in none, and partial in exactly those named, at those revisions."""
+    stored = landings(record)
+    for tx in record.ended():
+        parts = tx.parts()
+        claimed = [(said["collection"], revision_of(said)) for sent, said in parts
+                   if said["state"] == "LANDED" and sent.get("actions")]
+        states = {said["state"] for _, said in parts}
+        fits = {"COMMITTED": states == {"LANDED"}, "LOST": states <= {"NOT_LANDED"},
+                "PARTIAL": states == {"LANDED", "NOT_LANDED"} and claimed}[tx.kind]
+        fits = fits and all(sent.get("actions") or not revision_of(said) for sent, said in parts)
+        in_order = not parts or ([part["collection"] for part in tx.content["parts"]]
+                                 == [part["collection"] for part in tx.outcome["parts"]])
+        yield expect(fits and in_order and sorted(claimed) == sorted(stored.get(tx.id, [])),
+                     f"{tx.id} is reported {tx.kind}, and stored at {stored.get(tx.id)}", tx.content, tx.outcome)
+    for id, places in stored.items():
+        yield expect(id in record.transactions, f"nobody sent {id}, which is at {places}")
+
+
+@promise
+def true_pendings(record):
+    """What a pending answer says has landed, or has not, stays so."""
+    for tx in record.ended():
+        final = {part["collection"]: part for part in tx.outcome.get("parts", [])}
+        for line, outcome in tx.shown:
+            for part in outcome.get("parts", []) if outcome["outcome"] == "PENDING" else []:
+                about_other_content = line.get("call") == "submit" and line["status"] == 200 \
+                    and line["request"] != tx.content
+                end = {} if about_other_content else final.get(part["collection"], {})
+                if part["state"] == "LANDED":
+                    holds = revision_of(part) == revision_of(end) and (
+                        end.get("state") == "LANDED" or end and not revision_of(part))
+                else:
+                    holds = part["state"] != "NOT_LANDED" or end.get("state") != "LANDED"
+                yield expect(holds, f"{tx.id} went back on {part}", line, tx.outcome)
+
+
+@promise
+def applied_once(record):
+    """A collection holds a transaction at most once, and that change is exactly its part's actions."""
+    for collection in record.collections.values():
+        times = Counter(change["transaction"] for change in collection.changes.values())
+        for revision, change in collection.changes.items():
+            tx = record.transactions.get(change["transaction"])
+            actions = [action for part in (tx.content["parts"] if tx and tx.content else [])
+                       if part["collection"] == collection.name for action in part.get("actions", [])]
+            due = {write["key"]: write for write in (effect(action, collection, revision - 1) for action in actions)}
+            writes = change.get("writes", [])
+            yield expect(times[change["transaction"]] == 1 and len(writes) == len(due) > 0
+                         and due == {write["key"]: write for write in writes},
+                         f"{collection.name} applied {change['transaction']} twice, or wrongly", change, due)
+
+
+def effect(action, collection, revision):
+    if "put" in action:
+        return action["put"]
+    if "delete" in action:
+        return {**action["delete"], "deleted": True}
+    key = action["add"]["key"]
+    before = int(value_of(collection.entry(key, revision)).get("int", 0))
+    return {"key": key, "int": str(before + int(action["add"]["delta"]))}
+
+
+@promise
+def one_attempt(record):
+    """Of the attempts of one name, at most one lands."""
+    attempts = defaultdict(list)
+    for tx in record.transactions.values():
+        attempts[name_of(tx.id)].append(tx)
+    for name, rivals in attempts.items():
+        if len(rivals) > 1:
+            landed = [tx.outcome for tx in rivals if tx.kind in ("COMMITTED", "PARTIAL")]
+            yield expect(len(landed) <= 1, f"{name} landed more than once", *landed)
+
+
+@promise
+def id_reuse(record):
+    """An ID belongs to one content. A resend gets its outcome, and other content an error that carries it."""
+    for tx in record.transactions.values():
+        for line in tx.accepted:
+            yield expect(line["request"] == tx.content, f"{tx.id} was accepted with two contents", tx.accepted[0], line)
+        for line in (line for line in tx.submits if line["status"] == 409):
+            rival = any(other["request"] != line["request"] and other["start"] < line["end"] for other in tx.submits)
+            yield expect(rival and (not tx.accepted or line["request"] != tx.content)
+                         and line["answer"].get("first", {}).get("id") == tx.id, f"{tx.id} was wrongly refused", line)
+
+
+@promise
+def checks_held(record):
+    """A part lands only while its checks and bounds hold, and only if every other part's held at some time too."""
+    for tx in record.ended("COMMITTED", "PARTIAL"):
+        for sent, said in tx.parts():
+            collection = record.collections[sent["collection"]]
+            when = [revision_of(said) - 1] if revision_of(said) else collection.turning_points(sent, tx.sent, tx.known)
+            yield expect(any(not collection.obstacles(sent, revision) for revision in when),
+                         f"{tx.id} was not valid in {collection.name} at {when}", sent, tx.outcome)
+
+
+@promise
+def true_reasons(record):
+    """A loss's reason was true while it was open, so busy is never called sold out. It says if a retry can help."""
+    for tx in record.ended("LOST", "PARTIAL"):
+        for sent, said in tx.parts():
+            if said.get("reason") in ABOUT_DATA:
+                collection = record.collections[sent["collection"]]
+                when = collection.turning_points(sent, tx.sent, tx.known)
+                yield expect(any(reason == said["reason"] and said.get("key", key) == key
+                                 for revision in when for reason, key in collection.obstacles(sent, revision)),
+                             f"{tx.id} was never {said['reason']} at {when}", sent, tx.finals[0][0])
+        if tx.kind == "LOST":
+            reason = tx.outcome.get("reason")
+            yield expect(has_cause(record, tx, reason) and tx.outcome.get("retryable", False) == (reason in RETRYABLE),
+                         f"{tx.id} had no cause to be lost as {reason}", tx.finals[0][0])
+
+
+def has_cause(record, tx, reason):
+    if reason in ABOUT_DATA:
+        return any(part.get("reason") == reason for part in tx.outcome.get("parts", []))
+    if reason == "RESOLVED":
+        return any(line["call"] == "resolve" and line["start"] < tx.known for line in tx.questions)
+    if reason == "OTHER_ATTEMPT":
+        other = record.transactions.get(tx.outcome.get("otherAttempt"))
+        return (other and other is not tx and name_of(other.id) == name_of(tx.id) and other.sent < tx.known
+                and not (other.kind == "LOST" and other.known < tx.sent))
+    if reason == "PARTIAL_CLOSED":
+        return any(line["start"] < tx.known and f"{name_of(line['request']['id'])}~repair" == name_of(tx.id)
+                   for line in record.calls["acknowledge"])
+    return reason in RETRYABLE

@@ -1,0 +1,83 @@
+"""The promises about partial outcomes."""
+
+from collections import Counter, defaultdict
+
+from judging.promise import expect, promise
+from judging.record import end_of, name_of, outcomes_in
+
+DEFAULT_HOLD_SECONDS = 10
+# Faults that leave every group a majority that can talk.
+MERE_CRASHES = ("kill", "restart", "lose_disks")
+
+
+def hold_of(tx):
+    return float(tx.content.get("hold", f"{DEFAULT_HOLD_SECONDS}s")[:-1])
+
+
+@promise
+def partials_need_a_rival(record):
+    """A part that did not land was still valid when its hold ended, and a rival's write then made it invalid."""
+    for tx in record.ended("PARTIAL"):
+        hold_ended = tx.sent + hold_of(tx) * 0.999
+        failed = [(sent, said) for sent, said in tx.parts()
+                  if said["state"] == "NOT_LANDED" and said.get("reason") != "NO_ACTIONS"]
+        yield expect(failed and hold_ended <= tx.known, f"{tx.id} was partial within its hold", tx.finals[0][0])
+        for sent, _ in failed:
+            collection = record.collections[sent["collection"]]
+            when = collection.turning_points(sent, hold_ended, tx.known)
+            valid = [not collection.obstacles(sent, revision) for revision in when]
+            yield expect(True in valid and False in valid[valid.index(True):],
+                         f"no rival took the keys of {tx.id} after its hold, at {when}", sent, tx.finals[0][0])
+
+
+@promise
+def no_partial_by_default(record):
+    """At the default hold, neither contention nor a crash of one or two nodes makes a partial."""
+    if record.about.get("outside_faults"):
+        return
+    outages = [fault for fault in record.notes("fault") if fault["fault"] not in MERE_CRASHES]
+    for tx in record.ended("COMMITTED", "PARTIAL"):
+        if hold_of(tx) >= DEFAULT_HOLD_SECONDS and not any(
+                fault["start"] < min(tx.known, tx.sent + 60) and tx.sent < fault["end"] for fault in outages):
+            yield expect(tx.kind == "COMMITTED", f"{tx.id} is partial with no outage", tx.content, tx.finals[0][0])
+
+
+@promise
+def partials_listed(record):
+    """Each partial gives back the actions that did not land, is in the feed once, and is listed until closed."""
+    def final_ids(call):
+        return Counter(outcome["id"] for line in record.answered(call) if line.get("final")
+                       for outcome in outcomes_in(line))
+
+    listed, fed = final_ids("partials"), final_ids("feed")
+    for tx in record.ended("PARTIAL"):
+        closed = any("closure" in outcome for _, outcome in tx.finals)
+        yield expect(fed[tx.id] == 1 and listed[tx.id] == (not closed),
+                     f"{tx.id} (closed: {closed}) is fed {fed[tx.id]} times and listed {listed[tx.id]} times")
+        for sent, said in tx.parts():
+            due = sent.get("actions", []) if said["state"] == "NOT_LANDED" else []
+            yield expect(said.get("actions", []) == due, f"{tx.id} gives back the wrong actions", sent, said)
+
+
+@promise
+def closed_once(record):
+    """A partial is closed by one acknowledgement or by the one repair that landed, and that never changes."""
+    repairs, notes = defaultdict(list), defaultdict(list)
+    for tx in record.ended("COMMITTED", "PARTIAL"):
+        repairs[name_of(tx.id)].append({"repair": tx.id})
+    for line in record.calls["acknowledge"]:
+        notes[line["request"]["id"]].append({"acknowledged": line["request"]["note"]})
+        if line["status"] == 200:
+            yield expect("closure" in line["answer"], "an acknowledgement closed nothing", line)
+    for tx in record.ended("PARTIAL"):
+        landed = repairs[tx.outcome["repairName"]]
+        first = next((shown for shown in tx.finals if "closure" in shown[1]), None)
+        if not first:
+            yield expect(not landed, f"{tx.id} was repaired, and is still open", landed)
+            continue
+        closure = first[1]["closure"]
+        yield expect(landed == [closure] or not landed and closure in notes[tx.id],
+                     f"{tx.id} is closed by {closure}, and its repairs that landed are {landed}", first[0])
+        for line, outcome in tx.finals:
+            if "closure" in outcome or line.get("start", 0) > end_of(first[0]):
+                yield expect(outcome.get("closure") == closure, f"the closure of {tx.id} changed", first[0], line)

@@ -1,0 +1,87 @@
+"""The promises about what nodes do during faults and after them."""
+
+from collections import defaultdict
+
+from judging.promise import expect, promise
+from judging.record import FINAL, is_up_to_date_read
+from recording.census import at_rest
+
+
+def calls_without_majority(record, why):
+    for window in record.notes("no_majority"):
+        for line in record.lines if window["why"] == why else []:
+            if (line.get("node") in window["no_majority"] and window["start"] < line["start"]
+                    and line["end"] < window["end"]):
+                yield window, line
+
+
+def keeps_silent(record, why):
+    for window, line in calls_without_majority(record, why):
+        if line["call"] in ("read", "scan", "changes"):
+            yield expect(not is_up_to_date_read(line), "a read was answered without a majority", window, line)
+        elif line["call"] == "submit" and not line.get("invalid"):
+            tx = record.transactions[line["request"]["id"]]
+            if all(other["start"] > window["start"] and other["node"] in window["no_majority"]
+                   for other in tx.submits + tx.questions if other["start"] < line["end"]):
+                yield expect(line["answer"].get("outcome") not in FINAL,
+                             "a new transaction got an outcome without a majority", window, line)
+
+
+@promise
+def needs_a_majority(record):
+    """A node that can reach no majority answers no read, and reports no outcome for new work."""
+    return keeps_silent(record, "cut off")
+
+
+@promise
+def old_disks_do_not_count(record):
+    """Nor does a majority that rests on an old or empty disk: such a node catches up before it votes or answers."""
+    return keeps_silent(record, "forgetful")
+
+
+@promise
+def finishes(record):
+    """When the faults end, with no operator's or client's help, all serve, nothing is open and replicas are level."""
+    rests = record.notes("rested")
+    yield expect(rests and all(map(at_rest, rests[0]["statuses"])), "the cluster did not come to rest", *rests)
+    for fault in record.notes("fault"):
+        yield expect(fault["recovered"], "the cluster did not recover", fault)
+    for tx in record.transactions.values():
+        asked = [line for line in tx.questions if line.get("final")]
+        seen_staged = any(part["state"] == "STAGED" for _, shown in tx.shown for part in shown.get("parts", []))
+        yield expect(any(line["answer"].get("outcome") in FINAL for line in asked)
+                     and not (seen_staged and any(line["status"] == 404 for line in asked)),
+                     f"{tx.id} did not finish by itself", *asked[-3:])
+    replicas = defaultdict(lambda: defaultdict(int))
+    for line in record.answered("changes"):
+        if line.get("final") and line["request"].get("local"):
+            replicas[line["request"]["collection"]][line["node"]] += len(line["answer"].get("changes", []))
+    scanned = {line["request"]["collection"] for line in record.answered("scan")
+               if line.get("final") and not line["answer"].get("nextPageToken")}
+    for name, collection in record.collections.items():
+        yield expect(list(replicas[name].values()) == [collection.revision] * 5 and name in scanned,
+                     f"{name} is at {collection.revision}, and its replicas are at {dict(replicas[name])}")
+
+
+@promise
+def stays_up(record):
+    """A node stops only when it is told to."""
+    for note in record.notes("stopped_by_themselves"):
+        yield expect(not note["stopped_by_themselves"], "a node stopped by itself", note)
+
+
+@promise
+def honest_errors(record):
+    """Errors have the documented codes and a message. Bad input is refused, and a created collection exists."""
+    expected = {("lookup", 404, 5), ("submit", 409, 6), ("acknowledge", 409, 10)}
+    for line in record.lines:
+        if not line.get("status"):
+            continue
+        status, code = line["status"], line["answer"].get("code")
+        if line.get("invalid"):
+            fits = (status, code) == (400, 3)
+        else:
+            fits = status == 200 or (line["call"], status, code) in expected
+        fits = fits or (status, code) in ((429, 8), (503, 14))
+        yield expect(fits and "unreadable" not in line["answer"] and (status == 200 or line["answer"].get("message")),
+                     f"{line['call']} was answered {status}", line)

@@ -1,0 +1,108 @@
+"""Real nodes on this machine, handled as an operator or an accident would: commands, signals and folders."""
+
+import asyncio
+import contextlib
+import os
+import random
+import secrets
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from local.network import MOST_NODES, Network
+
+FOUNDERS = 5
+API_PORT, PEER_PORT = 17000, 17100
+SMALL_JVM = "-Xms256m -Xmn128m -Xmx1g -XX:-AlwaysPreTouch -XX:ActiveProcessorCount=4"
+
+
+class Cluster:
+    def __init__(self, landfall, folder, node_options):
+        self.landfall, self.folder, self.node_options = landfall, Path(folder), node_options
+        self.id = "audit-" + secrets.token_hex(6)
+        # Loopback addresses of its own, so that several audits can run at once.
+        subnet = f"127.{random.randint(64, 250)}.{random.randint(0, 250)}"
+        self.host, self.proxy_host = f"{subnet}.1", f"{subnet}.2"
+        self.network = Network(self.host, self.proxy_host, PEER_PORT)
+        self.addresses = [f"{self.host}:{API_PORT + node}" for node in range(MOST_NODES)]
+        self.processes = {}
+        self.stopped_by_themselves = []
+
+    def data(self, node):
+        return self.folder / f"node-{node}"
+
+    def old_disk(self, node):
+        return self.folder / f"node-{node}.old"
+
+    async def command(self, *arguments):
+        with open(self.folder / "commands.log", "a") as log:
+            process = await asyncio.create_subprocess_exec(self.landfall, *arguments, stdout=log, stderr=log)
+            try:
+                return await process.wait()
+            finally:
+                if process.returncode is None:
+                    process.kill()
+
+    async def form(self):
+        self.start(*range(FOUNDERS))
+        if await self.command("init", "--cluster-id", self.id, *self.addresses[:FOUNDERS]):
+            raise SystemExit(f"audit: could not form a cluster; see the logs in {self.folder}")
+
+    def start(self, *nodes, options=()):
+        for node in nodes:
+            command = [self.landfall, "node", "--data", self.data(node), "--api", self.addresses[node],
+                       "--peer", f"{self.proxy_host}:{PEER_PORT + node}", "--listen", self.host, "--loops", "2",
+                       "--machine", f"m{node}", "--cluster-id", self.id, "--test-faults", *self.node_options, *options]
+            with open(self.folder / f"node-{node}.log", "a") as log:
+                self.processes[node] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                                        env={"LANDFALL_NODE_JAVA_OPTS": SMALL_JVM, **os.environ})
+            self.network.pids[node] = self.processes[node].pid
+
+    def send(self, number, *nodes):
+        for node in nodes:
+            self.processes[node].send_signal(number)
+
+    async def kill(self, *nodes, how=signal.SIGKILL):
+        self.note_exits()
+        self.send(how, *nodes)
+        for node in nodes:
+            await asyncio.to_thread(self.processes.pop(node).wait, 60)
+
+    def note_exits(self):
+        for node, process in self.processes.items():
+            death = {"node": node, "pid": process.pid, "code": process.poll()}
+            if death["code"] is not None and death not in self.stopped_by_themselves:
+                self.stopped_by_themselves.append(death)
+
+    def forget_memory(self, *nodes):
+        """What a reboot does to the note that a node keeps in /dev/shm. Unsynced writes survive, though."""
+        for node in nodes:
+            Path(f"/dev/shm/landfall-{self.id}@{node}").unlink(missing_ok=True)
+
+    async def copy_disk(self, node):
+        """Copies a running node's folder at one instant, as a snapshot of its volume would."""
+        shutil.rmtree(self.old_disk(node), ignore_errors=True)
+        self.send(signal.SIGSTOP, node)
+        await asyncio.sleep(0.05)
+        await asyncio.to_thread(shutil.copytree, self.data(node), self.old_disk(node))
+        self.send(signal.SIGCONT, node)
+
+    def swap_disk(self, node, old):
+        """Leaves a stopped node with its last copy, or with nothing."""
+        shutil.rmtree(self.data(node))
+        if old:
+            self.old_disk(node).rename(self.data(node))
+
+    def destroy(self):
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+        self.network.process.kill()
+        self.forget_memory(*range(MOST_NODES))
+
+    def delete_data(self):
+        for node in range(MOST_NODES):
+            for folder in (self.data(node), self.old_disk(node)):
+                with contextlib.suppress(FileNotFoundError):
+                    shutil.rmtree(folder)

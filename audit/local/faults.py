@@ -1,0 +1,221 @@
+"""The faults. Each starts from a cluster that serves, and never costs it more than two disks."""
+
+import asyncio
+import contextlib
+import random
+import signal
+
+from recording.census import PATIENCE_SECONDS, statuses, wait_until
+
+SHORT = ["cut_off", "pause", "forgetful_majority"]
+ALL = ["kill", "pause", "cut_off", "forgetful_majority", "restart", "kill_majority", "cut_one_way", "lose_disks",
+       "stall_commits", "kill_all", "cut_raggedly", "power_cut", "hide_replies", "kill_while_catching_up"]
+
+
+class Faults:
+    def __init__(self, cluster, client, seed, longest):
+        """A fault lasts for up to `longest` seconds."""
+        self.cluster, self.network, self.client, self.recorder = cluster, cluster.network, client, client.recorder
+        self.random, self.longest = random.Random(seed), longest
+
+    async def run(self, names, load):
+        self.load = load
+        await asyncio.sleep(2)
+        for name in names:
+            start = self.recorder.now()
+            detail = await getattr(self, name)()
+            recovered = await wait_until(self.all_serve, PATIENCE_SECONDS)
+            self.cluster.note_exits()
+            self.recorder.write(fault=name, detail=detail, start=start, end=self.recorder.now(), recovered=recovered)
+            print(f"{start:6.1f} s to {self.recorder.now():6.1f} s  {name} {detail}", flush=True)
+            if not recovered:
+                break
+            await asyncio.sleep(self.random.uniform(0.3, 1.5))
+        self.recorder.write(stopped_by_themselves=self.cluster.stopped_by_themselves)
+
+    async def all_serve(self):
+        return all(status.get("state") == "SERVING" and not status.get("groupsCatchingUp")
+                   for status in await statuses(self.client, self.client.in_use))
+
+    async def until_listening(self, *nodes):
+        async def listening():
+            return all(await statuses(self.client, nodes))
+
+        await wait_until(listening, PATIENCE_SECONDS)
+
+    def pick(self, *counts):
+        return self.random.sample(self.client.in_use, self.random.choice(counts))
+
+    def linger(self):
+        return asyncio.sleep(self.random.uniform(self.longest / 3, self.longest))
+
+    @contextlib.contextmanager
+    def no_majority(self, nodes, why="cut off"):
+        """Tells the checker that these nodes can reach no majority meanwhile, so may neither read nor commit."""
+        start = self.recorder.now()
+        yield
+        self.recorder.write(no_majority=list(nodes), why=why, start=start, end=self.recorder.now())
+
+    def heal(self):
+        self.network.heal(drop=self.random.random() < 0.4)
+
+    # Processes
+
+    async def kill(self):
+        nodes = self.pick(1, 2)
+        await self.cluster.kill(*nodes)
+        await self.linger()
+        self.cluster.start(*nodes)
+        return nodes
+
+    async def restart(self):
+        nodes = self.pick(1, 2)
+        await self.cluster.kill(*nodes, how=signal.SIGTERM)
+        self.cluster.start(*nodes)
+        return nodes
+
+    async def kill_majority(self):
+        nodes = self.pick(3)
+        await self.cluster.kill(*nodes)
+        with self.no_majority(self.client.in_use):
+            await self.linger()
+        self.cluster.start(*nodes)
+        return nodes
+
+    async def kill_all(self):
+        await self.cluster.kill(*self.client.in_use)
+        self.cluster.start(*self.client.in_use)
+        return []
+
+    async def pause(self):
+        nodes = self.pick(1, 1, 2, 3)
+        self.cluster.send(signal.SIGSTOP, *nodes)
+        await self.linger()
+        self.cluster.send(signal.SIGCONT, *nodes)
+        return nodes
+
+    # The network. Clients still reach every node.
+
+    async def cut_off(self):
+        side = self.pick(1, 2)
+        self.network.separate(side)
+        with self.no_majority(side):
+            await self.linger()
+        self.heal()
+        return side
+
+    async def cut_one_way(self):
+        side, deaf = self.pick(1, 2), self.random.random() < 0.5
+        others = [node for node in self.client.in_use if node not in side]
+        self.network.cut(*((others, side) if deaf else (side, others)))
+        with self.no_majority(side):
+            await self.linger()
+        self.heal()
+        return {"deaf" if deaf else "mute": side}
+
+    async def cut_raggedly(self):
+        for _ in range(3):
+            for _ in range(6):
+                sender, receiver = self.pick(2)
+                self.network.cut([sender], [receiver])
+            await asyncio.sleep(self.random.uniform(1, 2.5))
+            self.heal()
+        return []
+
+    # Disks
+
+    async def swap_disks(self, nodes):
+        """Gives stopped nodes their old copies or empty folders, with or without a reboot."""
+        detail = {}
+        for node in nodes:
+            old, rebooted = self.random.random() < 0.6, self.random.random() < 0.5
+            self.cluster.swap_disk(node, old)
+            if rebooted:
+                self.cluster.forget_memory(node)
+            detail[node] = ("old" if old else "empty") + (", rebooted" if rebooted else "")
+        return detail
+
+    async def copy_disks(self, nodes):
+        for node in nodes:
+            await self.cluster.copy_disk(node)
+
+    async def lose_disks(self):
+        nodes = self.pick(1, 2)
+        await self.copy_disks(nodes)
+        await self.linger()
+        await self.cluster.kill(*nodes)
+        detail = await self.swap_disks(nodes)
+        self.cluster.start(*nodes)
+        return detail
+
+    async def kill_while_catching_up(self):
+        detail = await self.lose_disks()
+        await self.until_listening(*detail)
+        await asyncio.sleep(self.random.uniform(0, 1))
+        nodes = sorted({*detail, *self.pick(1)})
+        await self.cluster.kill(*nodes)
+        self.cluster.start(*nodes)
+        return {**detail, "then killed": nodes}
+
+    async def forgetful_majority(self):
+        """A, B and C commit without D and E. C forgets, and is left with D and E: a majority that must not serve."""
+        a, b, c, d, e = self.pick(5)
+        await self.cluster.copy_disk(c)
+        self.network.separate([d, e])
+        await asyncio.sleep(3)
+        await self.cluster.kill(c)
+        detail = await self.swap_disks([c])
+        self.network.heal(drop=True)
+        self.network.separate([a, b])
+        with self.no_majority(self.client.in_use, why="forgetful"):
+            self.cluster.start(c)
+            await self.until_listening(c)
+            await asyncio.sleep(max(3, self.longest / 2))
+        self.heal()
+        return {**detail, "behind": [d, e]}
+
+    async def power_cut(self):
+        """Every node loses its memory, and the two that alone shared the last commits with a third lose their disks."""
+        everyone = self.pick(5)
+        behind, forgetful, witness = everyone[:2], everyone[2:4], everyone[4]
+        await self.copy_disks(forgetful)
+        self.network.separate(behind)
+        await asyncio.sleep(3)
+        await self.cluster.kill(*everyone)
+        self.network.heal(drop=True)
+        self.cluster.forget_memory(*everyone)
+        detail = await self.swap_disks(forgetful)
+        with self.no_majority(everyone, why="forgetful"):
+            self.cluster.start(*behind, *forgetful)
+            await self.until_listening(*behind, *forgetful)
+            await asyncio.sleep(3)
+        self.cluster.start(witness)
+        return {**detail, "behind": behind, "last": witness}
+
+    # Messages, through the API's own faults
+
+    async def set_faults(self, nodes, **faults):
+        for node in nodes:
+            async def accepted():
+                return (await self.client.call("faults", faults, node, record=False)).ok
+
+            await wait_until(accepted, PATIENCE_SECONDS)
+
+    async def stall_commits(self):
+        """Keeps commits from one collection for longer than the default hold, and kills a coordinator meanwhile."""
+        collection, victim = self.random.choice(self.load.busy_collections), self.pick(1)
+        await self.set_faults(self.client.in_use, stalls=[{"step": "COMMIT", "collection": collection}])
+        await asyncio.sleep(12)
+        await self.cluster.kill(*victim)
+        self.cluster.start(*victim)
+        await self.set_faults(self.client.in_use)
+        return {"collection": collection, "killed": victim}
+
+    async def hide_replies(self):
+        """Leaders store entries, say nothing, and step down."""
+        for step in ("PART_REPLY", "OUTCOME_REPLY", "LEDGER_WRITE"):
+            nodes = self.pick(1, 2)
+            await self.set_faults(nodes, stalls=[{"step": step}])
+            await asyncio.sleep(self.random.uniform(0.5, 2))
+            await self.set_faults(nodes, stepDown=True)
+        return []

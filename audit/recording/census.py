@@ -1,0 +1,111 @@
+"""After the faults: waits for the cluster to recover by itself, and records everything that it holds."""
+
+import asyncio
+import time
+
+from recording.load import scan_pages
+
+# How long recovery may take, and then the census. Past this, what is missing breaks `finishes`.
+PATIENCE_SECONDS = 120
+
+
+def at_rest(status):
+    return (status.get("state") == "SERVING" and not int(status.get("openTransactions", 0))
+            and not int(status.get("openParts", 0)))
+
+
+async def wait_until(condition, seconds):
+    end = time.monotonic() + seconds
+    while not await condition():
+        if time.monotonic() > end:
+            return False
+        await asyncio.sleep(0.2)
+    return True
+
+
+async def statuses(client, nodes, record=False):
+    replies = await asyncio.gather(*(client.call("status", {}, node, 2, record) for node in nodes))
+    return [reply.body for reply in replies]
+
+
+class Census:
+    def __init__(self, client, load, followers):
+        self.client, self.load, self.followers = client, load, followers
+        self.partials = set()
+        self.revisions = {}
+
+    async def take(self):
+        await self.wait_for_rest()
+        self.end = time.monotonic() + PATIENCE_SECONDS
+        ids = list(self.load.sent)
+        await asyncio.gather(*(self.ask_outcomes(ids) for _ in range(48)))
+        await asyncio.gather(*(self.copy_collection(collection) for collection in self.load.collections))
+        await self.list_partials()
+
+        async def streams_caught_up():
+            return self.followers.have_seen(self.revisions, self.partials)
+
+        await wait_until(streams_caught_up, 30)
+
+    async def wait_for_rest(self):
+        """Asks about no ID, so that whatever finishes does so without a client's help."""
+        began, calm = time.monotonic(), 0
+
+        async def rested():
+            nonlocal calm
+            self.seen = await statuses(self.client, self.client.in_use)
+            calm = calm + 1 if all(map(at_rest, self.seen)) else 0
+            return calm == 3
+
+        await wait_until(rested, PATIENCE_SECONDS)
+        self.client.recorder.finished = True
+        self.client.recorder.write(rested=time.monotonic() - began, statuses=self.seen)
+
+    async def insist(self, call, request, enough=lambda reply: reply.ok, **options):
+        while True:
+            reply = await self.client.call(call, request, **options)
+            if enough(reply) or time.monotonic() > self.end:
+                return reply
+            await asyncio.sleep(0.2)
+
+    async def ask_outcomes(self, ids):
+        while ids:
+            id = ids.pop()
+            reply = await self.insist("lookup", {"id": id}, lambda reply: reply.final or reply.status == 404)
+            unknown = reply.status == 404
+            if unknown:
+                reply = await self.insist("resolve", {"id": id}, lambda reply: reply.final)
+            if reply.outcome == "PARTIAL":
+                self.partials.add(id)
+            # Shows which content the ID belongs to, and that a late request cannot undo a resolve.
+            if unknown or len(self.load.sent[id]) > 1:
+                for tx in self.load.sent[id]:
+                    await self.insist("submit", tx, lambda reply: reply.final or reply.status == 409)
+
+    async def copy_collection(self, collection):
+        created = await self.insist("create", {"collection": collection})
+        self.revisions[collection] = await self.copy_changes({"collection": collection})
+        await scan_pages(self.insist, {"collection": collection}, most_pages=10**6)
+        for node, status in zip(self.client.in_use, self.seen):
+            if status and status["self"].get("id", 0) in created.body.get("members", []):
+                await self.copy_changes({"collection": collection, "local": True}, self.revisions[collection], node)
+
+    async def copy_changes(self, request, at_least=0, node=None):
+        after = 0
+        while time.monotonic() < self.end:
+            page = (await self.insist("changes", {**request, "after": after}, node=node)).body
+            if page.get("changes"):
+                after = int(page["changes"][-1]["revision"])
+            elif after >= at_least:
+                break
+            else:
+                await asyncio.sleep(0.2)
+        return after
+
+    async def list_partials(self):
+        request = {"limit": 50}
+        while token := (await self.insist("partials", request)).body.get("nextPageToken"):
+            request = {**request, "pageToken": token}
+        page = (await self.insist("feed", {"limit": 50})).body
+        while not page.get("caughtUp") and time.monotonic() < self.end:
+            page = (await self.insist("feed", {"limit": 50, "cursor": page["cursor"]})).body
