@@ -147,6 +147,23 @@ final class ClusterCommand {
                         && health.statusOf(node).isEmpty());
     }
 
+    @Command(description = "Starts one more node and joins it. Groups then move onto it.")
+    void add(@Mixin Folder folder) throws IOException {
+        try (LocalCluster cluster = LocalCluster.open(folder.dir)) {
+            int fresh = cluster.join();
+            folder.report(
+                    "Node " + fresh + " has joined at " + cluster.node(fresh).api());
+        }
+    }
+
+    @Command(description = "Moves every group off node N, and then stops it for good.")
+    void drain(@Parameters(paramLabel = "N") int index, @Mixin Folder folder) throws IOException {
+        try (LocalCluster cluster = LocalCluster.open(folder.dir)) {
+            cluster.drain(index, ReplaceCommand.NO_LIMIT, ReplaceCommand.progress());
+            folder.report("Node " + index + " is drained and stopped. You may delete " + cluster.data(index));
+        }
+    }
+
     @Command(description = "Replaces the dead node N for good, with a new one.")
     void replace(@Parameters(paramLabel = "N") int index, @Mixin Folder folder) throws IOException {
         try (LocalCluster cluster = LocalCluster.open(folder.dir)) {

@@ -1,12 +1,12 @@
 package io.landfall.cli;
 
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 import io.landfall.client.Landfall;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /// What every command that calls the cluster as an application takes.
 final class Connection {
@@ -31,7 +31,8 @@ final class Connection {
     Landfall open() {
         // It would go to `partials` itself, and leave this command to act on the default cluster.
         if (command.parent().userObject() instanceof PartialsCommand
-                && command.parent().commandLine().getParseResult().matchedOptions().stream().anyMatch(option -> !option.inherited())) {
+                && command.parent().commandLine().getParseResult().matchedOptions().stream()
+                        .anyMatch(option -> !option.inherited())) {
             throw new ParameterException(command.commandLine(), "put the options after '" + command.name() + "'");
         }
         return Landfall.connect(cluster.addresses()).withDeadline(deadline);

@@ -9,14 +9,16 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParseResult;
 
-/// `--ca` and `--token-file`, for every command that takes `--cluster`. No option takes the token itself, because
+/// `--ca` and `--token-file`, for every command that takes `--cluster` or `--join`.
+/// No option takes the token itself, because
 /// other users can read a process's arguments.
 final class CredentialOptions {
     private CredentialOptions() {}
 
     static CommandLine addTo(CommandLine command) {
         CommandSpec spec = command.getCommandSpec();
-        if (spec.findOption("--cluster") != null && spec.findOption("--ca") == null) {
+        boolean calls = spec.findOption("--cluster") != null || spec.findOption("--join") != null;
+        if (calls && spec.findOption("--ca") == null) {
             spec.addOption(file("--ca", "A secured cluster's ca.crt (or LANDFALL_CA)."));
             spec.addOption(file("--token-file", "Holds your token (or LANDFALL_TOKEN_FILE, or LANDFALL_TOKEN)."));
         }
@@ -36,7 +38,8 @@ final class CredentialOptions {
     static void apply(ParseResult parsed) {
         List<CommandLine> path = parsed.asCommandLineList();
         ParseResult command = path.getLast().getParseResult();
-        if (command.commandSpec().findOption("--ca") == null) {
+        if (command.commandSpec().findOption("--ca") == null
+                || (command.commandSpec().findOption("--join") != null && !command.hasMatchedOption("--join"))) {
             return;
         }
         Path ca = command.matchedOptionValue("--ca", null);

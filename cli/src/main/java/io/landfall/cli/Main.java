@@ -3,7 +3,6 @@ package io.landfall.cli;
 import io.grpc.StatusRuntimeException;
 import io.landfall.bench.BenchCommand;
 import io.landfall.checker.CheckCommand;
-import io.landfall.server.process.NodeCommand;
 import io.landfall.simulator.SimulateCommand;
 import io.landfall.torture.TortureCommand;
 import java.io.IOException;
@@ -27,7 +26,7 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ClusterCommand.class,
             HostCommand.class,
-            NodeCommand.class,
+            JoiningNodeCommand.class,
             InitCommand.class,
             CertsCommand.class,
             TokenCommand.class,
@@ -41,6 +40,7 @@ import picocli.CommandLine.ScopeType;
             ResolveCommand.class,
             PartialsCommand.class,
             BenchCommand.class,
+            DrainCommand.class,
             ReplaceCommand.class,
             ProceedWithoutCommand.class,
             SimulateCommand.class,

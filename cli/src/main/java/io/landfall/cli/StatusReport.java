@@ -52,9 +52,13 @@ record StatusReport(Health health) {
     }
 
     private String state(NodeInfo node) {
-        return node.getRetired()
-                ? "RETIRED"
-                : health.statusOf(node).map(status -> status.getState().name()).orElse("UNREACHABLE");
+        if (node.getRetired()) {
+            return "RETIRED";
+        }
+        if (node.getDraining() || node.getAbsent()) {
+            return node.getDraining() ? "DRAINING" : "ABSENT";
+        }
+        return health.statusOf(node).map(status -> status.getState().name()).orElse("UNREACHABLE");
     }
 
     private String verdict() {

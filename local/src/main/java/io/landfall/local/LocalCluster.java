@@ -1,7 +1,9 @@
 package io.landfall.local;
 
 import io.landfall.api.AdminGrpc.AdminBlockingStub;
+import io.landfall.api.DrainRequest;
 import io.landfall.api.Faults;
+import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.client.Credentials;
 import java.io.IOException;
@@ -132,6 +134,35 @@ public final class LocalCluster implements AutoCloseable {
             retire(index);
             throw e;
         }
+    }
+
+    /// Starts one more node and joins it to the cluster. Returns its index once it serves; its groups follow.
+    public int join() {
+        List<String> others = addresses();
+        int index = addNode();
+        try {
+            NodeInfo self = status(index)
+                    .orElseThrow(() -> new ClusterException("the new node does not answer"))
+                    .getSelf();
+            int id = new Resizing(admins, others).tryToJoin(self).orElseThrow(Resizing::noDirectory);
+            file.update(content -> content.with(content.node(index).withId(id)));
+        } catch (RuntimeException e) {
+            kill(index);
+            retire(index);
+            throw e;
+        }
+        awaitServing(index);
+        return index;
+    }
+
+    /// Drains the node, and then stops it for good.
+    public void drain(int index, Duration limit, IntConsumer groupsLeft) {
+        Resizing resizing = new Resizing(admins, health().reachable());
+        NodeInfo node = resizing.drain(
+                DrainRequest.newBuilder().setNode(node(index).id()).build());
+        resizing.awaitDrained(node, limit, groupsLeft);
+        stop(index);
+        retire(index);
     }
 
     /// Replaces a dead node with a new one, and returns that one's index once no group is moving.

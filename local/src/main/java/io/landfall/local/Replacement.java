@@ -1,7 +1,5 @@
 package io.landfall.local;
 
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
@@ -55,18 +53,9 @@ public final class Replacement {
                 .setDead(dead)
                 .setReplacement(replacement.getSelf())
                 .build();
-        for (String address : health.reachable()) {
-            try {
-                var _ = admins.at(address).replace(request);
-                return;
-            } catch (StatusRuntimeException e) {
-                Status.Code code = e.getStatus().getCode();
-                if (code != Status.Code.UNAVAILABLE && code != Status.Code.DEADLINE_EXCEEDED) {
-                    throw e;
-                }
-            }
-        }
-        throw new ClusterException("the directory did not answer; see status, and run this again when it has a leader");
+        var _ = new Resizing(admins, health.reachable())
+                .askAny(admin -> admin.replace(request))
+                .orElseThrow(Resizing::noDirectory);
     }
 
     /// Returns the new node's ID once no group is moving.

@@ -3,7 +3,9 @@ package io.landfall.server;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ClusterOverview;
+import io.landfall.api.DrainRequest;
 import io.landfall.api.Faults;
+import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.server.watch.Readings;
@@ -28,6 +30,12 @@ public interface Front {
 
     /// Fails with a [Refusal] if the request is wrong or the directory does not answer.
     CompletableFuture<Void> replace(ReplaceRequest request);
+
+    /// Fails as [#replace] does.
+    CompletableFuture<Void> join(JoinRequest request);
+
+    /// Completes once the drain has begun. Fails as [#replace] does.
+    CompletableFuture<Void> drain(DrainRequest request);
 
     /// Completes once the directory has recorded it, and this node refuses the token.
     CompletableFuture<Void> revoke(String tokenId);

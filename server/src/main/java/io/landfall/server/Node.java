@@ -3,7 +3,9 @@ package io.landfall.server;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ClusterOverview;
+import io.landfall.api.DrainRequest;
 import io.landfall.api.Faults;
+import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.core.message.ToDirectory;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /// One node of a cluster: members of many groups, and gateways for clients' calls. This class only joins them up.
 public final class Node implements Front {
@@ -53,7 +56,8 @@ public final class Node implements Front {
                         stalls,
                         new Marks()))
                 .toList();
-        Members members = new Members(posts, platform.store(), settings.protocol(), catalog.founded());
+        Members members =
+                new Members(posts, platform.store(), settings.protocol(), settings.balancing(), catalog.founded());
         gateways = posts.stream()
                 .map(post -> new Gateway(post, platform.random().nextLong(Long.MAX_VALUE / 2)))
                 .toList();
@@ -73,9 +77,17 @@ public final class Node implements Front {
         posts.forEach(post -> post.deliverLocallyTo(inbox));
         platform.network().listen(Network.Channel.APPLICATION, inbox);
         catalog.start(groups, gateways.getFirst());
+        catalog.whenGroupMoves(routes::moved);
         routes.whenGroupIsUnknown(catalog::refreshSoon);
         calls = new Calls(gateways, catalog, new Requests(settings, platform.wallMicros()));
-        report = new StatusReport(identity, catalog::get, groups, members, meters);
+        report = new StatusReport(identity, catalog, groups, members, meters);
+        new Reporter(
+                        posts.getFirst(),
+                        catalog::get,
+                        groups,
+                        members,
+                        settings.balancing().periodNanos())
+                .start();
     }
 
     /// Replays the log and starts every member that it holds. Waits for no loop.
@@ -105,7 +117,27 @@ public final class Node implements Front {
 
     @Override
     public CompletableFuture<Void> replace(ReplaceRequest request) {
-        return calls.replace(request);
+        return changeNodes(() -> new ToDirectory.Replace(
+                NodeInfos.id(request.getDead()), NodeInfos.toNewNode(request.getReplacement())));
+    }
+
+    @Override
+    public CompletableFuture<Void> join(JoinRequest request) {
+        return changeNodes(() -> new ToDirectory.Join(NodeInfos.toNewNode(request.getNode())));
+    }
+
+    @Override
+    public CompletableFuture<Void> drain(DrainRequest request) {
+        return changeNodes(() -> new ToDirectory.Drain(
+                NodeInfos.id(request.hasNode() ? request.getNode() : -1), request.getCancel(), request.getForce()));
+    }
+
+    private CompletableFuture<Void> changeNodes(Supplier<ToDirectory> checked) {
+        try {
+            return calls.changeDirectory(checked.get());
+        } catch (Refusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
     }
 
     @Override

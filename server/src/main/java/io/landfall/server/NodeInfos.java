@@ -1,11 +1,56 @@
 package io.landfall.server;
 
+import com.google.common.net.HostAndPort;
 import io.landfall.api.NodeInfo;
 import io.landfall.core.directory.Catalog;
+import java.util.regex.Pattern;
 
-/// Turns the API's description of a node into the catalog's, and back.
+/// Checks and turns the API's description of a node into the catalog's, and back.
 public final class NodeInfos {
+    private static final int MOST_ADDRESS_CHARS = 260;
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+
     private NodeInfos() {}
+
+    public static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    /// Whether it can name a zone or a machine.
+    public static boolean isPlace(String place) {
+        return place.isEmpty() || isName(place);
+    }
+
+    public static boolean isAddress(String address) {
+        try {
+            HostAndPort parsed = HostAndPort.fromString(address);
+            return address.length() <= MOST_ADDRESS_CHARS
+                    && !parsed.getHost().isEmpty()
+                    && parsed.getPortOrDefault(0) > 0;
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
+
+    static int id(int node) {
+        if (node < 0) {
+            throw Refusal.invalid("name the node by its ID, as `landfall status` shows it");
+        }
+        return node;
+    }
+
+    /// Checks a node that is to be added. The directory gives it its ID.
+    static Catalog.Node toNewNode(NodeInfo info) {
+        if (!isAddress(info.getApi())
+                || !isAddress(info.getPeer())
+                || info.getApi().equals(info.getPeer())) {
+            throw Refusal.invalid("give both addresses of an empty node, each as HOST:PORT");
+        }
+        if (!isPlace(info.getZone()) || !isPlace(info.getMachine())) {
+            throw Refusal.invalid("name a zone or a machine with at most 64 letters, digits, '.', '_' or '-'");
+        }
+        return toNode(info.toBuilder().clearId().build());
+    }
 
     /// A node that names no machine is taken to be on the one in its peer address.
     public static Catalog.Node toNode(NodeInfo info) {

@@ -1,5 +1,6 @@
 package io.landfall.server;
 
+import io.landfall.core.directory.Balancing;
 import io.landfall.core.group.Settings;
 import io.landfall.replication.RaftSettings;
 import java.time.Duration;
@@ -8,7 +9,12 @@ import java.time.Duration;
 ///
 /// @param maxTimeout the longest `timeout` that a transaction may ask for
 /// @param maxHold the longest `hold` that a transaction may ask for
-public record NodeSettings(Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold) {
+public record NodeSettings(
+        Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold, Balancing balancing) {
+    public NodeSettings(Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold) {
+        this(protocol, raft, maxTimeout, maxHold, Balancing.defaults());
+    }
+
     public static NodeSettings defaults() {
         return new NodeSettings(
                 Settings.defaults(), RaftSettings.defaults(), Duration.ofMinutes(1), Duration.ofMinutes(1));

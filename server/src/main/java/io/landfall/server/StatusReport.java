@@ -5,23 +5,23 @@ import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.core.directory.Catalog;
 import io.landfall.replication.Groups;
+import io.landfall.server.gateway.CatalogCache;
 import io.landfall.server.member.Members;
 import io.landfall.server.watch.Meters;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /// Gathers a node's view of itself and of the cluster.
 final class StatusReport {
     private final Identity identity;
-    private final Supplier<Catalog> catalog;
+    private final CatalogCache catalog;
     private final Groups groups;
     private final Members members;
     private final Meters meters;
 
-    StatusReport(Identity identity, Supplier<Catalog> catalog, Groups groups, Members members, Meters meters) {
+    StatusReport(Identity identity, CatalogCache catalog, Groups groups, Members members, Meters meters) {
         this.meters = meters;
         this.identity = identity;
         this.catalog = catalog;
@@ -65,13 +65,19 @@ final class StatusReport {
     }
 
     private void describeGroups(NodeStatus.Builder status, Catalog known, List<Groups.Status> held) {
+        held.stream()
+                .filter(group -> group.leader() >= 0 && !group.catchingUp())
+                .forEach(group -> catalog.arrived(group.group()));
+        // Groups that are coming or going do not make the node unready.
+        List<Groups.Status> staying =
+                held.stream().filter(group -> isStaying(group, known)).toList();
         long wanted = known.groups().stream()
-                .filter(group -> group.members().contains(identity.node()))
+                .filter(group -> group.members().contains(identity.node()) && !catalog.isArriving(group.id()))
                 .count();
-        int missing = (int) Math.max(0, wanted - held.size());
+        int missing = (int) Math.max(0, wanted - staying.size());
         status.setGroupsHeld(held.size())
                 .setGroupsLed(count(held, group -> group.leader() == identity.node()))
-                .setGroupsWithoutLeader(count(held, group -> group.leader() < 0) + missing)
+                .setGroupsWithoutLeader(count(staying, group -> group.leader() < 0) + missing)
                 .setGroupsCatchingUp(count(held, Groups.Status::catchingUp))
                 .setGroupsMoving(count(held, group -> isMoving(group, known)))
                 .addAllWaitingFor(held.stream()
@@ -79,14 +85,20 @@ final class StatusReport {
                         .distinct()
                         .sorted()
                         .toList());
-        if (status.getGroupsCatchingUp() > 0 || !groups.isVouchedFor()) {
+        if (count(staying, Groups.Status::catchingUp) > 0 || !groups.isVouchedFor()) {
             status.setState(NodeStatus.State.UNCONFIRMED);
         } else {
             status.setState(status.getGroupsWithoutLeader() > 0 ? NodeStatus.State.WAITING : NodeStatus.State.SERVING);
         }
     }
 
-    private static boolean isMoving(Groups.Status group, Catalog known) {
+    private boolean isStaying(Groups.Status group, Catalog known) {
+        Catalog.Group placed = known.group(group.group());
+        return !catalog.isArriving(group.group())
+                && (placed == null || placed.members().contains(identity.node()));
+    }
+
+    static boolean isMoving(Groups.Status group, Catalog known) {
         Catalog.Group placed = known.group(group.group());
         return placed != null && !Set.copyOf(placed.members()).equals(Set.copyOf(group.voters()));
     }

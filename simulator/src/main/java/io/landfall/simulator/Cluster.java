@@ -9,6 +9,8 @@ import io.landfall.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -18,23 +20,26 @@ final class Cluster {
     private final Plan plan;
     private final List<NodeInfo> founders;
     /// By node ID, the retired too.
-    private final List<Host> everyHost = new ArrayList<>();
+    private final Map<Integer, Host> everyHost = new TreeMap<>();
 
     private final List<Host> members = new ArrayList<>();
+    private int addresses;
+    /// Nodes that are yet to be added or removed.
+    private int changesUnderWay;
 
     Cluster(World world, Plan plan) {
         this.world = world;
         this.plan = plan;
         this.founders = IntStream.range(0, plan.nodes()).mapToObj(Host::info).toList();
-        founders.forEach(_ -> add());
+        founders.forEach(founder -> add(founder.getId()));
+        addresses = founders.size();
     }
 
-    /// Adds a host with the next ID and an empty disk, switched off.
-    Host add() {
-        int id = everyHost.size();
+    /// Adds a host with an empty disk, switched off.
+    Host add(int id) {
         Machine machine = world.addMachine(id).configure(world.random().nextInt(1, 4), plan.segmentBytes());
         Host host = new Host(machine, new Identity("simulated", id, founders, plan.ledgerShards()), plan.settings());
-        everyHost.add(host);
+        everyHost.put(id, host);
         members.add(host);
         return host;
     }
@@ -44,12 +49,19 @@ final class Cluster {
         members.remove(host);
     }
 
-    int nextId() {
-        return everyHost.size();
+    /// Addresses that no node has had.
+    NodeInfo newAddresses() {
+        return Host.info(addresses++);
+    }
+
+    /// The cluster is not whole until the result has been run.
+    Runnable beginChange() {
+        changesUnderWay++;
+        return () -> changesUnderWay--;
     }
 
     Host host(int id) {
-        return everyHost.get(id);
+        return Objects.requireNonNull(everyHost.get(id));
     }
 
     List<Host> members() {
@@ -62,18 +74,19 @@ final class Cluster {
 
     /// Every member serves, has caught up, and has only members as voters.
     boolean isWhole() {
-        return members.size() == plan.nodes()
+        return changesUnderWay == 0
                 && members.stream()
                         .map(Host::status)
                         .allMatch(status -> status.getState() == NodeStatus.State.SERVING
                                 && status.getGroupsCatchingUp() == 0
                                 && status.getGroupsMoving() == 0
+                                && !status.getSelf().getAbsent()
                                 && status.getGroupsList().stream().allMatch(this::hasFiveMembers));
     }
 
     private boolean hasFiveMembers(GroupStatus group) {
         return group.getVotersCount() == 5
-                && group.getVotersList().stream().map(this::host).allMatch(members::contains);
+                && group.getVotersList().stream().map(everyHost::get).allMatch(members::contains);
     }
 
     /// No transaction is open, and no part is staged or revoked.
@@ -85,11 +98,11 @@ final class Cluster {
     }
 
     void switchOff() {
-        everyHost.forEach(host -> host.machine.losePower());
+        everyHost.values().forEach(host -> host.machine.losePower());
     }
 
     void addCountsTo(Map<String, Long> counts) {
-        everyHost.forEach(host -> host.addCountsTo(counts));
+        everyHost.values().forEach(host -> host.addCountsTo(counts));
     }
 
     @Override

@@ -16,6 +16,12 @@ enum Fault {
     SLOW_DISK,
     /// An empty node takes the place of one that is dead for good, or only thought to be.
     REPLACE,
+    /// An empty node joins, and groups move onto it.
+    JOIN,
+    /// A node is drained, and removed the moment that is said to be safe.
+    DRAIN,
+    /// A node dies for good, and nobody tells the cluster.
+    ABANDON,
     PAUSE,
     CLOCK_SKEW,
     STEP_DOWN,

@@ -1,5 +1,6 @@
 package io.landfall.simulator;
 
+import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.server.Front;
@@ -47,6 +48,7 @@ final class Host {
     static NodeInfo info(int id) {
         return NodeInfo.newBuilder()
                 .setId(id)
+                .setZone("z" + id % 3)
                 .setApi("node" + id + ":1")
                 .setPeer("node" + id + ":2")
                 .build();
@@ -121,6 +123,11 @@ final class Host {
     private void poll(SimulatedProcess process) {
         var _ = front().status(true).thenAccept(seen -> {
             status = seen;
+            for (GroupStatus group : seen.getGroupsList()) {
+                if (group.hasLeader() && group.getVotersCount() < 5) {
+                    throw new AssertionError("node " + id() + " sees fewer than five voters in " + group);
+                }
+            }
             boolean confirmed =
                     seen.getState() == NodeStatus.State.SERVING || seen.getState() == NodeStatus.State.WAITING;
             if (confirmed && !rotten && seen.getGroupsCatchingUp() == 0) {

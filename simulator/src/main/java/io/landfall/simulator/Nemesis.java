@@ -83,6 +83,15 @@ final class Nemesis {
             case REPLACE -> {
                 return outages.replace(host);
             }
+            case JOIN -> {
+                return outages.operator().join();
+            }
+            case DRAIN -> {
+                return outages.operator().drain(host);
+            }
+            case ABANDON -> {
+                return plan.settings().balancing().replaceAfter().compareTo(plan.length()) < 0 && outages.abandon(host);
+            }
             case SLOW_DISK -> {
                 host.machine.slowDisk(world.pick(List.of(20, 200, 1000)));
                 later("fast disk on node " + host.id(), () -> host.machine.slowDisk(1));

@@ -1,6 +1,5 @@
 package io.landfall.simulator;
 
-import io.landfall.api.ReplaceRequest;
 import io.landfall.simulator.Host.Trust;
 import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.World;
@@ -9,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /// Takes nodes down and brings them back, within what the design promises to survive with no operator.
@@ -20,18 +18,22 @@ final class Outages {
     /// While a node is dead for good, a cold start would wait for it, so only one other may be unconfirmed.
     private static final int MAX_UNCONFIRMED_BESIDE_THE_DEAD = 1;
 
-    private static final long RETRY_NANOS = 500_000_000;
-
     private final World world;
     private final Cluster cluster;
     private final Diary diary;
     private final Map<Integer, List<Machine.Image>> oldDisks = new TreeMap<>();
+    private final Operator operator;
     private boolean replacing;
 
     Outages(World world, Cluster cluster, Diary diary) {
         this.world = world;
         this.cluster = cluster;
         this.diary = diary;
+        operator = new Operator(world, cluster, diary, this::restartLater);
+    }
+
+    Operator operator() {
+        return operator;
     }
 
     void crash(List<Host> hosts) {
@@ -102,7 +104,7 @@ final class Outages {
     }
 
     boolean replace(Host dead) {
-        if (isReplacing() || count(other -> other.id() != dead.id() && other.trust() != Trust.GOOD) > 0) {
+        if (!mayLose(dead)) {
             return false;
         }
         replacing = true;
@@ -112,26 +114,24 @@ final class Outages {
             world.wires().isolate(dead.id()); // until the links next heal
         }
         cluster.retire(dead);
-        askToReplace(dead, new AtomicBoolean());
+        operator.replace(dead);
         return true;
     }
 
-    private void askToReplace(Host dead, AtomicBoolean answered) {
-        if (answered.get()) {
-            return;
+    boolean abandon(Host dead) {
+        if (!operator.canSpare(dead) || !mayLose(dead)) {
+            return false;
         }
-        if (!cluster.running().isEmpty()) {
-            ReplaceRequest request = ReplaceRequest.newBuilder()
-                    .setDead(dead.id())
-                    .setReplacement(Host.info(cluster.nextId()))
-                    .build();
-            var _ = world.pick(cluster.running()).front().replace(request).thenRun(() -> {
-                if (!answered.getAndSet(true)) {
-                    restartLater(cluster.add());
-                }
-            });
-        }
-        world.after(RETRY_NANOS, () -> askToReplace(dead, answered));
+        replacing = true;
+        dead.machine.losePower();
+        cluster.retire(dead);
+        return true;
+    }
+
+    private boolean mayLose(Host dead) {
+        return !isReplacing()
+                && !operator.isDraining(dead)
+                && count(other -> other.id() != dead.id() && other.trust() != Trust.GOOD) == 0;
     }
 
     private boolean isReplacing() {

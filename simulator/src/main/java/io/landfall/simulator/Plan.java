@@ -1,5 +1,6 @@
 package io.landfall.simulator;
 
+import io.landfall.core.directory.Balancing;
 import io.landfall.core.group.Settings;
 import io.landfall.replication.RaftSettings;
 import io.landfall.server.NodeSettings;
@@ -32,7 +33,7 @@ record Plan(
         var random = world.random();
         double share = world.pick(List.of(0.15, 0.4, 1.0));
         return new Plan(
-                world.chance(0.1) ? 7 : 5,
+                world.chance(0.2) ? world.pick(List.of(6, 7, 7, 10)) : 5,
                 random.nextInt(1, 4),
                 IntStream.range(0, random.nextInt(2, 5)).mapToObj(i -> "c" + i).toList(),
                 random.nextInt(1, 5),
@@ -67,7 +68,12 @@ record Plan(
                         usual.raft().pinnedLogBytes(),
                         world.pick(List.of(32 << 10, 4 << 20))),
                 usual.maxTimeout(),
-                usual.maxHold());
+                usual.maxHold(),
+                // So impatient that an ordinary outage gets a node replaced, and any load moves leaders.
+                world.chance(0.3)
+                        ? usual.balancing()
+                        : new Balancing(
+                                Duration.ofSeconds(world.pick(List.of(1, 2, 4))), world.pick(List.of(1, 8)), 1));
     }
 
     @Override

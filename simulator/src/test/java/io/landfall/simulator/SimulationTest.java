@@ -23,6 +23,10 @@ class SimulationTest {
             "catch_ups_by_log",
             "catch_ups_by_copy",
             "rejoins",
+            "node_given_up",
+            "member_swapped",
+            "moved_for_load",
+            "drained",
             "votes_barred_by_floor",
             "membership_changes");
 

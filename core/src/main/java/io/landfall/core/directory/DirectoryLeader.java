@@ -10,11 +10,11 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
-/// Creates collections, replaces nodes, and keeps every node's catalog fresh.
+/// Hands requests and reports to the [Roster] and the [Steward], logs what they decide, and keeps
+/// every node's catalog fresh.
 final class DirectoryLeader implements Leader {
     private static final int MAX_COLLECTIONS = 20_000;
     private static final long REMIND_AFTER_NANOS = SECONDS.toNanos(2);
@@ -25,27 +25,32 @@ final class DirectoryLeader implements Leader {
     /// The nodes that have not fetched since the last change, or in this term.
     private final Set<Integer> behind = new TreeSet<>();
 
-    private Catalog catalog;
-    private Cells cells;
+    private final Steward steward;
+    private final Roster roster;
+
     private long nextReminderNanos;
 
-    DirectoryLeader(Host host, Rounds rounds, Catalog catalog, List<Catalog.Event> events) {
+    DirectoryLeader(Host host, Rounds rounds, Catalog catalog, List<Catalog.Event> events, Balancing balancing) {
         this.host = host;
         this.rounds = rounds;
-        this.catalog = catalog;
         this.events = events;
-        cells = new Cells(catalog.nodes());
+        steward = new Steward(catalog, balancing, host.nanoTime(), this::log, host::mark);
+        roster = new Roster(steward);
         everyoneIsBehind();
         nextReminderNanos = host.nanoTime();
     }
 
     @Override
     public void receive(Address from, Message message) {
+        steward.advanceTo(host.nanoTime());
         switch (message) {
             case ToDirectory.Fetch(int version) -> fetch(from, version);
             case ToDirectory.Revoke(String tokenId) -> rounds.answer(from, revoke(tokenId));
             case ToDirectory.Create(String name) -> rounds.answer(from, create(name));
-            case ToDirectory.Replace request -> rounds.answer(from, replace(request));
+            case ToDirectory.Replace request -> rounds.answer(from, roster.replace(request));
+            case ToDirectory.Join(Catalog.Node fresh) -> rounds.answer(from, join(fresh));
+            case ToDirectory.Drain request -> rounds.answer(from, roster.drain(request));
+            case ToDirectory.Report report -> steward.reported(from.node(), report);
             default -> {}
         }
     }
@@ -58,59 +63,43 @@ final class DirectoryLeader implements Leader {
     }
 
     private ToGateway revoke(String tokenId) {
-        if (!catalog.isRevoked(tokenId)) {
-            decide(List.of(new Catalog.Revocation(tokenId)));
+        if (!steward.catalog().isRevoked(tokenId)) {
+            steward.decide(List.of(new Catalog.Revocation(tokenId)));
         }
         return new ToGateway.Done();
     }
 
     private ToGateway create(String name) {
+        Catalog catalog = steward.catalog();
         if (catalog.collection(name) == null) {
             if (catalog.collections().size() >= MAX_COLLECTIONS) {
-                return invalid("the cluster already has " + MAX_COLLECTIONS + " collections; use key prefixes instead");
+                return Roster.invalid(
+                        "the cluster already has " + MAX_COLLECTIONS + " collections; use key prefixes instead");
             }
-            decide(List.of(
-                    Placer.collection(catalog, cells, new Shares(catalog.nodes(), catalog.collections()), name)));
+            steward.create(name);
         }
         return new ToGateway.Done();
     }
 
-    private ToGateway replace(ToDirectory.Replace request) {
-        if (request.dead() >= catalog.nodes().size()) {
-            return invalid("there is no node " + request.dead() + "; `landfall status` lists them");
-        }
-        Catalog.Node dead = catalog.nodes().get(request.dead());
-        Optional<Catalog.Node> sameAddress = catalog.nodes().stream()
-                .filter(node ->
-                        !node.retired() && node.peer().equals(request.fresh().peer()))
-                .findAny();
-        if (dead.retired()) {
-            boolean repeated = sameAddress.filter(node -> node.id() > dead.id()).isPresent();
-            return repeated ? new ToGateway.Done() : invalid("node " + dead.id() + " has already been replaced");
-        }
-        if (sameAddress.isPresent()) {
-            return invalid("that address belongs to node " + sameAddress.get().id()
-                    + "; an empty node started there rejoins as that node by itself");
-        }
-        decide(Placer.replace(
-                catalog, dead, request.fresh().numbered(catalog.nodes().size())));
-        return new ToGateway.Done();
+    /// The reminder is what tells an empty node who it is, also one that has lost its disk and joins again.
+    private ToGateway join(Catalog.Node fresh) {
+        ToGateway answer = roster.join(fresh);
+        steward.catalog().nodes().stream()
+                .filter(node -> !node.retired() && node.peer().equals(fresh.peer()))
+                .forEach(node -> behind.add(node.id()));
+        return answer;
     }
 
-    private void decide(List<Catalog.Event> decided) {
+    private void log(List<Catalog.Event> decided) {
         rounds.decide().list(decided, Catalog.Event::write);
         events.addAll(decided);
-        catalog = catalog.with(decided);
-        if (decided.stream().anyMatch(Catalog.Node.class::isInstance)) {
-            cells = new Cells(catalog.nodes());
-        }
         everyoneIsBehind();
         nextReminderNanos = host.nanoTime();
     }
 
     private void everyoneIsBehind() {
         behind.clear();
-        catalog.nodes().stream().filter(node -> !node.retired()).forEach(node -> behind.add(node.id()));
+        steward.catalog().nodes().stream().filter(node -> !node.retired()).forEach(node -> behind.add(node.id()));
     }
 
     @Override
@@ -127,9 +116,5 @@ final class DirectoryLeader implements Leader {
             rounds.request();
         }
         return !behind.isEmpty();
-    }
-
-    private static ToGateway invalid(String message) {
-        return new ToGateway.Declined(ToGateway.Declined.Why.INVALID, message);
     }
 }

@@ -13,12 +13,14 @@ import java.util.function.Consumer;
 /// The directory as its log leaves it: every event since the cluster was formed.
 public final class DirectoryReplica extends Replica {
     private final Catalog founded;
+    private final Balancing balancing;
     private final List<Catalog.Event> events;
     private int savedEvents;
 
-    public DirectoryReplica(Host host, Rows.View saved, Catalog founded) {
+    public DirectoryReplica(Host host, Rows.View saved, Catalog founded, Balancing balancing) {
         super(host, saved);
         this.founded = founded;
+        this.balancing = balancing;
         events = EventRows.load(saved);
         savedEvents = events.size();
     }
@@ -37,6 +39,6 @@ public final class DirectoryReplica extends Replica {
 
     @Override
     protected Leader lead(Rounds rounds) {
-        return new DirectoryLeader(host, rounds, founded.with(events), new ArrayList<>(events));
+        return new DirectoryLeader(host, rounds, founded.with(events), new ArrayList<>(events), balancing);
     }
 }

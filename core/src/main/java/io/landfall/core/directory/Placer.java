@@ -1,7 +1,6 @@
 package io.landfall.core.directory;
 
 import static java.util.Comparator.comparing;
-import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.directory.Catalog.Event;
@@ -10,6 +9,7 @@ import io.landfall.core.directory.Catalog.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /// Decides where new groups live. Homes go round the nodes and machines, and a group lives in its home's cell.
 final class Placer {
@@ -20,9 +20,9 @@ final class Placer {
         Cells cells = new Cells(nodes);
         Shares shards = new Shares(nodes, List.of());
         List<Event> events = new ArrayList<>(nodes);
-        events.add(group(Catalog.DIRECTORY, "directory/0", nodes, cells, shards));
+        events.add(group(Catalog.DIRECTORY, "directory/0", nodes, cells, shards, _ -> false));
         for (int shard = 0; shard < ledgerShards; shard++) {
-            Group group = group(1 + shard, "ledger/" + shard, nodes, cells, shards);
+            Group group = group(1 + shard, "ledger/" + shard, nodes, cells, shards, _ -> false);
             shards.add(group);
             events.add(group);
         }
@@ -30,8 +30,9 @@ final class Placer {
     }
 
     /// @param shares of the collections
-    static Group collection(Catalog catalog, Cells cells, Shares shares, String name) {
-        return group(catalog.groups().size(), name, catalog.nodes(), cells, shares);
+    /// @param silent the nodes to avoid
+    static Group collection(Catalog catalog, Cells cells, Shares shares, Predicate<Node> silent, String name) {
+        return group(catalog.groups().size(), name, catalog.nodes(), cells, shares, silent);
     }
 
     /// Retires a node, and gives its cell and all its groups to a new one.
@@ -45,8 +46,10 @@ final class Placer {
         return events;
     }
 
-    private static Group group(int id, String name, List<Node> nodes, Cells cells, Shares shares) {
-        Comparator<Node> fewestHomes = comparingInt(shares::homes)
+    private static Group group(
+            int id, String name, List<Node> nodes, Cells cells, Shares shares, Predicate<Node> silent) {
+        Comparator<Node> fewestHomes = comparing(silent::test)
+                .thenComparingInt(shares::homes)
                 .thenComparingInt(node -> shares.homesOnLoopOf(id, node))
                 .thenComparingInt(shares::held)
                 .thenComparingInt(shares::homesOnMachineOf);
@@ -54,7 +57,9 @@ final class Placer {
         List<Node> set = cells.spread()
                 .pick(
                         requireNonNull(cells.byNumber().get(first.cell())),
-                        comparing((Node node) -> !node.equals(first)).thenComparingInt(shares::held));
+                        comparing((Node node) -> !node.equals(first))
+                                .thenComparing(silent::test)
+                                .thenComparingInt(shares::held));
         List<Integer> members = set.stream().map(Node::id).sorted().toList();
         return new Group(id, name, members, members, first.id(), first.cell());
     }

@@ -36,6 +36,10 @@ public enum Mark {
     /// The loser of a race between acknowledging a partial and repairing it.
     ACKNOWLEDGED_DURING_REPAIR,
     REPAIRED_TOO_LATE,
+    /// The directory gave up on a silent node, changed one member of a group, or moved something for its load.
+    NODE_GIVEN_UP,
+    MEMBER_SWAPPED,
+    MOVED_FOR_LOAD,
     OVERLOADED,
     GAVE_UP,
     WOUNDED,

@@ -49,7 +49,10 @@ public final class Messages {
             new Kind(ToGateway.PartialFeed.class, ToGateway.PartialFeed::read),
             new Kind(ToLedger.Acknowledge.class, ToLedger.Acknowledge::read),
             new Kind(ToGateway.Closed.class, ToGateway.Closed::read),
-            new Kind(ToDirectory.Revoke.class, ToDirectory.Revoke::read));
+            new Kind(ToDirectory.Revoke.class, ToDirectory.Revoke::read),
+            new Kind(ToDirectory.Join.class, ToDirectory.Join::read),
+            new Kind(ToDirectory.Drain.class, ToDirectory.Drain::read),
+            new Kind(ToDirectory.Report.class, ToDirectory.Report::read));
 
     private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
 

@@ -3,6 +3,7 @@ package io.landfall.core.message;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
+import java.util.List;
 
 /// What the directory's leader is asked. A request that it grants is answered with [ToGateway.Done].
 public sealed interface ToDirectory extends Message {
@@ -48,6 +49,57 @@ public sealed interface ToDirectory extends Message {
 
         static Replace read(Decoder in) {
             return new Replace(in.integer(), Catalog.Node.readFields(in));
+        }
+    }
+
+    record Join(Catalog.Node fresh) implements ToDirectory {
+        @Override
+        public void write(Encoder out) {
+            fresh.writeFields(out);
+        }
+
+        static Join read(Decoder in) {
+            return new Join(Catalog.Node.readFields(in));
+        }
+    }
+
+    /// @param force even if groups would no longer survive the loss of a zone
+    record Drain(int node, boolean cancel, boolean force) implements ToDirectory {
+        @Override
+        public void write(Encoder out) {
+            out.number(node).flag(cancel).flag(force);
+        }
+
+        static Drain read(Decoder in) {
+            return new Drain(in.integer(), in.flag(), in.flag());
+        }
+    }
+
+    /// Says that a node is alive, and how the groups that it leads are doing. It is not answered.
+    ///
+    /// @param version of the node's catalog
+    /// @param millis since its last report
+    record Report(int version, int millis, List<Led> groups) implements ToDirectory {
+        /// @param messages handled since the last report
+        public record Led(int group, int term, List<Integer> voters, int messages) {}
+
+        @Override
+        public void write(Encoder out) {
+            out.number(version)
+                    .number(millis)
+                    .list(
+                            groups,
+                            (led, to) -> to.number(led.group)
+                                    .number(led.term)
+                                    .integers(led.voters)
+                                    .number(led.messages));
+        }
+
+        static Report read(Decoder in) {
+            return new Report(
+                    in.integer(),
+                    in.integer(),
+                    in.list(led -> new Led(led.integer(), led.integer(), led.integers(), led.integer())));
         }
     }
 }

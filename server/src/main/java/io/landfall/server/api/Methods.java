@@ -8,8 +8,10 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.CreateCollectionRequest;
+import io.landfall.api.DrainRequest;
 import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
+import io.landfall.api.JoinRequest;
 import io.landfall.api.LandfallGrpc;
 import io.landfall.api.ListCollectionsRequest;
 import io.landfall.api.OutcomeRequest;
@@ -81,6 +83,8 @@ final class Methods {
                         .thenApplyAsync(all -> Overviews.narrow(all, look, name -> caller.may(Grant.Level.READ, name)));
             case FormRequest form -> host.form(form).thenCompose(_ -> host.status(false));
             case ReplaceRequest replace -> host.front().replace(replace).thenCompose(_ -> host.status(false));
+            case JoinRequest join -> host.front().join(join).thenCompose(_ -> host.status(false));
+            case DrainRequest drain -> host.front().drain(drain).thenCompose(_ -> host.status(false));
             case ProceedWithoutRequest proceed -> {
                 host.front().proceedWithout(Set.copyOf(proceed.getNodesList()));
                 yield host.status(false);

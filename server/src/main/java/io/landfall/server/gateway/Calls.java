@@ -8,8 +8,6 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.ListCollectionsResponse;
-import io.landfall.api.NodeInfo;
-import io.landfall.api.ReplaceRequest;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.group.Mark;
 import io.landfall.core.message.Message;
@@ -17,7 +15,6 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
 import io.landfall.server.Limits;
-import io.landfall.server.NodeInfos;
 import io.landfall.server.Refusal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,15 +61,6 @@ public final class Calls {
                                 jobs.forEach(job -> start(job, new Exchange(job.call, answers, gateway, shards))));
             }
         }
-    }
-
-    public CompletableFuture<Void> replace(ReplaceRequest request) {
-        NodeInfo node = request.getReplacement();
-        if (request.getDead() < 0 || node.getApi().isEmpty() || node.getPeer().isEmpty()) {
-            return CompletableFuture.failedFuture(
-                    Refusal.invalid("name the dead node, and both addresses of an empty one"));
-        }
-        return changeDirectory(new ToDirectory.Replace(request.getDead(), NodeInfos.toNode(node)));
     }
 
     /// Completes once the directory has granted the request, and this node's catalog shows it.

@@ -16,6 +16,8 @@ import io.landfall.server.NodeInfos;
 import io.landfall.server.Platform;
 import io.landfall.server.member.StoredRows;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,8 @@ public final class CatalogCache {
     private volatile Catalog catalog;
     private volatile @Nullable Gateway gateway;
     private @Nullable Groups groups;
+    private volatile Consumer<Catalog.Group> groupMoved = _ -> {};
+    private final Set<Integer> arriving = ConcurrentHashMap.newKeySet();
     private boolean unflushed;
     /// These two belong to the gateway's loop.
     private boolean fetching;
@@ -59,10 +63,23 @@ public final class CatalogCache {
         return catalog;
     }
 
+    public void whenGroupMoves(Consumer<Catalog.Group> listener) {
+        groupMoved = listener;
+    }
+
+    /// Whether the group was moved here while this node was sound, and has yet to catch up.
+    public boolean isArriving(int group) {
+        return arriving.contains(group);
+    }
+
+    public void arrived(int group) {
+        arriving.remove(group);
+    }
+
     public synchronized void start(Groups started, Gateway own) {
         groups = started;
         gateway = own;
-        catalog.groups().forEach(group -> place(group, null));
+        catalog.groups().forEach(this::place);
         own.loop().execute(() -> poll(own));
     }
 
@@ -121,13 +138,17 @@ public final class CatalogCache {
                 switch (event) {
                     case Catalog.Revocation _ -> {}
                     case Catalog.Node node -> platform.network().locate(node.id(), node.peer());
-                    case Catalog.Group group -> place(group, before.group(group.id()));
+                    case Catalog.Group group -> changed(group, before);
                 }
             }
             Consumer<Rows.Writer> writes = EventRows.save(before.version(), news);
             var _ = platform.store().write(ROWS, rows -> writes.accept(StoredRows.writer(rows)));
             unflushed = true;
-            flushOnceQuiet(loop);
+            // A move can wait for the poll's flush. There is one every second while a node fills.
+            if (!news.stream()
+                    .allMatch(event -> event instanceof Catalog.Group group && before.group(group.id()) != null)) {
+                flushOnceQuiet(loop);
+            }
         }
         // The directory answered after this node started, so it named every group that an earlier life took part in.
         if (!requireNonNull(groups).isVouchedFor()) {
@@ -136,13 +157,28 @@ public final class CatalogCache {
         return catalog;
     }
 
-    private void place(Catalog.Group group, Catalog.@Nullable Group before) {
-        if (group.members().contains(self)
-                || group.founders().contains(self)
-                || (before != null && before.members().contains(self))) {
-            requireNonNull(groups)
-                    .place(group.id(), new Groups.Placement(group.founders(), group.members(), group.home()));
+    /// Only a group's latest placement is passed on, so a node that replays old moves does not act them out.
+    private void changed(Catalog.Group group, Catalog before) {
+        if (!group.equals(catalog.group(group.id()))) {
+            return;
         }
+        Catalog.Group old = before.group(group.id());
+        if (old != null) {
+            groupMoved.accept(group);
+        }
+        if (!group.members().contains(self)) {
+            arriving.remove(group.id());
+        } else if (old != null
+                && !old.members().contains(self)
+                && requireNonNull(groups).isVouchedFor()) {
+            arriving.add(group.id());
+        }
+        place(group);
+    }
+
+    /// Also a group that has left this node: its member may still lead, and must know to hand over.
+    private void place(Catalog.Group group) {
+        requireNonNull(groups).place(group.id(), new Groups.Placement(group.founders(), group.members(), group.home()));
     }
 
     /// A flush is of the whole store, so a burst of changes shares one. If they never pause, the poll flushes.

@@ -38,6 +38,8 @@ final class Member implements StateMachine {
     private @Nullable TermLog log;
     private @Nullable Term term;
     private boolean closed;
+    /// Read from another loop with no lock: a slightly old count does no harm.
+    private int messagesLed;
     private long revisionAtLastLook = -1;
 
     Member(int group, Post post, LoopHost host, Replica replica) {
@@ -54,6 +56,7 @@ final class Member implements StateMachine {
         if (term != null && letter.message() instanceof ToLedger.Submit && isHandingOver()) {
             keepForSuccessor(letter);
         } else if (term != null) {
+            messagesLed++;
             term.receive(letter.from(), letter.message());
         } else if (leader != post.self()) {
             post.redirect(letter, group, leader);
@@ -88,6 +91,10 @@ final class Member implements StateMachine {
     @Override
     public boolean hasFragileWork() {
         return term != null && term.isStaging();
+    }
+
+    int messagesLed() {
+        return messagesLed;
     }
 
     int open() {

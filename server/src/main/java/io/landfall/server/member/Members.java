@@ -2,6 +2,7 @@ package io.landfall.server.member;
 
 import io.landfall.core.collection.CollectionReplica;
 import io.landfall.core.coordinator.Coordinator;
+import io.landfall.core.directory.Balancing;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.directory.DirectoryReplica;
 import io.landfall.core.group.Host;
@@ -28,18 +29,20 @@ public final class Members implements StateMachine.Factory {
     private final List<Lookups> lookups;
     private final Store store;
     private final Settings settings;
+    private final Balancing balancing;
     private final Catalog founded;
 
     private final Map<Integer, Member> byGroup = new ConcurrentHashMap<>();
 
     /// @param posts one for each loop
-    public Members(List<Post> posts, Store store, Settings settings, Catalog founded) {
+    public Members(List<Post> posts, Store store, Settings settings, Balancing balancing, Catalog founded) {
         this.posts = posts;
         this.lookups = posts.stream()
                 .map(post -> new Lookups(post.loop(), store, post.marks()))
                 .toList();
         this.store = store;
         this.settings = settings;
+        this.balancing = balancing;
         this.founded = founded;
     }
 
@@ -56,7 +59,7 @@ public final class Members implements StateMachine.Factory {
 
     private Replica load(Host host, Rows.View saved) {
         if (host.group() == Catalog.DIRECTORY) {
-            return new DirectoryReplica(host, saved, founded);
+            return new DirectoryReplica(host, saved, founded, balancing);
         }
         return founded.isCollection(host.group())
                 ? new CollectionReplica(host, saved)
@@ -71,6 +74,12 @@ public final class Members implements StateMachine.Factory {
         } else if (group >= 0) {
             post.redirect(letter, group, -1);
         }
+    }
+
+    /// How many messages the group's member has handled as leader. It wraps around, and starts again after a copy.
+    public int messagesLed(int group) {
+        Member member = byGroup.get(group);
+        return member == null ? 0 : member.messagesLed();
     }
 
     public CompletableFuture<Open> open() {

@@ -97,6 +97,18 @@ public final class Routes {
         }
     }
 
+    /// Forgets a target that is leaving the group. While it still leads, any member passes messages on to it.
+    public void moved(Catalog.Group group) {
+        Route route = routes.get(group.id());
+        if (route != null) {
+            synchronized (route) {
+                if (!route.firstHand && !group.members().contains(route.target)) {
+                    route.target = -1;
+                }
+            }
+        }
+    }
+
     public void disconnected(int node) {
         routes.forEach((_, route) -> {
             synchronized (route) {

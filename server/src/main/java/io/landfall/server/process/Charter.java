@@ -1,6 +1,9 @@
 package io.landfall.server.process;
 
-import com.google.common.net.HostAndPort;
+import static io.landfall.server.NodeInfos.isAddress;
+import static io.landfall.server.NodeInfos.isName;
+import static io.landfall.server.NodeInfos.isPlace;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
@@ -11,15 +14,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /// The part of an [Identity] that all nodes of a cluster share. Peers hand it to an empty node.
 record Charter(String cluster, List<NodeInfo> founders, int ledgerShards) {
     private static final int FEWEST_FOUNDERS = 5;
     private static final int MOST_FOUNDERS = 1000;
     private static final int MOST_SHARDS = 256;
-    private static final int MOST_ADDRESS_CHARS = 260;
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
     /// Checks the request, and fills in what it leaves to us.
     static Charter of(FormRequest request) {
@@ -36,8 +36,8 @@ record Charter(String cluster, List<NodeInfo> founders, int ledgerShards) {
         for (NodeInfo node : request.getNodesList()) {
             require(!numbered || node.getId() == founders.size(), "number the founders from 0, in order");
             require(!node.getRetired(), "a founder cannot be retired");
-            require(isZone(node.getZone()), "name a zone with at most 64 letters, digits, '.', '_' or '-'");
-            require(isZone(node.getMachine()), "name a machine with at most 64 letters, digits, '.', '_' or '-'");
+            require(isPlace(node.getZone()), "name a zone with at most 64 letters, digits, '.', '_' or '-'");
+            require(isPlace(node.getMachine()), "name a machine with at most 64 letters, digits, '.', '_' or '-'");
             for (String address : List.of(node.getApi(), node.getPeer())) {
                 require(isAddress(address), "give each founder's api and peer as HOST:PORT");
                 require(addresses.add(address), address + " is named twice: give each founder its own addresses");
@@ -79,25 +79,6 @@ record Charter(String cluster, List<NodeInfo> founders, int ledgerShards) {
         return founders.stream()
                 .filter(node -> node.getPeer().equals(peerAddress))
                 .findFirst();
-    }
-
-    static boolean isZone(String zone) {
-        return zone.isEmpty() || isName(zone);
-    }
-
-    static boolean isAddress(String address) {
-        try {
-            HostAndPort parsed = HostAndPort.fromString(address);
-            return address.length() <= MOST_ADDRESS_CHARS
-                    && !parsed.getHost().isEmpty()
-                    && parsed.getPortOrDefault(0) > 0;
-        } catch (IllegalArgumentException e) {
-            return false;
-        }
-    }
-
-    private static boolean isName(String name) {
-        return NAME.matcher(name).matches();
     }
 
     private static void require(boolean met, String advice) {

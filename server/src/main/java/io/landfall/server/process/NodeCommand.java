@@ -4,18 +4,20 @@ import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.landfall.api.NodeInfo;
 import io.landfall.replication.loop.Halt;
+import io.landfall.server.NodeInfos;
 import io.landfall.server.api.Exposure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "node", sortOptions = false, description = "Runs one node in the foreground.")
-public final class NodeCommand implements Callable<Integer> {
+public class NodeCommand implements Callable<Integer> {
     private static final int PEER_PORT_OFFSET = 100;
     private static final int MOST_LOOPS = 64;
 
@@ -68,9 +70,15 @@ public final class NodeCommand implements Callable<Integer> {
             // An ordinary exit would run RocksDB's destructors under its running threads.
             Runtime.getRuntime().halt(0);
         }));
+        started(options.self(), process::isEmpty);
         Thread.sleep(Long.MAX_VALUE);
         return 0;
     }
+
+    /// Called once both ports are open. It may block.
+    ///
+    /// @param isEmpty whether the node still belongs to no cluster
+    protected void started(NodeInfo self, BooleanSupplier isEmpty) {}
 
     NodeProcess.Options options() {
         HostAndPort clients = address("--api", api);
@@ -80,7 +88,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (address("--peer", peers).equals(clients)) {
             throw new CannotStart("--api and --peer are both %s: give each its own port", api);
         }
-        if (!Charter.isZone(zone) || !Charter.isZone(machine)) {
+        if (!NodeInfos.isPlace(zone) || !NodeInfos.isPlace(machine)) {
             throw new CannotStart("--machine or --zone takes at most 64 letters, digits, '.', '_' or '-'");
         }
         if (loops < 1 || loops > MOST_LOOPS) {
@@ -98,7 +106,7 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private static HostAndPort address(String option, String text) {
-        if (!Charter.isAddress(text)) {
+        if (!NodeInfos.isAddress(text)) {
             throw new CannotStart("%s must be HOST:PORT with a port from 1 to 65535, not %s", option, text);
         }
         HostAndPort address = HostAndPort.fromString(text);

@@ -247,6 +247,10 @@ final class NodeProcess implements Host {
         step.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS).join();
     }
 
+    boolean isEmpty() {
+        return !membership.identity().isDone();
+    }
+
     @Override
     public Front front() {
         if (refusingCalls) {

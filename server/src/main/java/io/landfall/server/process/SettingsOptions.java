@@ -1,5 +1,6 @@
 package io.landfall.server.process;
 
+import io.landfall.core.directory.Balancing;
 import io.landfall.core.group.Settings;
 import io.landfall.replication.RaftSettings;
 import io.landfall.server.NodeSettings;
@@ -49,6 +50,22 @@ final class SettingsOptions {
             description = "The most state sent each second to members that need a copy (${DEFAULT-VALUE} MiB).")
     long copyMiBPerSecond = USUAL.raft().copyBytesPerSecond() >> MIB_SHIFT;
 
+    @Option(
+            names = "--replace-after",
+            paramLabel = "S",
+            description = "Others take the groups of a node that is silent this long (${DEFAULT-VALUE} seconds)."
+                    + " 0 is never. The same on all nodes.")
+    long replaceAfterSeconds = USUAL.balancing().replaceAfter().toSeconds();
+
+    @Option(
+            names = "--moves",
+            paramLabel = "N",
+            description = "The most groups on their way to one node at once (${DEFAULT-VALUE}).")
+    int movesPerNode = USUAL.balancing().movesPerNode();
+
+    @Option(names = "--ignore-load", description = "Moves no leader or collection because of its load.")
+    boolean ignoreLoad;
+
     @Option(names = "--tiny-log", hidden = true, description = "Flushes, trims and copies after very little work.")
     boolean tinyLog;
 
@@ -91,7 +108,14 @@ final class SettingsOptions {
                 protocol,
                 raft,
                 Duration.ofSeconds(within("--max-timeout", maxTimeoutSeconds, 1, 3600)),
-                Duration.ofSeconds(within("--max-hold", maxHoldSeconds, 1, 3600)));
+                Duration.ofSeconds(within("--max-hold", maxHoldSeconds, 1, 3600)),
+                new Balancing(
+                        Duration.ofSeconds(
+                                replaceAfterSeconds == 0
+                                        ? 0
+                                        : within("--replace-after", replaceAfterSeconds, 5, 1 << 24)),
+                        (int) within("--moves", movesPerNode, 1, 1000),
+                        ignoreLoad ? Double.MAX_VALUE : USUAL.balancing().leastLoad()));
     }
 
     private static long within(String option, long value, long least, long most) {

@@ -4,8 +4,10 @@ import com.linecorp.armeria.server.Route;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ClusterOverview;
+import io.landfall.api.DrainRequest;
 import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
+import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.api.ReplaceRequest;
@@ -158,5 +160,15 @@ final class ScriptedNode implements Host, Front, AutoCloseable {
     @Override
     public void close() {
         server.close();
+    }
+
+    @Override
+    public CompletableFuture<Void> join(JoinRequest request) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> drain(DrainRequest request) {
+        return CompletableFuture.completedFuture(null);
     }
 }

@@ -1,0 +1,132 @@
+package io.landfall.core.directory;
+
+import io.landfall.core.directory.Catalog.Group;
+import io.landfall.core.directory.Catalog.Node;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/// A working copy of where the groups are, on which one look of the [Steward] tries its changes.
+final class Layout {
+    enum Kind {
+        DIRECTORY,
+        SHARD,
+        COLLECTION
+    }
+
+    final Cells cells;
+    final Presence presence;
+    final Sightings sightings;
+
+    private final Catalog catalog;
+    private final List<Group> groups;
+    private final List<Shares> shares = new ArrayList<>();
+    private final Map<Integer, SortedMap<Integer, Group>> byCell = new HashMap<>();
+
+    Layout(Catalog catalog, Cells cells, Presence presence, Sightings sightings) {
+        this.catalog = catalog;
+        this.cells = cells;
+        this.presence = presence;
+        this.sightings = sightings;
+        groups = new ArrayList<>(catalog.groups());
+        for (Kind _ : Kind.values()) {
+            shares.add(new Shares(catalog.nodes(), List.of()));
+        }
+        groups.forEach(this::add);
+    }
+
+    void set(Group next) {
+        Group old = groups.set(next.id(), next);
+        shares(kindOf(old)).remove(old);
+        byCell(old.cell()).remove(old.id());
+        add(next);
+    }
+
+    List<Group> changes() {
+        return groups.stream()
+                .filter(group -> !group.equals(catalog.group(group.id())))
+                .toList();
+    }
+
+    List<Group> groups() {
+        return List.copyOf(groups);
+    }
+
+    List<Group> groupsOf(int cell) {
+        return List.copyOf(byCell(cell).values());
+    }
+
+    List<Group> groupsOf(int cell, Kind kind) {
+        return byCell(cell).values().stream()
+                .filter(group -> kindOf(group) == kind)
+                .toList();
+    }
+
+    Kind kindOf(Group group) {
+        if (group.id() == Catalog.DIRECTORY) {
+            return Kind.DIRECTORY;
+        }
+        return catalog.isCollection(group.id()) ? Kind.COLLECTION : Kind.SHARD;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    Shares shares(Kind kind) {
+        return shares.get(kind.ordinal());
+    }
+
+    Node node(int id) {
+        return catalog.nodes().get(id);
+    }
+
+    List<Node> membersOf(Group group) {
+        return group.members().stream().map(this::node).toList();
+    }
+
+    /// The active nodes of a cell. There are none if it has been broken up.
+    List<Node> nodesOf(int cell) {
+        return cells.byNumber().getOrDefault(cell, List.of());
+    }
+
+    /// The cells whose nodes all answer. Only those are evened out.
+    List<Integer> healthyCells() {
+        return cells.byNumber().keySet().stream()
+                .filter(cell -> nodesOf(cell).stream().allMatch(presence::isHeard))
+                .toList();
+    }
+
+    boolean belongs(Node member, Group group) {
+        return member.isActive() && member.cell() == group.cell();
+    }
+
+    /// Whether the members that the catalog wants are well spread, active and in the group's cell.
+    boolean isInPlace(Group group) {
+        List<Node> members = membersOf(group);
+        return members.stream().allMatch(member -> belongs(member, group)) && cells.isSound(members);
+    }
+
+    boolean isAtRest(int cell) {
+        return byCell(cell).values().stream().allMatch(group -> sightings.isSettled(group) && isInPlace(group));
+    }
+
+    double loadOf(int cell) {
+        return byCell(cell).values().stream().mapToDouble(sightings::load).sum();
+    }
+
+    /// Puts the groups with a load nearest to this one first.
+    Comparator<Group> nearest(double load) {
+        return Comparator.comparingDouble(group -> Math.abs(sightings.load(group) - load));
+    }
+
+    private void add(Group group) {
+        shares(kindOf(group)).add(group);
+        byCell(group.cell()).put(group.id(), group);
+    }
+
+    private SortedMap<Integer, Group> byCell(int cell) {
+        return byCell.computeIfAbsent(cell, _ -> new TreeMap<>());
+    }
+}

@@ -1,0 +1,106 @@
+package io.landfall.core.directory;
+
+import io.landfall.core.directory.Catalog.Node;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.message.ToGateway;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/// Grants or declines operators' requests to add, drain and replace nodes. Each is harmless to repeat.
+final class Roster {
+    private static final int MAX_NODES = 10_000;
+    private static final ToGateway DONE = new ToGateway.Done();
+
+    private final Steward steward;
+
+    Roster(Steward steward) {
+        this.steward = steward;
+    }
+
+    /// The node is absent until its first report, so one that never comes is given nothing.
+    ToGateway join(Node fresh) {
+        Optional<Node> known = usingAnAddressOf(fresh);
+        if (known.isPresent()) {
+            boolean same =
+                    known.get().peer().equals(fresh.peer()) && known.get().api().equals(fresh.api());
+            return same ? DONE : invalid("node " + known.get().id() + " has one of those addresses; choose others");
+        }
+        if (nodes().size() >= MAX_NODES) {
+            return invalid("this cluster has had " + MAX_NODES + " nodes, which is the most that it can");
+        }
+        steward.change(List.of(fresh.numbered(nodes().size()).as(Node.State.ABSENT)));
+        return DONE;
+    }
+
+    ToGateway drain(ToDirectory.Drain request) {
+        if (request.node() >= nodes().size()) {
+            return unknown(request.node());
+        }
+        Node node = nodes().get(request.node());
+        if (request.cancel()) {
+            return cancelDrain(node);
+        }
+        if (node.retired() || node.state() == Node.State.DRAINING) {
+            return DONE;
+        }
+        List<Node> after = new ArrayList<>(nodes());
+        after.set(node.id(), node.as(Node.State.DRAINING));
+        if (after.stream().filter(Node::isActive).count() < Spread.MEMBERS) {
+            return invalid("a group needs five nodes, and fewer would be left; join another node first");
+        }
+        if (!request.force() && new Cells(nodes()).surviveAnyZone() && !new Cells(after).surviveAnyZone()) {
+            return invalid("without node " + node.id() + ", losing one zone would cost groups their majority;"
+                    + " join another node in zone " + node.zone() + " first, or add --force");
+        }
+        steward.change(List.of(after.get(node.id())));
+        return DONE;
+    }
+
+    private ToGateway cancelDrain(Node node) {
+        if (node.retired()) {
+            return invalid("node " + node.id() + " is retired for good; empty its data folder, and join it anew");
+        }
+        if (node.state() == Node.State.DRAINING) {
+            steward.change(List.of(node.as(Node.State.ACTIVE)));
+        }
+        return DONE;
+    }
+
+    ToGateway replace(ToDirectory.Replace request) {
+        if (request.dead() >= nodes().size()) {
+            return unknown(request.dead());
+        }
+        Node dead = nodes().get(request.dead());
+        Optional<Node> known = usingAnAddressOf(request.fresh());
+        if (dead.retired()) {
+            boolean repeated = known.filter(node -> node.id() > dead.id()).isPresent();
+            return repeated ? DONE : invalid("node " + dead.id() + " has already been replaced");
+        }
+        if (known.isPresent()) {
+            return invalid("that address belongs to node " + known.get().id()
+                    + "; an empty node started there rejoins as that node by itself");
+        }
+        steward.change(Placer.replace(steward.catalog(), dead, request.fresh().numbered(nodes().size())));
+        return DONE;
+    }
+
+    private Optional<Node> usingAnAddressOf(Node fresh) {
+        return nodes().stream()
+                .filter(node -> !node.retired()
+                        && (node.peer().equals(fresh.peer()) || node.api().equals(fresh.api())))
+                .findFirst();
+    }
+
+    private List<Node> nodes() {
+        return steward.catalog().nodes();
+    }
+
+    private static ToGateway unknown(int node) {
+        return invalid("there is no node " + node + "; `landfall status` lists them");
+    }
+
+    static ToGateway invalid(String message) {
+        return new ToGateway.Declined(ToGateway.Declined.Why.INVALID, message);
+    }
+}

@@ -1,0 +1,158 @@
+package io.landfall.core.directory;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.core.directory.Catalog.Event;
+import io.landfall.core.directory.Catalog.Group;
+import io.landfall.core.directory.Catalog.Node;
+import io.landfall.core.group.Mark;
+import io.landfall.core.message.ToDirectory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// Keeps the catalog for the directory's leader, and moves groups as nodes come, go and grow busy.
+///
+/// Each look works out its next steps afresh from the catalog and the nodes' reports. So there is no plan to lose
+/// with a term, and nothing here bears on what is true: a group's own leader makes each change, through its own log.
+final class Steward {
+    private static final long BETWEEN_LOOKS_NANOS = MILLISECONDS.toNanos(400);
+    private static final List<Layout.Kind> SHARED_OUT = List.of(Layout.Kind.SHARD, Layout.Kind.COLLECTION);
+
+    private final Balancing settings;
+    private final Consumer<List<Event>> log;
+    private final Consumer<Mark> marks;
+    private final Presence presence;
+    private final Sightings sightings;
+    private final Restraint restraint;
+    private Catalog catalog;
+    private Cells cells;
+    private long nowNanos;
+    private long lookedNanos;
+    private long weighedNanos;
+    private long nodesChangedNanos;
+    private boolean hasNews;
+
+    /// @param log told of every change, in order
+    Steward(Catalog catalog, Balancing settings, long startNanos, Consumer<List<Event>> log, Consumer<Mark> marks) {
+        this.catalog = catalog;
+        this.settings = settings;
+        this.log = log;
+        this.marks = marks;
+        restraint = new Restraint(settings.leastLoad(), marks);
+        cells = new Cells(catalog.nodes());
+        presence = new Presence(settings, startNanos);
+        sightings = new Sightings(settings, catalog.version());
+        nowNanos = startNanos;
+        lookedNanos = startNanos;
+        weighedNanos = startNanos;
+        nodesChangedNanos = startNanos;
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    void advanceTo(long nanos) {
+        nowNanos = nanos;
+        presence.advanceTo(nanos);
+    }
+
+    void create(String name) {
+        Shares shares = new Shares(catalog.nodes(), catalog.collections());
+        decide(List.of(Placer.collection(catalog, cells, shares, presence::isSilent, name)));
+    }
+
+    /// Changes nodes, and with them the cells.
+    void change(List<? extends Event> events) {
+        if (!events.isEmpty()) {
+            decide(events);
+            decide(new Cells(catalog.nodes()).mend());
+            cells = new Cells(catalog.nodes());
+            nodesChangedNanos = nowNanos;
+            hasNews = true;
+        }
+    }
+
+    /// Reports are also the steward's clock: this node's own comes once a period.
+    void reported(int node, ToDirectory.Report report) {
+        if (node >= catalog.nodes().size()) {
+            return;
+        }
+        presence.heard(node);
+        hasNews |= sightings.take(report, catalog.groups().size());
+        hasNews |= catalog.nodes().get(node).state() == Node.State.ABSENT;
+        boolean weighs = nowNanos - weighedNanos >= settings.periodNanos() * 9 / 10;
+        if (weighs || (hasNews && nowNanos - lookedNanos >= BETWEEN_LOOKS_NANOS)) {
+            look(weighs);
+        }
+    }
+
+    private void look(boolean weighs) {
+        List<Node> changed = presence.changes(catalog.nodes());
+        changed.stream().filter(node -> !node.isActive()).forEach(_ -> marks.accept(Mark.NODE_GIVEN_UP));
+        change(changed);
+        change(drained());
+        hasNews = false;
+        lookedNanos = nowNanos;
+        if (weighs) {
+            weighedNanos = nowNanos;
+            restraint.nextWeighing();
+        }
+        Layout layout = new Layout(catalog, cells, presence, sightings);
+        Bindings bindings = new Bindings(layout, restraint);
+        Swaps swaps = new Swaps(layout, settings.movesPerNode());
+        bindings.adoptStrays();
+        swaps.vacate(Node.State.ABSENT);
+        swaps.vacate(Node.State.DRAINING);
+        // Nodes often come several at a time. What is only uneven waits until they all have.
+        if (nowNanos - nodesChangedNanos >= settings.periodNanos()) {
+            List<Integer> healthy = layout.healthyCells();
+            if (weighs) {
+                spreadLoad(layout, bindings, healthy);
+            }
+            SHARED_OUT.forEach(kind -> bindings.level(healthy, kind));
+            swaps.gather();
+            for (int cell : healthy) {
+                if (layout.groupsOf(cell).stream().allMatch(layout::isInPlace)) {
+                    SHARED_OUT.forEach(kind -> swaps.level(cell, kind));
+                }
+            }
+        }
+        decide(layout.changes());
+    }
+
+    private void spreadLoad(Layout layout, Bindings bindings, List<Integer> healthy) {
+        List<Integer> atRest = healthy.stream().filter(layout::isAtRest).toList();
+        atRest.forEach(cell -> new Homes(layout, restraint, cell).spread());
+        bindings.spreadHeat(atRest);
+    }
+
+    /// A draining node is retired once every group's leader has said that it has no vote there.
+    private List<Node> drained() {
+        return catalog.nodes().stream()
+                .filter(node -> node.state() == Node.State.DRAINING)
+                .filter(node -> catalog.groups().stream()
+                        .allMatch(
+                                group -> !group.members().contains(node.id()) && sightings.isWithout(group, node.id())))
+                .map(node -> node.as(Node.State.RETIRED))
+                .toList();
+    }
+
+    void decide(List<? extends Event> events) {
+        if (events.isEmpty()) {
+            return;
+        }
+        Catalog before = catalog;
+        catalog = before.with(events);
+        for (Event event : events) {
+            if (event instanceof Group group
+                    && before.group(group.id()) instanceof Group old
+                    && !old.members().equals(group.members())) {
+                sightings.membersChanged(group.id(), catalog.version());
+                marks.accept(Mark.MEMBER_SWAPPED);
+            }
+        }
+        log.accept(new ArrayList<>(events));
+    }
+}

@@ -1,0 +1,162 @@
+package io.landfall.core.directory;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
+
+import io.landfall.core.directory.Catalog.Group;
+import io.landfall.core.directory.Catalog.Node;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/// Changes groups' members. A group swaps one member at a time, and its next swap waits until its leader has
+/// reported that one done. The leader adds the new voter before it drops the old, so a group never has fewer than five.
+///
+/// Only a few groups are on their way to one node at once, and none is sent to a node that does not answer.
+final class Swaps {
+    private record Swap(Node out, Node in) {}
+
+    /// Within a cell, a node may hold this share more than another.
+    private static final double SLACK = 0.05;
+
+    private final Layout layout;
+    private final int movesPerNode;
+    private final Map<Integer, Integer> arriving = new HashMap<>();
+
+    Swaps(Layout layout, int movesPerNode) {
+        this.layout = layout;
+        this.movesPerNode = movesPerNode;
+        for (Group group : layout.groups()) {
+            for (int member : group.members()) {
+                if (layout.sightings.isOnItsWayTo(group, member)) {
+                    arriving.merge(member, 1, Integer::sum);
+                }
+            }
+        }
+    }
+
+    /// Takes groups off the nodes in this state.
+    void vacate(Node.State state) {
+        for (Group group : layout.groups()) {
+            List<Node> leaving = layout.membersOf(group).stream()
+                    .filter(node -> node.state() == state)
+                    .toList();
+            // One that never arrived is not waited for.
+            List<Node> free = layout.sightings.isSettled(group)
+                    ? leaving
+                    : leaving.stream()
+                            .filter(node -> layout.sightings.isWithout(group, node.id()))
+                            .toList();
+            if (!free.isEmpty()) {
+                best(group, free).ifPresent(swap -> make(group, swap));
+            }
+        }
+    }
+
+    /// Takes each group that is out of place one step towards a well spread five in its cell.
+    void gather() {
+        for (Group group : layout.groups()) {
+            if (!layout.isInPlace(group) && layout.sightings.isSettled(group) && allAnswer(group)) {
+                List<Node> members = layout.membersOf(group);
+                List<Node> goal = goal(group);
+                best(
+                                group,
+                                members.stream()
+                                        .filter(node -> !goal.contains(node))
+                                        .toList())
+                        .ifPresent(swap -> make(group, swap));
+            }
+        }
+    }
+
+    /// Evens out how many groups of a kind the nodes of a cell hold.
+    void level(int cell, Layout.Kind kind) {
+        boolean moved = true;
+        while (moved) {
+            moved = levelOnce(cell, kind);
+        }
+    }
+
+    private boolean levelOnce(int cell, Layout.Kind kind) {
+        Shares shares = layout.shares(kind);
+        List<Node> emptiestFirst =
+                layout.nodesOf(cell).stream().sorted(comparingInt(shares::held)).toList();
+        for (Node in : emptiestFirst) {
+            for (Node out : emptiestFirst.reversed()) {
+                if (!hasRoom(in) || shares.held(out) - shares.held(in) <= Math.max(1, SLACK * shares.held(out))) {
+                    break;
+                }
+                Swap swap = new Swap(out, in);
+                Optional<Group> movable = layout.groupsOf(cell, kind).stream()
+                        .filter(group -> group.members().contains(out.id())
+                                && !group.members().contains(in.id()))
+                        .filter(group -> layout.sightings.isSettled(group) && layout.isInPlace(group))
+                        .filter(group -> layout.cells.isSound(after(group, swap)))
+                        .findFirst();
+                if (movable.isPresent()) {
+                    make(movable.get(), swap);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /// The best five of its cell, which keeps as many of its members as it can.
+    private List<Node> goal(Group group) {
+        Shares shares = layout.shares(layout.kindOf(group));
+        return layout.cells
+                .spread()
+                .pick(
+                        layout.nodesOf(group.cell()),
+                        comparing((Node node) -> !group.members().contains(node.id()))
+                                .thenComparing(node -> !hasRoom(node))
+                                .thenComparingInt(shares::held));
+    }
+
+    /// The swap towards the goal that leaves the group best spread. It waits rather than make the spread worse.
+    private Optional<Swap> best(Group group, List<Node> leaving) {
+        Spread spread = layout.cells.spread();
+        int before = spread.cost(layout.membersOf(group));
+        Comparator<Swap> bestSpread = comparingInt(swap -> spread.cost(after(group, swap)));
+        List<Swap> swaps = goal(group).stream()
+                .filter(in -> !group.members().contains(in.id()))
+                .flatMap(in -> leaving.stream().map(out -> new Swap(out, in)))
+                .sorted(bestSpread)
+                .toList();
+        return swaps.stream()
+                .filter(swap -> hasRoom(swap.in))
+                .filter(swap ->
+                        spread.cost(after(group, swap)) <= before || bestSpread.compare(swap, swaps.getFirst()) == 0)
+                .findFirst();
+    }
+
+    /// The home changes too if it must, or if another member is home to clearly fewer.
+    private void make(Group group, Swap swap) {
+        Shares shares = layout.shares(layout.kindOf(group));
+        Group next = group.swap(swap.out.id(), swap.in.id());
+        Node home = layout.node(group.home());
+        Node neediest = layout.membersOf(next).stream()
+                .filter(node -> layout.belongs(node, next) && layout.presence.isHeard(node))
+                .min(comparingInt(shares::homes))
+                .orElse(swap.in);
+        boolean stays = !home.equals(swap.out) && shares.homes(home) - shares.homes(neediest) <= 1;
+        layout.set(stays ? next : next.homedAt(neediest.id()));
+        layout.sightings.membersChanged(group.id(), Integer.MAX_VALUE);
+        arriving.merge(swap.in.id(), 1, Integer::sum);
+    }
+
+    private List<Node> after(Group group, Swap swap) {
+        return layout.membersOf(group.swap(swap.out.id(), swap.in.id()));
+    }
+
+    private boolean hasRoom(Node node) {
+        return layout.presence.isHeard(node) && arriving.getOrDefault(node.id(), 0) < movesPerNode;
+    }
+
+    private boolean allAnswer(Group group) {
+        return layout.membersOf(group).stream().allMatch(layout.presence::isHeard);
+    }
+}

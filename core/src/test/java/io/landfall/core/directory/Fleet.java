@@ -1,0 +1,112 @@
+package io.landfall.core.directory;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.directory.Catalog.Group;
+import io.landfall.core.directory.Catalog.Node;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.message.ToDirectory.Report;
+import io.landfall.core.message.ToGateway;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+
+/// Reports to a [Steward] as a cluster would whose groups take one period for each move. It fails the test if the
+/// steward ever changes two members of a group at once, or sends a node too many.
+final class Fleet {
+    private static final Balancing SETTINGS = Balancing.defaults();
+    private static final long PERIOD_SECONDS = 5;
+
+    final Set<Integer> silent = new HashSet<>();
+    ToDoubleFunction<Group> load = _ -> 0;
+    int swaps;
+    int homeChanges;
+
+    private final Map<Integer, List<Integer>> voters = new HashMap<>();
+    private Steward steward;
+    private long nanos;
+
+    Fleet(Catalog catalog) {
+        steward = new Steward(catalog, SETTINGS, nanos, _ -> {}, _ -> {});
+        catalog.groups().forEach(group -> voters.put(group.id(), group.members()));
+    }
+
+    Catalog catalog() {
+        return steward.catalog();
+    }
+
+    void startNewTerm() {
+        steward = new Steward(catalog(), SETTINGS, nanos, _ -> {}, _ -> {});
+    }
+
+    void join(String zone, String machine) {
+        var _ = new Roster(steward).join(PlacementTest.node(catalog().nodes().size(), zone, machine));
+    }
+
+    ToGateway drain(int node) {
+        return new Roster(steward).drain(new ToDirectory.Drain(node, false, false));
+    }
+
+    Node.State stateOf(int node) {
+        return catalog().nodes().get(node).state();
+    }
+
+    long heldBy(int node) {
+        return voters.values().stream()
+                .filter(members -> members.contains(node))
+                .count();
+    }
+
+    void runMinutes(int minutes) {
+        for (int period = 0; period < minutes * 60 / PERIOD_SECONDS; period++) {
+            Catalog before = catalog();
+            report();
+            follow(before);
+        }
+    }
+
+    private void report() {
+        Map<Integer, List<Report.Led>> led = new HashMap<>();
+        for (Group group : catalog().groups()) {
+            List<Integer> now = voters.getOrDefault(group.id(), List.of());
+            List<Integer> live =
+                    now.stream().filter(node -> !silent.contains(node)).toList();
+            if (live.size() > now.size() / 2) {
+                led.computeIfAbsent(live.getFirst(), _ -> new ArrayList<>())
+                        .add(new Report.Led(group.id(), 1, now, (int) (PERIOD_SECONDS * load.applyAsDouble(group))));
+            }
+        }
+        int version = catalog().version();
+        List<Node> nodes = catalog().nodes();
+        nanos += SECONDS.toNanos(PERIOD_SECONDS);
+        steward.advanceTo(nanos);
+        for (Node node : nodes) {
+            if (!silent.contains(node.id())) {
+                steward.reported(node.id(), new Report(version, 5000, led.getOrDefault(node.id(), List.of())));
+            }
+        }
+    }
+
+    private void follow(Catalog before) {
+        Map<Integer, Integer> arrivals = new HashMap<>();
+        for (Group group : catalog().groups()) {
+            List<Integer> now = voters.getOrDefault(group.id(), List.of());
+            List<Integer> added =
+                    group.members().stream().filter(node -> !now.contains(node)).toList();
+            assertThat(added.size()).isLessThanOrEqualTo(1);
+            homeChanges += before.groups().get(group.id()).home() == group.home() ? 0 : 1;
+            if (!added.isEmpty() && !silent.contains(added.getFirst())) {
+                assertThat(Set.copyOf(group.members())).hasSize(5).contains(group.home());
+                assertThat(arrivals.merge(added.getFirst(), 1, Integer::sum))
+                        .isLessThanOrEqualTo(SETTINGS.movesPerNode());
+                voters.put(group.id(), group.members());
+                swaps++;
+            }
+        }
+    }
+}

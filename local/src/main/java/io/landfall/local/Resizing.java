@@ -1,0 +1,102 @@
+package io.landfall.local;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.landfall.api.AdminGrpc.AdminBlockingStub;
+import io.landfall.api.DrainRequest;
+import io.landfall.api.JoinRequest;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+
+/// Adds nodes to a cluster and drains them from it. The cluster finishes by itself once it has decided, so it is
+/// safe to interrupt any of this and to run it again.
+public final class Resizing {
+    private static final int WITNESSES = 3;
+
+    private final Admins admins;
+    private final List<String> cluster;
+
+    /// @param cluster the API addresses of any of its nodes
+    public Resizing(Admins admins, List<String> cluster) {
+        this.admins = admins;
+        this.cluster = cluster;
+    }
+
+    /// Returns the node's ID, or nothing if the directory did not answer.
+    public Optional<Integer> tryToJoin(NodeInfo node) {
+        JoinRequest request = JoinRequest.newBuilder().setNode(node).build();
+        return askAny(admin -> admin.join(request))
+                .flatMap(status -> status.getNodesList().stream()
+                        .filter(known -> !known.getRetired() && known.getPeer().equals(node.getPeer()))
+                        .findAny())
+                .map(NodeInfo::getId);
+    }
+
+    /// Returns once the directory has decided.
+    public NodeInfo drain(DrainRequest request) {
+        return askAny(admin -> admin.drain(request))
+                .orElseThrow(Resizing::noDirectory)
+                .getNodes(request.getNode());
+    }
+
+    /// Returns once the node is safe to remove: every group's leader has dropped it, and if it still runs, it has
+    /// dropped every group.
+    public void awaitDrained(NodeInfo node, Duration limit, IntConsumer groupsLeft) {
+        AtomicBoolean seenDraining = new AtomicBoolean();
+        boolean done = Poll.until(limit, () -> {
+            Optional<NodeStatus> own = admins.status(node.getApi(), false)
+                    .filter(status -> status.getState() != NodeStatus.State.EMPTY
+                            && status.getSelf().getId() == node.getId());
+            List<NodeInfo> views = viewsOf(node);
+            if (views.stream().anyMatch(NodeInfo::getRetired)) {
+                return own.map(NodeStatus::getGroupsHeld).orElse(0) == 0;
+            }
+            if (views.stream().anyMatch(NodeInfo::getDraining)) {
+                seenDraining.set(true);
+            } else if (seenDraining.get() && !views.isEmpty()) {
+                throw new ClusterException("the drain of node " + node.getId() + " was cancelled; do not remove it");
+            }
+            own.ifPresent(status -> groupsLeft.accept(status.getGroupsHeld()));
+            return false;
+        });
+        if (!done) {
+            throw new ClusterException(
+                    "groups are still moving off node " + node.getId() + "; they go on, and status shows it");
+        }
+    }
+
+    /// What a few of the nodes say of it.
+    private List<NodeInfo> viewsOf(NodeInfo node) {
+        return cluster.stream()
+                .flatMap(address -> admins.status(address, false).stream())
+                .filter(status -> status.getNodesCount() > node.getId())
+                .map(status -> status.getNodes(node.getId()))
+                .limit(WITNESSES)
+                .toList();
+    }
+
+    static ClusterException noDirectory() {
+        return new ClusterException(
+                "the directory did not answer; see status, and run this again when it has a leader");
+    }
+
+    Optional<NodeStatus> askAny(Function<AdminBlockingStub, NodeStatus> call) {
+        for (String address : cluster) {
+            try {
+                return Optional.of(call.apply(admins.at(address)));
+            } catch (StatusRuntimeException e) {
+                Status.Code code = e.getStatus().getCode();
+                if (code != Status.Code.UNAVAILABLE && code != Status.Code.DEADLINE_EXCEEDED) {
+                    throw e;
+                }
+            }
+        }
+        return Optional.empty();
+    }
+}

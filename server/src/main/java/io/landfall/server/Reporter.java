@@ -1,0 +1,95 @@
+package io.landfall.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.Address;
+import io.landfall.core.message.ToDirectory.Report;
+import io.landfall.replication.Groups;
+import io.landfall.server.member.Members;
+import io.landfall.server.post.Post;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/// Tells the directory that this node is alive, and the voters and load of each group that it leads. That is one
+/// message a period, and one more whenever a move has made a step. A lost report is made up for by the next.
+final class Reporter {
+    private static final long GLANCE_NANOS = MILLISECONDS.toNanos(500);
+
+    private final Post post;
+    private final Supplier<Catalog> catalog;
+    private final Groups groups;
+    private final Members members;
+    private final long periodNanos;
+    private final Map<Integer, Integer> messagesBefore = new HashMap<>();
+    private List<List<Integer>> reportedVoters = List.of();
+    private long reportedNanos;
+    private int seenVersion = -1;
+    private boolean moving;
+
+    Reporter(Post post, Supplier<Catalog> catalog, Groups groups, Members members, long periodNanos) {
+        this.post = post;
+        this.catalog = catalog;
+        this.groups = groups;
+        this.members = members;
+        this.periodNanos = periodNanos;
+    }
+
+    void start() {
+        post.loop().execute(() -> {
+            reportedNanos = post.loop().nanoTime() - periodNanos;
+            glanceLater();
+        });
+    }
+
+    private void glanceLater() {
+        post.loop().schedule(Math.min(GLANCE_NANOS, periodNanos), this::glance);
+    }
+
+    private void glance() {
+        Catalog known = catalog.get();
+        if (moving || known.version() != seenVersion || isDue()) {
+            var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, held)));
+        } else {
+            glanceLater();
+        }
+    }
+
+    private void report(Catalog known, List<Groups.Status> held) {
+        List<Groups.Status> led =
+                held.stream().filter(group -> group.leader() == post.self()).toList();
+        List<List<Integer>> voters = led.stream().map(Groups.Status::voters).toList();
+        if (isDue() || !voters.equals(reportedVoters) || (seenVersion <= 0 && known.version() > 0)) {
+            long now = post.loop().nanoTime();
+            int millis = Math.clamp(NANOSECONDS.toMillis(now - reportedNanos), 0, Integer.MAX_VALUE);
+            post.send(
+                    Catalog.DIRECTORY,
+                    new Address(post.self(), -1, 0),
+                    new Report(known.version(), millis, describe(led)));
+            reportedNanos = now;
+            reportedVoters = voters;
+        }
+        seenVersion = known.version();
+        moving = held.stream().anyMatch(group -> StatusReport.isMoving(group, known));
+        glanceLater();
+    }
+
+    private List<Report.Led> describe(List<Groups.Status> led) {
+        List<Report.Led> described = new ArrayList<>();
+        for (Groups.Status group : led) {
+            int messages = members.messagesLed(group.group());
+            int since = messages - messagesBefore.getOrDefault(group.group(), 0);
+            messagesBefore.put(group.group(), messages);
+            described.add(new Report.Led(group.group(), group.term(), group.voters(), Math.max(0, since)));
+        }
+        return described;
+    }
+
+    private boolean isDue() {
+        return post.loop().nanoTime() - reportedNanos >= periodNanos;
+    }
+}
