@@ -28,6 +28,7 @@
     <module>torture</module>
     <module>simulator</module>
     <module>cli</module>
+    <module>release</module>
     <module>system-tests</module>
   </modules>
 

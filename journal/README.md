@@ -22,6 +22,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [On separate machines](separate-machines.md) | Power loss, partitions, and the cost of three regions 80 ms apart |
 | [Simulating whole nodes](simulation.md) | 100,300 seeds: what failed, and which rare paths were reached |
 | [Planted bugs](planted-bugs.md) | 39 mistakes put into the real code, which check caught each, and the ten that none did at first |
+| [Security and shipping](security.md) | Signed tokens, who may see an outcome, web pages, the tarball, and five full disks |
 | [Tests that were changed](test-changes.md) | Each fault test that was changed after it failed, and a second opinion |
 | [Bugs](bugs.md) | What fault tests, models and simulations found: symptom, cause, fix and test |
 | [Hosting the Raft groups](groups.md) | Catching up from the shared log, elections, and the fault simulation |

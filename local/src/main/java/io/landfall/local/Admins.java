@@ -11,14 +11,17 @@ import io.landfall.api.NodeStatus;
 import io.landfall.api.StatusRequest;
 import io.landfall.client.Credentials;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -30,6 +33,7 @@ public final class Admins implements AutoCloseable {
 
     private final Map<String, ManagedChannel> channels = new HashMap<>();
     private final Supplier<Credentials> credentials;
+    private volatile boolean accepted;
 
     public Admins() {
         this(Credentials::defaults);
@@ -52,9 +56,11 @@ public final class Admins implements AutoCloseable {
 
     private Optional<NodeStatus> status(String address, StatusRequest request) {
         try {
-            return Optional.of(AdminGrpc.newBlockingStub(channel(address))
+            NodeStatus status = AdminGrpc.newBlockingStub(channel(address))
                     .withDeadlineAfter(STATUS_SECONDS, SECONDS)
-                    .status(request));
+                    .status(request);
+            accepted = true;
+            return Optional.of(status);
         } catch (StatusRuntimeException e) {
             Optional<String> refusal = Credentials.refusalIn(e.getStatus());
             if (refusal.isPresent()) {
@@ -77,7 +83,18 @@ public final class Admins implements AutoCloseable {
                     address, CompletableFuture.supplyAsync(() -> status(address, request), Thread::startVirtualThread));
         }
         Map<String, NodeStatus> answers = new LinkedHashMap<>();
-        asked.forEach((address, answer) -> answer.join().ifPresent(status -> answers.put(address, status)));
+        List<CompletionException> refusals = new ArrayList<>();
+        asked.forEach((address, answer) -> {
+            try {
+                answer.join().ifPresent(status -> answers.put(address, status));
+            } catch (CompletionException refusal) {
+                refusals.add(refusal);
+            }
+        });
+        // Credentials that another node has accepted are not at fault, so this one counts as unreachable.
+        if (!refusals.isEmpty() && !accepted) {
+            throw refusals.getFirst();
+        }
         if (asked.size() > NODE_LISTS && answers.values().stream().allMatch(status -> status.getNodesCount() == 0)) {
             answers.keySet().stream()
                     .findFirst()

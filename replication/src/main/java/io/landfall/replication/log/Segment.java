@@ -54,8 +54,7 @@ record Segment(Disk.File file, long base, long salt, long historyBefore) {
             return null;
         }
         if (header.getInt(4) != FORMAT_VERSION) {
-            throw new IOException("it has format " + header.getInt(4) + " and this release reads format "
-                    + FORMAT_VERSION + "; run the release that wrote it");
+            throw new UnknownFormat(header.getInt(4), FORMAT_VERSION);
         }
         return header.getLong(8) == base ? new Segment(file, base, header.getLong(16), header.getLong(24)) : null;
     }

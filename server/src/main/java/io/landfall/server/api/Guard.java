@@ -93,7 +93,7 @@ final class Guard implements DecoratingHttpServiceFunction {
     private void evictUnlessAdmitted(Channel connection) {
         Future<?> eviction = connection
                 .eventLoop()
-                .schedule(() -> connection.close(), exposure.patience().toNanos(), TimeUnit.NANOSECONDS);
+                .schedule((Runnable) connection::close, exposure.patience().toNanos(), TimeUnit.NANOSECONDS);
         connection.attr(EVICTION).set(eviction);
         connection.closeFuture().addListener(_ -> eviction.cancel(false));
     }

@@ -8,6 +8,7 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.replication.log.FileSharedLog;
+import io.landfall.replication.log.UnknownFormat;
 import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.NettyLoops;
 import io.landfall.replication.net.LinkFaults;
@@ -223,6 +224,9 @@ final class NodeProcess implements Host {
 
     private static String explain(Path data, Exception e) {
         Throwable cause = Throwables.getRootCause(e);
+        if (cause instanceof UnknownFormat) {
+            return "the log in " + data + " " + cause.getMessage();
+        }
         return cause.toString().contains("No space left")
                 ? "the disk is full: free some space for " + data + ", and start the node again"
                 : "cannot use the data folder " + data + " (" + cause + "): check its disk and permissions";

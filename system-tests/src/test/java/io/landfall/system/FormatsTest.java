@@ -1,0 +1,75 @@
+package io.landfall.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.local.LocalCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/// What another release wrote is refused in words and left as it is. Taken for damage, it would be thrown away.
+/// `RocksStoreTest` has the state's format, and `NettyNetworkTest` the wire's.
+class FormatsTest {
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster(5);
+
+    private static final int NODE = 1;
+    private static final int LATER_FORMAT = 99;
+
+    private final LocalCluster nodes = cluster.nodes();
+
+    @Test
+    void aDataFolderOfAnotherReleaseIsRefused() throws IOException {
+        nodes.kill(NODE);
+        Path identity = nodes.data(NODE).resolve("identity");
+        assertRefused(identity, 0, (int) Files.size(identity) - 4);
+    }
+
+    @Test
+    void aLogOfAnotherReleaseIsRefused() throws IOException {
+        nodes.kill(NODE);
+        try (Stream<Path> files = Files.list(nodes.data(NODE).resolve("log"))) {
+            assertRefused(
+                    files.filter(file -> file.toString().endsWith(".log"))
+                            .sorted()
+                            .findFirst()
+                            .orElseThrow(),
+                    4,
+                    32);
+        }
+    }
+
+    @Test
+    void anotherVersionOfTheApiIsRefused() {
+        assertThat(cluster.http(NODE).post("/v2/transactions", "{}").refused(404))
+                .contains("no such route");
+    }
+
+    private void assertRefused(Path file, int formatAt, int checksumAt) throws IOException {
+        byte[] ours = Files.readAllBytes(file);
+        ByteBuffer later = ByteBuffer.wrap(ours.clone()).putInt(formatAt, LATER_FORMAT);
+        CRC32C checksum = new CRC32C();
+        if (formatAt > 0) {
+            // The log's checksums begin with a salt, which is 0 for a header.
+            checksum.update(new byte[Long.BYTES]);
+        }
+        checksum.update(later.array(), 0, checksumAt);
+        Files.write(file, later.putInt(checksumAt, (int) checksum.getValue()).array());
+
+        nodes.launch(NODE);
+        Await.until("it stops", () -> !nodes.isRunning(NODE));
+
+        String log = Files.readString(Path.of(nodes.node(NODE).log()));
+        assertThat(log.substring(log.lastIndexOf("--- started")))
+                .containsPattern("has format 99.* run the version that wrote it")
+                .doesNotContain("\tat ", "permissions");
+        assertThat(file).hasBinaryContent(later.array());
+        Files.write(file, ours);
+        nodes.up();
+    }
+}
