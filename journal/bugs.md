@@ -187,3 +187,11 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Fix:** a read's result is dropped if the member closed meanwhile, and the gateway asks the next leader. The torture and
   the simulator now make half of their values long.
 - **Test:** `CollectionTest.aMemberThatIsRemovedWhileItReadsItsRowsAnswersNothingAndDoesNotFail`.
+
+## A reused ID showed a closed partial as open
+
+- **Symptom:** the audit's `closed-once` check. The 409 for an ID sent with other content carried the first outcome without
+  its closure, and advised a repair that would have been refused. Nothing was misapplied.
+- **Cause:** only a true resend looked for the closure.
+- **Fix:** both do.
+- **Test:** `audit/run --short`.

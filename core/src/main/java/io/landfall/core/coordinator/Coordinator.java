@@ -70,7 +70,7 @@ public final class Coordinator implements Leader {
         Run open = runs.ofName(header.id().name());
         if (known != null) {
             boolean reused = entry.differsFrom(header);
-            if (!reused && answerIfClosed(from, entry)) {
+            if (answerIfClosed(from, entry, reused)) {
                 return;
             }
             answerResend(
@@ -133,7 +133,7 @@ public final class Coordinator implements Leader {
             open.callers().add(from, lookup.waitMillis());
             return;
         }
-        if (answerIfClosed(from, entry)) {
+        if (answerIfClosed(from, entry, false)) {
             return;
         }
         if (entry.outcome() == null && lookup.resolve()) {
@@ -167,19 +167,19 @@ public final class Coordinator implements Leader {
                     from,
                     ToGateway.Declined.Why.BEING_REPAIRED,
                     "'" + repair.header().id() + "' is under way");
-        } else if (!answerIfClosed(from, entry)) {
+        } else if (!answerIfClosed(from, entry, false)) {
             host.mark(Mark.ACKNOWLEDGED);
             ledger.acknowledge(entry, request.note());
-            answerIfClosed(from, entry);
+            answerIfClosed(from, entry, false);
         }
     }
 
-    private boolean answerIfClosed(Address from, Entry entry) {
+    private boolean answerIfClosed(Address from, Entry entry, boolean reused) {
         Closure closure = entry.closure();
         if (closure == null || closure instanceof Closure.Open) {
             return false;
         }
-        rounds.answer(from, new ToGateway.Closed(requireNonNull(entry.outcome()), closure));
+        rounds.answer(from, new ToGateway.Closed(requireNonNull(entry.outcome()), closure, reused));
         return true;
     }
 

@@ -67,15 +67,16 @@ public sealed interface ToGateway extends Message {
     }
 
     /// A [Verdict] on a partial that has been dealt with.
-    record Closed(Outcome outcome, Closure closure) implements ToGateway {
+    record Closed(Outcome outcome, Closure closure, boolean reused) implements ToGateway {
         @Override
         public void write(Encoder out) {
             outcome.write(out);
             closure.write(out);
+            out.flag(reused);
         }
 
         static Closed read(Decoder in) {
-            return new Closed(Outcome.read(in), Closure.read(in));
+            return new Closed(Outcome.read(in), Closure.read(in), in.flag());
         }
     }
 

@@ -135,9 +135,7 @@ final class LedgerCalls {
         named(exchange, List.of(verdict.outcome()), known -> {
             io.landfall.api.Outcome outcome = Outcomes.of(id, verdict.outcome(), known);
             if (verdict.reused()) {
-                String advice = "ID '" + id + "' already belongs to a transaction with other content; choose a new ID";
-                exchange.fail(new Refusal(Status.Code.ALREADY_EXISTS, advice)
-                        .toFailure().toBuilder().setFirst(outcome).build());
+                refuseReuse(exchange, id, outcome);
             } else {
                 if (exchange.call.hasSubmit() && verdict.outcome().kind() == Outcome.Kind.COMMITTED) {
                     exchange.gateway.gate().committed(exchange.gateway.loop().nanoTime() - exchange.startNanos);
@@ -148,11 +146,20 @@ final class LedgerCalls {
     }
 
     private void respond(Exchange exchange, TransactionId id, ToGateway.Closed closed) {
-        named(
-                exchange,
-                List.of(closed.outcome()),
-                known -> exchange.answer(
-                        Answer.newBuilder().setOutcome(Outcomes.of(id, closed.outcome(), closed.closure(), known))));
+        named(exchange, List.of(closed.outcome()), known -> {
+            io.landfall.api.Outcome outcome = Outcomes.of(id, closed.outcome(), closed.closure(), known);
+            if (closed.reused()) {
+                refuseReuse(exchange, id, outcome);
+            } else {
+                exchange.answer(Answer.newBuilder().setOutcome(outcome));
+            }
+        });
+    }
+
+    private static void refuseReuse(Exchange exchange, TransactionId id, io.landfall.api.Outcome first) {
+        String advice = "ID '" + id + "' already belongs to a transaction with other content; choose a new ID";
+        exchange.fail(new Refusal(Status.Code.ALREADY_EXISTS, advice)
+                .toFailure().toBuilder().setFirst(first).build());
     }
 
     /// An outcome never changes, so what the ledger adds about a loss's later attempts goes beside it.
