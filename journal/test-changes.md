@@ -28,11 +28,19 @@ any hold and than its watchers' patience. `partials-need-rival` and `finishes` w
 
 A second reviewer read the repairs above (090b492, aef74aa) and the simulator's two new shapes (5fe8381). Each only adds
 cases or narrows what passes. The shapes change what every seed does, and make each older shape a little rarer. One gap
-remains in the checker: a *pending* answer that shows part states to a content which does not own the ID is not
-itself reported. A final one is.
+remained in the checker: a *pending* answer that shows part states to a content which does not own the ID was not
+itself reported. `id-reuse` now reports it.
 
 The other committed changes to the simulator, its checks and the tests add faults or assertions. Two checks were
 lenient from their first commit, and still are:
 
 - The simulator's last write to each collection may take three attempts.
 - `coordinator-crash` reports the time to the last outcome, but does not fail above 5 s.
+
+## With repairs and streams
+
+- `one-outcome` now lets a partial's `closure` differ between answers, and `partials-listed` no longer wants a closed
+  partial listed. Closures did not exist before. `closed-once` judges them, and the two errors that closing can give.
+- The simulator has two repair workers and the fault `STRAND`, which changes what every seed does. No seed had failed.
+- `StreamsTest`'s test of partials failed on its first run, before it was committed. After killing two nodes it called
+  a helper that throws if any node is stopped. It now waits until the other three serve. Its faults and assertions are the same.

@@ -48,7 +48,10 @@ export class Landfall {
   }
 
   /** Keys in order. Pages are fetched as they are needed, each at its own revision. */
-  async *scan(collection: string, range: { prefix?: string; start?: string; end?: string } = {}): AsyncGenerator<Entry> {
+  async *scan(
+    collection: string,
+    range: { prefix?: string; start?: string; end?: string } = {},
+  ): AsyncGenerator<Entry> {
     let pageToken = "";
     do {
       const page = expect("scan", await this.#call({ case: "scan", value: { collection, ...range, pageToken } }));
@@ -83,7 +86,10 @@ export class Landfall {
   /** Every partial after the cursor, open or closed, without end. Save a cursor once its partial is dealt with. */
   async *followPartials(cursor = ""): AsyncGenerator<{ partial: Outcome; cursor: string }> {
     for (;;) {
-      const page = expect("partialFeed", await this.#call({ case: "partialFeed", value: { cursor, wait: FOLLOW_WAIT } }));
+      const page = expect(
+        "partialFeed",
+        await this.#call({ case: "partialFeed", value: { cursor, wait: FOLLOW_WAIT } }),
+      );
       yield* page.events.map((event) => ({ partial: event.partial!, cursor: event.cursor }));
       cursor = page.cursor;
     }

@@ -1,6 +1,11 @@
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { status } from "@grpc/grpc-js";
-import { type Outcome, Outcome_Kind as Kind, OutcomeSchema, type TransactionSchema } from "./gen/landfall/v1/landfall_pb.js";
+import {
+  type Outcome,
+  Outcome_Kind as Kind,
+  OutcomeSchema,
+  type TransactionSchema,
+} from "./gen/landfall/v1/landfall_pb.js";
 import { expect, failedWith, isUnanswered, type Nodes, type Request } from "./nodes.js";
 
 export type TransactionInit = MessageInitShape<typeof TransactionSchema> & { id: string };

@@ -40,7 +40,9 @@ export class Draft {
 
   /** The keys that it has read, by collection. */
   reads(): [string, string[]][] {
-    return [...this.parts].filter(([, part]) => part.reads.size > 0).map(([name, part]) => [name, [...part.reads.keys()]]);
+    return [...this.parts]
+      .filter(([, part]) => part.reads.size > 0)
+      .map(([name, part]) => [name, [...part.reads.keys()]]);
   }
 }
 

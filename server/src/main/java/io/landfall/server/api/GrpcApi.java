@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.RequestContext;
+import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
@@ -16,6 +17,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
+import io.grpc.health.v1.HealthGrpc;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
@@ -61,6 +63,22 @@ final class GrpcApi {
             context.clearRequestTimeout();
             return service.serve(context, request);
         });
+        server.decorator("/" + HealthGrpc.getWatchMethod().getFullMethodName(), (service, context, request) -> {
+            if (isKnown(request.headers())) {
+                context.clearRequestTimeout();
+            }
+            return service.serve(context, request);
+        });
+    }
+
+    /// Anyone may watch the health, but a stranger's stream still ends at the request timeout.
+    private boolean isKnown(RequestHeaders headers) {
+        try {
+            var _ = access.identify(headers);
+            return true;
+        } catch (Refusal _) {
+            return false;
+        }
     }
 
     @SuppressWarnings("unchecked")

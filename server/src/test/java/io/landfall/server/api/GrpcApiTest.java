@@ -3,6 +3,7 @@ package io.landfall.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.linecorp.armeria.client.grpc.GrpcClients;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -147,6 +148,17 @@ class GrpcApiTest {
         reflection.write(
                 ServerReflectionRequest.newBuilder().setListServices("").build());
         assertThat(reflection.read().toString()).contains("landfall.v1.Landfall", "landfall.v1.Admin");
+        reflection.write(ServerReflectionRequest.newBuilder()
+                .setFileContainingSymbol("landfall.v1.Landfall.FollowPartials")
+                .build());
+        List<String> files = new ArrayList<>();
+        for (var file : reflection.read().getFileDescriptorResponse().getFileDescriptorProtoList()) {
+            files.add(FileDescriptorProto.parseFrom(file).getName());
+        }
+        assertThat(files)
+                .as("all that a tool needs to make a call")
+                .contains(
+                        "landfall/v1/landfall.proto", "google/api/annotations.proto", "google/protobuf/duration.proto");
     }
 
     private BlockingClientCall<Calls, Answers> session() {

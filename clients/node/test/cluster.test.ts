@@ -1,0 +1,230 @@
+// Against a running cluster that allows faults: `./landfall cluster up --dir D --test-faults`, and LANDFALL_TEST_DIR=D.
+// It kills two of the nodes.
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { after, afterEach, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { status } from "@grpc/grpc-js";
+import { Kind, Landfall, type Outcome, Reason, State, type Tx } from "../src/index.js";
+
+const nodes: { pid: number; api: string }[] = JSON.parse(
+  readFileSync(`${process.env.LANDFALL_TEST_DIR}/cluster.json`, "utf8"),
+).nodes;
+const addresses = nodes.map((node) => node.api);
+const landfall = new Landfall(addresses, { deadlineMs: 90_000 });
+const unique = (prefix: string) => `${prefix}-${randomUUID().slice(0, 8)}`;
+const [invoices, capacity] = [unique("invoices"), unique("capacity")];
+
+before(() => Promise.all([invoices, capacity].map((name) => landfall.createCollection(name))));
+afterEach(() => setFaults({}));
+after(() => landfall.close());
+
+test("values of each kind are read back, scanned and listed as changes", async () => {
+  const collection = (await landfall.createCollection(unique("values"))).name;
+  const outcome = await landfall.transact(unique("values"), async (tx) => {
+    tx.put(collection, "a/bytes", new Uint8Array([0, 255]));
+    tx.put(collection, "a/int", -(2n ** 63n));
+    tx.put(collection, "b/text", "Zürich");
+    assert.equal(await tx.read(collection, "b/text"), "Zürich");
+  });
+
+  assert.deepEqual([outcome.outcome, outcome.parts[0]?.state], [Kind.COMMITTED, State.LANDED]);
+  const [bytes, int, ...others] = await all(landfall.scan(collection, { prefix: "a/" }));
+  assert.deepEqual([[...(bytes?.value.value as Uint8Array)], int?.value.value, others], [[0, 255], -(2n ** 63n), []]);
+  assert.deepEqual(
+    (await all(landfall.changes(collection))).map((change) => change.transaction),
+    [outcome.id],
+  );
+  assert.ok((await landfall.listCollections()).some(({ name }) => name === collection));
+});
+
+test("rivals that read and then write lose no update", async () => {
+  const key = unique("counter");
+  const outcomes = await Promise.all(
+    Array.from({ length: 20 }, () => landfall.transact(unique("rival"), increment(key))),
+  );
+
+  assert.deepEqual(new Set(outcomes.map((each) => each.outcome)), new Set([Kind.COMMITTED]));
+  assert.equal(await int(key), 20n);
+});
+
+test("a stale read is retried, and calling again finds the attempt that landed", async () => {
+  const [key, name] = [unique("counter"), unique("booking")];
+  let runs = 0;
+  const first = await landfall.transact(name, async (tx) => {
+    await increment(key)(tx);
+    if (++runs === 1) {
+      await landfall.transact(unique("intruder"), (other) => other.add(invoices, key, 10n));
+    }
+  });
+
+  assert.equal(first.id, `${name}~2`);
+  assert.deepEqual(await landfall.transact(name, increment(key)), first);
+  assert.deepEqual(await landfall.transact(name, (tx) => tx.giveUp("sold out")), first);
+  assert.equal(await int(key), 11n);
+});
+
+test("a refusal is final, and so is giving up", async () => {
+  const key = unique("lane");
+  const soldOut = await landfall.transact(unique("late"), (tx) => tx.add(invoices, key, -1n, { min: 0n }));
+  await landfall.transact(unique("first"), (tx) => tx.insert(invoices, key, 1n));
+  const exists = await landfall.transact(unique("second"), (tx) => tx.insert(invoices, key, 2n));
+  const gaveUp = await landfall.transact(unique("shy"), (tx) => tx.giveUp("no room"));
+
+  assert.deepEqual([soldOut.outcome, soldOut.reason, soldOut.retryable], [Kind.LOST, Reason.OUT_OF_BOUNDS, false]);
+  assert.deepEqual([exists.outcome, exists.reason, exists.retryable], [Kind.LOST, Reason.EXISTS, false]);
+  assert.deepEqual([gaveUp.outcome, gaveUp.message], [Kind.LOST, "no room"]);
+  assert.equal((await landfall.lookup(gaveUp.id))?.reason, Reason.RESOLVED);
+});
+
+test("a loss is not reported for a name that a later attempt has landed", async () => {
+  const [key, name] = [unique("lane"), unique("booking")];
+  const book = (tx: Tx) => tx.add(invoices, key, -1n, { min: 0n });
+  await landfall.transact(name, book);
+  const actions = [{ kind: { case: "delete", value: { key } } } as const];
+  const byHand = await landfall.submit({ id: `${name}~7`, parts: [{ collection: invoices, actions }] });
+
+  assert.deepEqual(await landfall.transact(name, book), byHand);
+  await assert.rejects(landfall.submit({ id: byHand.id, parts: [{ collection: capacity, actions }] }), {
+    code: status.ALREADY_EXISTS,
+    first: byHand,
+  });
+});
+
+test("silence is pending and never lost, and the resend lands once", async () => {
+  const [key, name] = [unique("counter"), unique("booking")];
+  const hasty = new Landfall(addresses, { deadlineMs: 1500 });
+  await setFaults({ stalls: [{ step: "OUTCOME_REPLY" }] });
+  const unheard = await hasty.transact(name, (tx) => tx.add(invoices, key, 1n));
+  hasty.close();
+  await until(async () => (await int(key)) === 1n);
+  await setFaults({});
+
+  assert.equal(unheard.outcome, Kind.PENDING);
+  assert.equal((await landfall.transact(name, increment(key))).outcome, Kind.COMMITTED);
+  assert.equal(await int(key), 1n);
+});
+
+test("a partial is followed, and of many repairs one lands", async () => {
+  const { id } = await strand();
+  const followed = await find(landfall.followPartials(), (next) => next.partial.id === id);
+  const { partial } = followed;
+  const redo = (tx: Tx) => partial.parts.forEach((part) => tx.redo(part));
+  assert.equal((await landfall.repair(partial, redo)).reason, Reason.OUT_OF_BOUNDS);
+
+  const repairs = await Promise.all(
+    Array.from({ length: 5 }, (_, worker) =>
+      landfall.repair(partial, (tx) => {
+        tx.add(invoices, id, -950n);
+        tx.put(invoices, "credited-by", `worker ${worker}`);
+      }),
+    ),
+  );
+
+  assert.deepEqual(new Set(repairs.map((each) => each.id)), new Set([(await landfall.lookup(id))?.closure?.by.value]));
+  assert.equal(await int(id), 0n);
+  const second = await strand();
+  assert.equal((await find(landfall.followPartials(followed.cursor), () => true)).partial.id, second.id);
+  assert.deepEqual(
+    (await all(landfall.partials())).map((each) => each.id),
+    [second.id],
+  );
+  assert.equal((await landfall.acknowledge(second.id, "phoned")).closure?.by.value, "phoned");
+  assert.equal((await landfall.repair(second, redo)).reason, Reason.PARTIAL_CLOSED);
+});
+
+test("bookings land once, and their stream has no gap, while two nodes die", async () => {
+  const key = unique("counter");
+  const start = (await landfall.read(invoices, [key])).revision;
+  const [workers, each] = [4, 15];
+  const sums: unknown[] = [];
+  const following = find(landfall.followChanges(invoices, start), (change) => {
+    return sums.push(change.writes[0]?.value.value) === workers * each;
+  });
+  // Each of these knows one node that will die, and one that will not.
+  const clients = Array.from(
+    { length: workers },
+    (_, i) => new Landfall([addresses[i % 2]!, addresses[4]!], { deadlineMs: 90_000 }),
+  );
+
+  await Promise.all(
+    clients.map(async (client, worker) => {
+      for (let i = 0; i < each; i++) {
+        const booking = client.transact(unique("booking"), increment(key));
+        if (worker < 2 && i === 5 * (worker + 1)) {
+          process.kill(nodes[worker]!.pid, "SIGKILL");
+        }
+        assert.equal((await booking).outcome, Kind.COMMITTED);
+      }
+      client.close();
+    }),
+  );
+  await following;
+
+  assert.deepEqual(
+    sums,
+    Array.from({ length: workers * each }, (_, i) => BigInt(i + 1)),
+  );
+  assert.equal(await int(key), BigInt(workers * each));
+});
+
+function increment(key: string) {
+  return async (tx: Tx) => tx.put(invoices, key, (await tx.readInt(invoices, key)) + 1n);
+}
+
+async function int(key: string) {
+  return (await landfall.read(invoices, [key])).entries[0]?.value.value;
+}
+
+/** A true partial: its invoice lands, and a rival takes its lane after the hold. */
+async function strand(): Promise<Outcome> {
+  const id = unique("stranded");
+  const hasty = new Landfall(addresses, { deadlineMs: 90_000, holdMs: 1000 });
+  const book = (client: Landfall, name: string) =>
+    client.transact(name, (tx) => {
+      tx.add(invoices, name, 950n);
+      tx.add(capacity, id, 1n, { max: 1n });
+    });
+  await setFaults({ stalls: [{ step: "COMMIT", collection: capacity }] });
+  const victim = book(hasty, id);
+  await until(async () => (await int(id)) === 950n);
+  const rival = book(landfall, `rival-${id}`);
+  await until(async () => (await int(`rival-${id}`)) === 950n);
+  await setFaults({});
+  await rival;
+  assert.equal((await victim).outcome, Kind.PARTIAL);
+  hasty.close();
+  return victim;
+}
+
+/** Skips the nodes that are dead. */
+async function setFaults(faults: object) {
+  const body = JSON.stringify(faults);
+  await Promise.allSettled(
+    addresses.map((address) => fetch(`http://${address}/v1/admin/faults`, { method: "POST", body })),
+  );
+}
+
+async function until(condition: () => Promise<boolean>) {
+  while (!(await condition())) {
+    await sleep(20);
+  }
+}
+
+async function all<T>(source: AsyncIterable<T>): Promise<T[]> {
+  const items: T[] = [];
+  for await (const item of source) {
+    items.push(item);
+  }
+  return items;
+}
+
+async function find<T>(source: AsyncIterable<T>, wanted: (item: T) => boolean): Promise<T> {
+  for await (const item of source) {
+    if (wanted(item)) {
+      return item;
+    }
+  }
+  throw new Error("The stream ended.");
+}

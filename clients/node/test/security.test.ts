@@ -1,0 +1,57 @@
+// Against a secured cluster: `./landfall cluster up --dir D --secure`, and LANDFALL_TEST_DIR=D. D/reader.token must
+// grant `read`, and D/stranger must be another authority.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test, type TestContext } from "node:test";
+import { status } from "@grpc/grpc-js";
+import { Kind, Landfall, type Options } from "../src/index.js";
+
+const dir = process.env.LANDFALL_TEST_DIR;
+const file = (name: string) => readFileSync(`${dir}/${name}`, "utf8");
+const port = JSON.parse(file("cluster.json")).nodes[0].api.split(":")[1];
+const ca = file("authority/ca.crt");
+const token = file("authority/admin.token");
+
+function connect(t: TestContext, options: Options): Landfall {
+  const landfall = new Landfall(`127.0.0.1:${port}`, options);
+  t.after(() => landfall.close());
+  return landfall;
+}
+
+test("a token works over TLS, within its grants, and is asked for at each call", async (t) => {
+  let current = token;
+  const landfall = connect(t, { ca, token: async () => current });
+  await landfall.createCollection("orders");
+  assert.equal((await landfall.transact("first", (tx) => tx.put("orders", "k", 1n))).outcome, Kind.COMMITTED);
+
+  current = file("reader.token");
+  assert.equal((await landfall.read("orders", ["k"])).entries[0]?.value.value, 1n);
+  await assert.rejects(
+    landfall.transact("second", (tx) => tx.put("orders", "k", 2n)),
+    { code: status.PERMISSION_DENIED },
+  );
+});
+
+test("credentials come from the environment by default", async (t) => {
+  Object.assign(process.env, { LANDFALL_CA: `${dir}/authority/ca.crt`, LANDFALL_TOKEN_FILE: `${dir}/reader.token` });
+  const landfall = connect(t, {});
+  delete process.env.LANDFALL_CA;
+  delete process.env.LANDFALL_TOKEN_FILE;
+
+  await assert.doesNotReject(landfall.listCollections());
+});
+
+const wrong: Record<string, Options> = {
+  "no TLS": {},
+  "no token": { ca },
+  "another cluster's token": { ca, token: file("stranger/admin.token") },
+  "a token with a line break": { ca, token: `${token.trim()}\n${token}` },
+  "another cluster's authority": { ca: file("stranger/ca.crt"), token },
+  "the system's authorities": { token },
+};
+for (const [mistake, options] of Object.entries(wrong)) {
+  test(`${mistake} is refused, not left pending, and no secret is repeated`, async (t) => {
+    const booking = connect(t, options).transact("refused", (tx) => tx.put("orders", "k", 3n));
+    await assert.rejects(booking, { code: status.UNAUTHENTICATED, message: /^(?!.*eyJ)/s });
+  });
+}
