@@ -1,5 +1,6 @@
 package io.landfall.client;
 
+import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
@@ -122,12 +123,22 @@ final class Cluster implements AutoCloseable {
         return settings.waitOutOverload;
     }
 
+    /** Grows with the links, so that an idle client sends about as many pings to a large cluster as to a small one. */
+    int idleTicksBetweenPings() {
+        return links.size() / 4;
+    }
+
     boolean anyLinkIsLively() {
         return links.stream().anyMatch(Link::isLively);
     }
 
     boolean ownsCurrentThread() {
-        return links.stream().anyMatch(Link::ownsCurrentThread);
+        for (EventExecutor loop : loops) {
+            if (loop.inEventLoop()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override

@@ -54,6 +54,7 @@ final class Link implements Session.Listener {
 
     private @Nullable Session session;
     private long lastTag;
+    private int idleTicks;
     private long lastMessageAt = System.nanoTime();
     private boolean closed;
 
@@ -150,6 +151,7 @@ final class Link implements Session.Listener {
                 // A node that is starting or stopping says so, even to a ping.
                 up = answer.getFailure().getCode() != Status.Code.UNAVAILABLE.value();
                 node = answer.hasRoute() ? answer.getRoute().getNode() : -1;
+                cluster.chooser().reached(node, this);
                 problem = address + ": " + answer.getFailure().getMessage();
             }
         }
@@ -188,6 +190,10 @@ final class Link implements Session.Listener {
     }
 
     private void tick() {
+        if (up && silentTicks == 0 && unanswered.isEmpty() && unsent.isEmpty() && ++idleTicks < cluster.idleTicksBetweenPings()) {
+            return;
+        }
+        idleTicks = 0;
         int silent = silentTicks + 1;
         silentTicks = silent;
         if (session == null) {
@@ -260,9 +266,5 @@ final class Link implements Session.Listener {
     /** Why it is not up. */
     String problem() {
         return problem;
-    }
-
-    boolean ownsCurrentThread() {
-        return loop.inEventLoop();
     }
 }

@@ -1,5 +1,6 @@
 package io.landfall.client;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.landfall.api.CallOrBuilder;
 import io.landfall.api.Route;
 import java.nio.charset.StandardCharsets;
@@ -14,9 +15,14 @@ import org.jspecify.annotations.Nullable;
  * any that answers. Any node accepts any call, so a wrong guess costs only that round trip.
  */
 final class NodeChooser {
+    private static final int RANDOM_TRIES = 4;
+
     private final List<Link> links;
     /** By collection name or shard number. */
     private final Map<Object, Integer> leaders = new ConcurrentHashMap<>();
+
+    /** The links that have reached each node. One that has since reached another is skipped. */
+    private final Map<Integer, CopyOnWriteArrayList<Link>> byNode = new ConcurrentHashMap<>();
 
     private volatile int ledgerShards = 1;
 
@@ -33,9 +39,13 @@ final class NodeChooser {
     Link choose(CallOrBuilder call, @Nullable Link avoid) {
         Object group = groupOf(call);
         Integer leader = group == null ? null : leaders.get(group);
-        Link chosen = leader == null ? null : anyThatAnswers(avoid, leader);
-        chosen = chosen != null ? chosen : anyThatAnswers(avoid, null);
+        Link chosen = leader == null ? null : anyThatAnswers(byNode.get(leader), avoid, leader);
+        chosen = chosen != null ? chosen : anyThatAnswers(links, avoid, null);
         return chosen == null && avoid != null && avoid.isUp() ? avoid : chosen;
+    }
+
+    void reached(int node, Link link) {
+        byNode.computeIfAbsent(node, first -> new CopyOnWriteArrayList<>()).addIfAbsent(link);
     }
 
     void learn(CallOrBuilder call, Route route) {
@@ -65,17 +75,21 @@ final class NodeChooser {
         return Math.floorMod(hash ^ (hash >>> 32), shards);
     }
 
-    private @Nullable Link anyThatAnswers(@Nullable Link avoid, @Nullable Integer node) {
-        Link chosen = null;
-        int seen = 0;
-        for (Link link : links) {
+    /** A few random tries spread the load evenly, and cost the same however many links there are. */
+    private static @Nullable Link anyThatAnswers(@Nullable List<Link> among, @Nullable Link avoid, @Nullable Integer node) {
+        if (among == null || among.isEmpty()) {
+            return null;
+        }
+        int index = 0;
+        for (int tried = 0; tried < RANDOM_TRIES + among.size(); tried++) {
+            index = tried < RANDOM_TRIES ? ThreadLocalRandom.current().nextInt(among.size()) : (index + 1) % among.size();
+            Link link = among.get(index);
             if (link.isUp()
                     && (node == null || link.node() == node)
-                    && (avoid == null || !link.address().equals(avoid.address()))
-                    && ThreadLocalRandom.current().nextInt(++seen) == 0) {
-                chosen = link;
+                    && (avoid == null || !link.address().equals(avoid.address()))) {
+                return link;
             }
         }
-        return chosen;
+        return null;
     }
 }

@@ -1,5 +1,7 @@
 package io.landfall.core.coordinator;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,17 +18,23 @@ import java.util.Map;
 import java.util.Set;
 
 /// The collections that a coordinator has dealt with: whether they answer, and which of them are owed a watermark.
+///
+/// A watermark goes with other messages to its collection, and so shares their frame and their round. Only a few go
+/// alone, since in a large cluster each of those would cost as much as the part that it is about.
 final class Contacts {
     private static final long QUIET_NANOS = SECONDS.toNanos(2);
     private static final long WATERMARK_PERIOD_NANOS = MILLISECONDS.toNanos(500);
     /// The floor lags by a period and a closing takes a moment to apply, so it takes more than one to cover a ticket.
     private static final int WATERMARKS_OWED = 3;
+    private static final int LONE_WATERMARKS_PER_PERIOD = 16;
 
     final class Contact {
         final int collection;
         private long lastHeardNanos = host.nanoTime();
         private boolean quiet;
         private int watermarksOwed;
+        private long toldInPeriod;
+        private boolean inLine;
 
         private Contact(int collection) {
             this.collection = collection;
@@ -34,6 +42,16 @@ final class Contacts {
 
         void send(ToCollection message) {
             host.send(collection, message);
+            sendWatermarkIfOwed();
+        }
+
+        private void sendWatermarkIfOwed() {
+            if (watermarksOwed > 0 && toldInPeriod < period) {
+                toldInPeriod = period;
+                watermarksOwed--;
+                Set<Ticket> open = toldOpen.getOrDefault(collection, Set.of());
+                host.send(collection, new ToCollection.Forget(new Watermark(toldFloor, open)));
+            }
         }
 
         void heard() {
@@ -53,9 +71,10 @@ final class Contacts {
 
         /// Says that the collection may now hold a receipt that it can soon forget.
         void touch() {
-            if (watermarksOwed == 0) {
-                owed.add(this);
+            if (!inLine) {
+                inLine = owed.add(this);
             }
+            toldInPeriod = watermarksOwed == 0 ? period : toldInPeriod;
             watermarksOwed = WATERMARKS_OWED;
         }
     }
@@ -63,16 +82,22 @@ final class Contacts {
     private final Host host;
     private final Ledger ledger;
     private final Map<Integer, Contact> byCollection = new HashMap<>();
-    private final List<Contact> owed = new ArrayList<>();
+    private final Queue<Contact> owed = new ArrayDeque<>();
     /// The floor of a period ago. Few tickets below it are still open, so watermarks stay small.
     private Ticket floor;
 
+    /// This period's watermarks.
+    private Ticket toldFloor;
+
+    private Map<Integer, Set<Ticket>> toldOpen = Map.of();
+    private long period;
     private long nextWatermarkNanos;
 
     Contacts(Host host, Ledger ledger) {
         this.host = host;
         this.ledger = ledger;
         floor = ledger.floor();
+        toldFloor = floor;
         nextWatermarkNanos = host.nanoTime();
     }
 
@@ -86,18 +111,19 @@ final class Contacts {
         contact.touch();
     }
 
-    /// Sends those that are due, from the applied state alone, and says whether more are owed.
+    /// Renews the watermarks if that is due, from the applied state alone, and says whether more are owed.
     boolean sendWatermarks() {
         if (host.nanoTime() - nextWatermarkNanos >= 0) {
             nextWatermarkNanos = host.nanoTime() + WATERMARK_PERIOD_NANOS;
-            Map<Integer, Set<Ticket>> open = openBelowFloor();
-            for (Contact contact : owed) {
-                contact.send(
-                        new ToCollection.Forget(new Watermark(floor, open.getOrDefault(contact.collection, Set.of()))));
-                contact.watermarksOwed--;
-            }
-            owed.removeIf(contact -> contact.watermarksOwed == 0);
+            period++;
+            toldFloor = floor;
+            toldOpen = openBelowFloor();
             floor = ledger.floor();
+            for (int left = Math.min(owed.size(), LONE_WATERMARKS_PER_PERIOD); left > 0; left--) {
+                Contact contact = owed.remove();
+                contact.sendWatermarkIfOwed();
+                contact.inLine = contact.watermarksOwed > 0 && owed.add(contact);
+            }
         }
         return !owed.isEmpty();
     }
