@@ -54,6 +54,9 @@ final class TrafficOptions {
     @Nullable
     Integer clients;
 
+    @Option(names = "--ramp", paramLabel = "S", description = "Rises to the rate during the first S seconds.")
+    double ramp;
+
     @Option(names = "--seed", paramLabel = "N", description = "Fixes the traffic and its IDs (default: a new one).")
     long seed = new SecureRandom().nextLong();
 
@@ -79,6 +82,7 @@ final class TrafficOptions {
     /// Throws [IllegalArgumentException] if the options make no sense together.
     void validate() {
         require(rate() > 0 && seconds() > 0 && moveEvery > 0, "--rate, --seconds and --move-every must be positive");
+        require(ramp >= 0, "--ramp cannot be negative");
         require(keys > 0 && (clients == null || clients > 0), "--keys and --clients must be positive");
         require(rate == null || clients == null, "give either --rate or --clients");
         require(
@@ -94,7 +98,7 @@ final class TrafficOptions {
         if (trace != null) {
             return new Trace(trace);
         }
-        Arrivals arrivals = new Arrivals(rate() / generators, seed + generator * SEED_STRIDE);
+        Arrivals arrivals = new Arrivals(rate() / generators, ramp, seed + generator * SEED_STRIDE);
         Op.Kind reservation = add ? Op.Kind.ADD : Op.Kind.RMW;
         return switch (workload) {
             case "tidewell" ->
@@ -114,7 +118,7 @@ final class TrafficOptions {
 
     /// What the generators of one run must agree on.
     String describe() {
-        return "%s %s %s %d %b %b".formatted(workload, rate(), seconds(), collections, uniform, add);
+        return "%s %s %s %s %d %b %b".formatted(workload, rate(), ramp, seconds(), collections, uniform, add);
     }
 
     double seconds() {

@@ -1,5 +1,6 @@
 package io.landfall.server;
 
+import org.jspecify.annotations.Nullable;
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
@@ -15,11 +16,15 @@ import java.util.function.Predicate;
 
 /// Gathers a node's view of itself and of the cluster.
 final class StatusReport {
+    /// What takes a pass over the whole catalog, and so is kept until that changes.
+    private record Digest(Catalog of, NodeStatus cluster, List<Integer> placedHere) {}
+
     private final Identity identity;
     private final CatalogCache catalog;
     private final Groups groups;
     private final Members members;
     private final Meters meters;
+    private volatile @Nullable Digest digest;
 
     StatusReport(Identity identity, CatalogCache catalog, Groups groups, Members members, Meters meters) {
         this.meters = meters;
@@ -33,7 +38,7 @@ final class StatusReport {
         return groups.status()
                 .thenCombine(members.open(), (held, open) -> {
                     Catalog known = catalog.get();
-                    NodeStatus.Builder status = describeCluster(known)
+                    NodeStatus.Builder status = digestOf(known).cluster.toBuilder()
                             .setOpenTransactions(open.transactions())
                             .setOpenParts(open.parts())
                             .putAllCounters(groups.counters());
@@ -46,6 +51,17 @@ final class StatusReport {
                 .thenCombine(
                         meters.counts(),
                         (status, counts) -> status.putAllCounters(counts).build());
+    }
+
+    private Digest digestOf(Catalog known) {
+        Digest kept = digest;
+        if (kept == null || !kept.of.equals(known)) {
+            List<Integer> here = known.groups().stream()
+                    .filter(group -> group.members().contains(identity.node())).map(Catalog.Group::id).toList();
+            kept = new Digest(known, describeCluster(known).build(), here);
+            digest = kept;
+        }
+        return kept;
     }
 
     private NodeStatus.Builder describeCluster(Catalog known) {
@@ -71,8 +87,8 @@ final class StatusReport {
         // Groups that are coming or going do not make the node unready.
         List<Groups.Status> staying =
                 held.stream().filter(group -> isStaying(group, known)).toList();
-        long wanted = known.groups().stream()
-                .filter(group -> group.members().contains(identity.node()) && !catalog.isArriving(group.id()))
+        long wanted = digestOf(known).placedHere.stream()
+                .filter(group -> !catalog.isArriving(group))
                 .count();
         int missing = (int) Math.max(0, wanted - staying.size());
         status.setGroupsHeld(held.size())

@@ -178,7 +178,9 @@ final class Leader implements Leadership {
         // By the real clock, so that a busy loop's late ticks do not add up.
         long nanos = host.loop().nanoTime();
         if (nanos - beatAtNanos >= -host.tickNanos() / 2) {
-            beatAtNanos = nanos + host.heartbeatNanos();
+            // On the stroke of the heartbeat, so that all groups' share a frame to each peer.
+            long period = host.heartbeatNanos();
+            beatAtNanos = (Math.floorDiv(nanos + host.tickNanos() / 2, period) + 1) * period;
             beat();
         }
     }
