@@ -60,6 +60,12 @@ final class NodeChooser {
         if (call.hasRead()) {
             return call.getRead().getCollection();
         }
+        if (call.hasScan()) {
+            return call.getScan().getCollection();
+        }
+        if (call.hasChanges() && !call.getChanges().getLocal()) {
+            return call.getChanges().getCollection();
+        }
         return call.hasSubmit() ? shardOf(call.getSubmit().getId(), ledgerShards) : null;
     }
 

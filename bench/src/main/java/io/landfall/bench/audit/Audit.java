@@ -18,7 +18,11 @@ import java.util.function.IntConsumer;
 
 /// Checks every answer of a run against the stored data. Nothing else may write to its collections meanwhile.
 public final class Audit {
-    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 10);
+    /// Each spends most of its time waiting for a page, so a larger cluster can serve more of them.
+    private static final int COLLECTIONS_PER_THREAD = 25;
+
+    private static final int FEWEST_THREADS = 2;
+    private static final int MOST_THREADS = 48;
     private static final int RESOLVED_AT_ONCE = 5_000;
 
     private final Landfall landfall;
@@ -121,9 +125,9 @@ public final class Audit {
                 .toList();
     }
 
-    private static <T> void inParallel(Collection<T> items, Consumer<T> task) {
+    private <T> void inParallel(Collection<T> items, Consumer<T> task) {
         var threads = Executors.newFixedThreadPool(
-                THREADS, Thread.ofPlatform().daemon().factory());
+                Math.clamp(collections.size() / COLLECTIONS_PER_THREAD, FEWEST_THREADS, MOST_THREADS), Thread.ofPlatform().daemon().factory());
         try {
             items.stream()
                     .map(item -> CompletableFuture.runAsync(() -> task.accept(item), threads))
