@@ -190,7 +190,11 @@ final class Link implements Session.Listener {
     }
 
     private void tick() {
-        if (up && silentTicks == 0 && unanswered.isEmpty() && unsent.isEmpty() && ++idleTicks < cluster.idleTicksBetweenPings()) {
+        if (up
+                && silentTicks == 0
+                && unanswered.isEmpty()
+                && unsent.isEmpty()
+                && ++idleTicks < cluster.idleTicksBetweenPings()) {
             return;
         }
         idleTicks = 0;

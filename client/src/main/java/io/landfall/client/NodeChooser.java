@@ -1,12 +1,12 @@
 package io.landfall.client;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.landfall.api.CallOrBuilder;
 import io.landfall.api.Route;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -82,13 +82,16 @@ final class NodeChooser {
     }
 
     /** A few random tries spread the load evenly, and cost the same however many links there are. */
-    private static @Nullable Link anyThatAnswers(@Nullable List<Link> among, @Nullable Link avoid, @Nullable Integer node) {
+    private static @Nullable Link anyThatAnswers(
+            @Nullable List<Link> among, @Nullable Link avoid, @Nullable Integer node) {
         if (among == null || among.isEmpty()) {
             return null;
         }
         int index = 0;
         for (int tried = 0; tried < RANDOM_TRIES + among.size(); tried++) {
-            index = tried < RANDOM_TRIES ? ThreadLocalRandom.current().nextInt(among.size()) : (index + 1) % among.size();
+            index = tried < RANDOM_TRIES
+                    ? ThreadLocalRandom.current().nextInt(among.size())
+                    : (index + 1) % among.size();
             Link link = among.get(index);
             if (link.isUp()
                     && (node == null || link.node() == node)

@@ -127,7 +127,8 @@ public final class Audit {
 
     private <T> void inParallel(Collection<T> items, Consumer<T> task) {
         var threads = Executors.newFixedThreadPool(
-                Math.clamp(collections.size() / COLLECTIONS_PER_THREAD, FEWEST_THREADS, MOST_THREADS), Thread.ofPlatform().daemon().factory());
+                Math.clamp(collections.size() / COLLECTIONS_PER_THREAD, FEWEST_THREADS, MOST_THREADS),
+                Thread.ofPlatform().daemon().factory());
         try {
             items.stream()
                     .map(item -> CompletableFuture.runAsync(() -> task.accept(item), threads))

@@ -1,7 +1,5 @@
 package io.landfall.core.coordinator;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,11 +8,11 @@ import io.landfall.core.ledger.Ledger;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Watermark;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 
 /// The collections that a coordinator has dealt with: whether they answer, and which of them are owed a watermark.
