@@ -1,5 +1,6 @@
 package io.landfall.server;
 
+import io.landfall.server.post.Relay;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ClusterOverview;
@@ -46,12 +47,13 @@ public final class Node implements Front {
         catalog = new CatalogCache(identity, platform);
         Routes routes = new Routes(catalog::get);
         stalls = new Stalls(catalog::get);
+        Network relay = new Relay(identity.node(), platform.network(), catalog::get, settings.relayAbove());
         List<Post> posts = platform.loops().stream()
                 .map(loop -> new Post(
                         identity.node(),
                         loop,
                         platform.loops().size(),
-                        platform.network(),
+                        relay,
                         routes,
                         stalls,
                         new Marks()))
@@ -75,7 +77,7 @@ public final class Node implements Front {
         surveyor = new Surveyor(identity.cluster(), posts.getFirst(), catalog::get, sampler::sample);
         Inbox inbox = new Inbox(members, gateways, routes, catalog, surveyor);
         posts.forEach(post -> post.deliverLocallyTo(inbox));
-        platform.network().listen(Network.Channel.APPLICATION, inbox);
+        relay.listen(Network.Channel.APPLICATION, inbox);
         catalog.start(groups, gateways.getFirst());
         catalog.whenGroupMoves(routes::moved);
         routes.whenGroupIsUnknown(catalog::refreshSoon);

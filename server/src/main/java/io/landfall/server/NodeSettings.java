@@ -9,8 +9,15 @@ import java.time.Duration;
 ///
 /// @param maxTimeout the longest `timeout` that a transaction may ask for
 /// @param maxHold the longest `hold` that a transaction may ask for
+/// @param relayAbove in a cluster of more nodes than this, the protocol's messages go through other nodes
 public record NodeSettings(
-        Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold, Balancing balancing) {
+        Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold, Balancing balancing, int relayAbove) {
+    private static final int RELAY_ABOVE = 128;
+
+    public NodeSettings(Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold, Balancing balancing) {
+        this(protocol, raft, maxTimeout, maxHold, balancing, RELAY_ABOVE);
+    }
+
     public NodeSettings(Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold) {
         this(protocol, raft, maxTimeout, maxHold, Balancing.defaults());
     }

@@ -87,11 +87,21 @@ final class Link implements Outbox.Route {
         }
     }
 
-    private void write(ByteBuf frame) {
+    @Override
+    public boolean isAnswering() {
+        return connect().unansweredPings <= 1 && backoffNanos == 0;
+    }
+
+    private Connection connect() {
         if (connection == null) {
             connection = new Connection();
             loop.schedule(backoffNanos, connection::resolve);
         }
+        return connection;
+    }
+
+    private void write(ByteBuf frame) {
+        Connection connection = connect();
         connection.idlePeriods = 0;
         connection.framesInDoubt++;
         if (connection.welcomed != null) {

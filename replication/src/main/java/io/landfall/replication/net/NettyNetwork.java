@@ -147,6 +147,16 @@ public final class NettyNetwork implements Network, AutoCloseable {
         if (me == null || closed || toNode < 0 || (toNode != me.node && faults.isCut(toNode))) {
             return;
         }
+        outbox(me, from, toNode, channel).add(channel, key, writer);
+    }
+
+    @Override
+    public boolean isAnswering(Loop from, int node) {
+        Self me = self;
+        return me != null && !closed && !faults.isCut(node) && outbox(me, from, node, Channel.RELAYED).isAnswering();
+    }
+
+    private Outbox outbox(Self me, Loop from, int toNode, Channel channel) {
         IntObjectMap<Outbox> mine = outboxes.get(from.index());
         int slot = 2 * toNode + (channel == Channel.CATCH_UP ? 1 : 0);
         Outbox outbox = mine.get(slot);
@@ -159,7 +169,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                             : new Link(this, loop, toNode, loops.socketType()));
             mine.put(slot, outbox);
         }
-        outbox.add(channel, key, writer);
+        return outbox;
     }
 
     @Override

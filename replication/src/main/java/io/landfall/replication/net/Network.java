@@ -11,7 +11,9 @@ public interface Network {
         RAFT,
         /// State and old entries, for a member that has fallen behind. Must not delay the other channels.
         CATCH_UP,
-        APPLICATION
+        APPLICATION,
+        /// Application messages on their way through other nodes.
+        RELAYED
     }
 
     interface Receiver {
@@ -26,6 +28,11 @@ public interface Network {
     ///
     /// @param key picks the receiving loop; usually a group
     void send(Loop from, int toNode, Channel channel, int key, Consumer<ByteBuf> writer);
+
+    /// A hint that messages from this loop reach the node. Asking about one that is silent tries it again.
+    default boolean isAnswering(Loop from, int node) {
+        return true;
+    }
 
     /// Messages on a channel are dropped until it has a receiver.
     void listen(Channel channel, Receiver receiver);

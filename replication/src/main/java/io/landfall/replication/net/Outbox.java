@@ -15,6 +15,10 @@ final class Outbox {
     interface Route {
         boolean hasRoom();
 
+        default boolean isAnswering() {
+            return true;
+        }
+
         /// Takes ownership of a frame that is not yet sealed.
         void carry(ByteBuf frame, int messages);
     }
@@ -29,6 +33,10 @@ final class Outbox {
     Outbox(NettyLoop loop, Route route) {
         this.loop = loop;
         this.route = route;
+    }
+
+    boolean isAnswering() {
+        return route.isAnswering();
     }
 
     void add(Network.Channel channel, int key, Consumer<ByteBuf> writer) {

@@ -66,6 +66,12 @@ final class SettingsOptions {
     @Option(names = "--ignore-load", description = "Moves no leader or collection because of its load.")
     boolean ignoreLoad;
 
+    @Option(
+            names = "--relay-above",
+            paramLabel = "N",
+            description = "Clusters of more nodes relay their messages, so that they batch (${DEFAULT-VALUE}).")
+    int relayAbove = USUAL.relayAbove();
+
     @Option(names = "--tiny-log", hidden = true, description = "Flushes, trims and copies after very little work.")
     boolean tinyLog;
 
@@ -115,7 +121,7 @@ final class SettingsOptions {
                                         ? 0
                                         : within("--replace-after", replaceAfterSeconds, 5, 1 << 24)),
                         (int) within("--moves", movesPerNode, 1, 1000),
-                        ignoreLoad ? Double.MAX_VALUE : USUAL.balancing().leastLoad()));
+                        ignoreLoad ? Double.MAX_VALUE : USUAL.balancing().leastLoad()), (int) within("--relay-above", relayAbove, 0, 1_000_000));
     }
 
     private static long within(String option, long value, long least, long most) {
