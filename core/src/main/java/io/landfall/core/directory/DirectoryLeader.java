@@ -18,6 +18,7 @@ import java.util.TreeSet;
 final class DirectoryLeader implements Leader {
     private static final int MAX_COLLECTIONS = 20_000;
     private static final long REMIND_AFTER_NANOS = SECONDS.toNanos(2);
+    private static final int MOST_NODES_TOLD_OF_EVERYTHING = 32;
 
     private final Host host;
     private final Rounds rounds;
@@ -28,12 +29,14 @@ final class DirectoryLeader implements Leader {
     private final Steward steward;
     private final Roster roster;
 
+    private Catalog logged;
     private long nextReminderNanos;
 
     DirectoryLeader(Host host, Rounds rounds, Catalog catalog, List<Catalog.Event> events, Balancing balancing) {
         this.host = host;
         this.rounds = rounds;
         this.events = events;
+        logged = catalog;
         steward = new Steward(catalog, balancing, host.nanoTime(), this::log, host::mark);
         roster = new Roster(steward);
         everyoneIsBehind();
@@ -93,8 +96,26 @@ final class DirectoryLeader implements Leader {
     private void log(List<Catalog.Event> decided) {
         rounds.decide().list(decided, Catalog.Event::write);
         events.addAll(decided);
-        everyoneIsBehind();
+        if (logged.nodes().size() <= MOST_NODES_TOLD_OF_EVERYTHING) {
+            everyoneIsBehind();
+        } else {
+            decided.forEach(this::concernedAreBehind);
+        }
+        logged = steward.catalog();
         nextReminderNanos = host.nanoTime();
+    }
+
+    /// Other nodes hear of a group when they next poll, or need it. Telling all would cost each a share of every change.
+    private void concernedAreBehind(Catalog.Event event) {
+        if (event instanceof Catalog.Group group) {
+            behind.addAll(group.members());
+            if (logged.group(group.id()) instanceof Catalog.Group before) {
+                behind.addAll(before.members());
+            }
+            behind.removeIf(node -> steward.catalog().nodes().get(node).retired());
+        } else {
+            everyoneIsBehind();
+        }
     }
 
     private void everyoneIsBehind() {
