@@ -1,6 +1,5 @@
 package io.landfall.server;
 
-import io.landfall.server.post.Relay;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ClusterOverview;
@@ -20,6 +19,7 @@ import io.landfall.server.gateway.Requests;
 import io.landfall.server.member.Members;
 import io.landfall.server.post.Marks;
 import io.landfall.server.post.Post;
+import io.landfall.server.post.Relay;
 import io.landfall.server.post.Routes;
 import io.landfall.server.post.Stalls;
 import io.landfall.server.watch.Meters;
@@ -49,14 +49,8 @@ public final class Node implements Front {
         stalls = new Stalls(catalog::get);
         Network relay = new Relay(identity.node(), platform.network(), catalog::get, settings.relayAbove());
         List<Post> posts = platform.loops().stream()
-                .map(loop -> new Post(
-                        identity.node(),
-                        loop,
-                        platform.loops().size(),
-                        relay,
-                        routes,
-                        stalls,
-                        new Marks()))
+                .map(loop ->
+                        new Post(identity.node(), loop, platform.loops().size(), relay, routes, stalls, new Marks()))
                 .toList();
         Members members =
                 new Members(posts, platform.store(), settings.protocol(), settings.balancing(), catalog.founded());

@@ -11,10 +11,16 @@ import java.time.Duration;
 /// @param maxHold the longest `hold` that a transaction may ask for
 /// @param relayAbove in a cluster of more nodes than this, the protocol's messages go through other nodes
 public record NodeSettings(
-        Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold, Balancing balancing, int relayAbove) {
+        Settings protocol,
+        RaftSettings raft,
+        Duration maxTimeout,
+        Duration maxHold,
+        Balancing balancing,
+        int relayAbove) {
     private static final int RELAY_ABOVE = 128;
 
-    public NodeSettings(Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold, Balancing balancing) {
+    public NodeSettings(
+            Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold, Balancing balancing) {
         this(protocol, raft, maxTimeout, maxHold, balancing, RELAY_ABOVE);
     }
 

@@ -1,6 +1,5 @@
 package io.landfall.server;
 
-import org.jspecify.annotations.Nullable;
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// Gathers a node's view of itself and of the cluster.
 final class StatusReport {
@@ -57,7 +57,9 @@ final class StatusReport {
         Digest kept = digest;
         if (kept == null || !kept.of.equals(known)) {
             List<Integer> here = known.groups().stream()
-                    .filter(group -> group.members().contains(identity.node())).map(Catalog.Group::id).toList();
+                    .filter(group -> group.members().contains(identity.node()))
+                    .map(Catalog.Group::id)
+                    .toList();
             kept = new Digest(known, describeCluster(known).build(), here);
             digest = kept;
         }

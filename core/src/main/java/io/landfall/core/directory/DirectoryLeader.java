@@ -105,11 +105,13 @@ final class DirectoryLeader implements Leader {
         nextReminderNanos = host.nanoTime();
     }
 
-    /// Other nodes hear of a group when they next poll, or need it. Telling all would cost each a share of every change.
+    /// Other nodes hear of a group when they next poll, or need it. Telling all would cost each a share of every
+    /// change.
     private void concernedAreBehind(Catalog.Event event) {
         if (event instanceof Catalog.Group group) {
             behind.addAll(group.members());
-            if (logged.group(group.id()) instanceof Catalog.Group before) {
+            Catalog.Group before = logged.group(group.id());
+            if (before != null) {
                 behind.addAll(before.members());
             }
             behind.removeIf(node -> steward.catalog().nodes().get(node).retired());

@@ -153,7 +153,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
     @Override
     public boolean isAnswering(Loop from, int node) {
         Self me = self;
-        return me != null && !closed && !faults.isCut(node) && outbox(me, from, node, Channel.RELAYED).isAnswering();
+        return me != null
+                && !closed
+                && !faults.isCut(node)
+                && outbox(me, from, node, Channel.RELAYED).isAnswering();
     }
 
     private Outbox outbox(Self me, Loop from, int toNode, Channel channel) {

@@ -114,7 +114,8 @@ public final class Relay implements Network {
 
     private Layout layOut(Catalog of) {
         List<Catalog.Node> nodes = of.nodes();
-        return new Layout(of, nodes.stream().filter(Catalog.Node::isActive).count() > aboveNodes ? new Grid(nodes) : null);
+        return new Layout(
+                of, nodes.stream().filter(Catalog.Node::isActive).count() > aboveNodes ? new Grid(nodes) : null);
     }
 
     @Override

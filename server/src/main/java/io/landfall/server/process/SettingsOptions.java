@@ -121,7 +121,8 @@ final class SettingsOptions {
                                         ? 0
                                         : within("--replace-after", replaceAfterSeconds, 5, 1 << 24)),
                         (int) within("--moves", movesPerNode, 1, 1000),
-                        ignoreLoad ? Double.MAX_VALUE : USUAL.balancing().leastLoad()), (int) within("--relay-above", relayAbove, 0, 1_000_000));
+                        ignoreLoad ? Double.MAX_VALUE : USUAL.balancing().leastLoad()),
+                (int) within("--relay-above", relayAbove, 0, 1_000_000));
     }
 
     private static long within(String option, long value, long least, long most) {

@@ -34,7 +34,8 @@ class RelayTest {
     @AutoClose
     private final NettyLoops loops = new NettyLoops(1);
 
-    private final List<Wire> wires = IntStream.range(0, NODES).mapToObj(Wire::new).toList();
+    private final List<Wire> wires =
+            IntStream.range(0, NODES).mapToObj(Wire::new).toList();
     private BiPredicate<Integer, Integer> isCut = (_, _) -> false;
 
     @Test
@@ -84,10 +85,12 @@ class RelayTest {
         for (int to : nodes) {
             List<Integer> senders = new ArrayList<>();
             relays.get(to).listen(Network.Channel.APPLICATION, (_, from, key, message) -> {
-                assertThat(List.of(key, message.readInt(), message.readableBytes())).containsExactly(to, from, 0);
+                assertThat(List.of(key, message.readInt(), message.readableBytes()))
+                        .containsExactly(to, from, 0);
                 senders.add(from);
             });
-            nodes.forEach(from -> relays.get(from).send(loop, to, Network.Channel.APPLICATION, to, out -> out.writeInt(from)));
+            nodes.forEach(from ->
+                    relays.get(from).send(loop, to, Network.Channel.APPLICATION, to, out -> out.writeInt(from)));
             assertThat(senders).isEqualTo(nodes);
         }
     }
