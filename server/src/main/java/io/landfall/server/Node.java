@@ -29,6 +29,7 @@ import io.landfall.server.watch.Surveyor;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -68,7 +69,8 @@ public final class Node implements Front {
                 platform.random());
         meters = new Meters(posts, groups, platform.log());
         Sampler sampler = new Sampler(posts.getFirst(), meters, groups, members, catalog::get);
-        surveyor = new Surveyor(identity.cluster(), posts.getFirst(), catalog::get, sampler::sample);
+        surveyor = new Surveyor(
+                identity.cluster(), posts.getFirst(), catalog::get, sampler::sample, ForkJoinPool.commonPool());
         Inbox inbox = new Inbox(members, gateways, routes, catalog, surveyor);
         posts.forEach(post -> post.deliverLocallyTo(inbox));
         relay.listen(Network.Channel.APPLICATION, inbox);

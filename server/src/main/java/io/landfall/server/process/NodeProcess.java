@@ -236,6 +236,7 @@ final class NodeProcess implements Host {
     /// Each step has a limit, since without a majority none of them can finish.
     void prepareToStop() {
         stopping = true;
+        LOG.info("Stopping, as asked.");
         if (node.isDone()) {
             Front front = node.join();
             await(front.handOver(), STOP_STEP_LIMIT);

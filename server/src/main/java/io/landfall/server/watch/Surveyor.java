@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class Surveyor {
     private final String cluster;
     private final Post post;
     private final Loop loop;
+    private final Executor background;
     private final Supplier<Catalog> catalog;
     private final Supplier<CompletableFuture<Survey>> sampler;
     private final Map<Long, CompletableFuture<Optional<Survey>>> asking = new HashMap<>();
@@ -46,8 +48,15 @@ public final class Surveyor {
     private @Nullable CompletableFuture<ClusterOverview> latest;
     private long latestNanos;
 
-    /// @param post the first loop's, on which all of this runs
-    public Surveyor(String cluster, Post post, Supplier<Catalog> catalog, Supplier<CompletableFuture<Survey>> sampler) {
+    /// @param post the first loop's, on which the asking is done
+    /// @param background joins the rows, which in a large cluster is too slow for a loop
+    public Surveyor(
+            String cluster,
+            Post post,
+            Supplier<Catalog> catalog,
+            Supplier<CompletableFuture<Survey>> sampler,
+            Executor background) {
+        this.background = background;
         this.cluster = cluster;
         this.post = post;
         this.catalog = catalog;
@@ -66,19 +75,23 @@ public final class Surveyor {
                     .filter(node -> !node.retired())
                     .map(Catalog.Node::id)
                     .toList();
-            latest = join(Lists.partition(nodes, ROW).stream()
-                            .map(row -> row.contains(post.self()) ? askEach(row) : askRow(row, DELEGATES_TRIED))
-                            .toList())
-                    .thenApply(survey -> Overviews.of(cluster, post.self(), catalog.get(), survey));
+            List<CompletableFuture<Survey>> rows = Lists.partition(nodes, ROW).stream()
+                    .map(row -> row.contains(post.self()) ? askEach(row) : askRow(row, DELEGATES_TRIED))
+                    .toList();
+            latest = all(rows)
+                    .thenApplyAsync(
+                            found -> Overviews.of(cluster, post.self(), catalog.get(), Surveys.join(found)),
+                            background);
         }
         return latest;
     }
 
     private CompletableFuture<Survey> askEach(List<Integer> nodes) {
-        return join(nodes.stream()
-                .map(node -> ask(node, List.of(node), NODE_PATIENCE_NANOS)
-                        .thenApply(answer -> answer.orElseGet(() -> notAnswering(node))))
-                .toList());
+        return all(nodes.stream()
+                        .map(node -> ask(node, List.of(node), NODE_PATIENCE_NANOS)
+                                .thenApply(answer -> answer.orElseGet(() -> notAnswering(node))))
+                        .toList())
+                .thenApply(Surveys::join);
     }
 
     /// If no delegate answers, nothing is known of the row, and the overview says so.
@@ -145,9 +158,8 @@ public final class Surveyor {
                 .build();
     }
 
-    private static CompletableFuture<Survey> join(List<CompletableFuture<Survey>> parts) {
+    private static CompletableFuture<List<Survey>> all(List<CompletableFuture<Survey>> parts) {
         return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ ->
-                        Surveys.join(parts.stream().map(CompletableFuture::join).toList()));
+                .thenApply(_ -> parts.stream().map(CompletableFuture::join).toList());
     }
 }

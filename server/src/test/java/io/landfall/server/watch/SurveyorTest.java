@@ -144,7 +144,8 @@ class SurveyorTest {
             this.id = id;
             post = new Post(id, loop, 1, this, new Routes(() -> CATALOG), new Stalls(() -> CATALOG), new Marks());
             post.deliverLocallyTo((_, _, _, letter) -> receive(letter));
-            surveyor = new Surveyor("test", post, () -> CATALOG, () -> CompletableFuture.completedFuture(sample()));
+            surveyor =
+                    new Surveyor("test", post, () -> CATALOG, () -> CompletableFuture.completedFuture(sample()), loop);
         }
 
         /// Node N has one wait of N ms, and one transaction that has been open for as long.
