@@ -3,7 +3,7 @@
 const TOKEN = 'landfall-token';
 const PATIENCE_MILLIS = 10_000;
 /** Shorter, so that a node that is waiting for others says so, and is not taken for dead. */
-const NODE_PATIENCE = '4S';
+const NODE_PATIENCE = '8S';
 const forget = document.getElementById('forget');
 let asking = null;
 
