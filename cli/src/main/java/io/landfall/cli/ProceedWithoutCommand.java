@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "Lets a cold start go on without nodes that will not come back.",
             "This can LOSE COMMITTED DATA if a running node has an old or empty disk. Every node logs it.",
-            "Afterwards replace those nodes, or start them with empty folders."
+            "If one of them does return, it sets its old data aside and copies from the others."
         })
 final class ProceedWithoutCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", split = ",", paramLabel = "NODE", description = "IDs that status is waiting for.")

@@ -152,17 +152,16 @@ public final class LocalCluster implements AutoCloseable {
             throw e;
         }
         awaitServing(index);
+        var _ = Poll.until(Duration.ofMinutes(1), () -> status(index).filter(status -> !status.getSelf().getAbsent()).isPresent());
         return index;
     }
 
-    /// Drains the node, and then stops it for good.
+    /// Returns once the node is safe to stop for good.
     public void drain(int index, Duration limit, IntConsumer groupsLeft) {
         Resizing resizing = new Resizing(admins, health().reachable());
         NodeInfo node = resizing.drain(
                 DrainRequest.newBuilder().setNode(node(index).id()).build());
         resizing.awaitDrained(node, limit, groupsLeft);
-        stop(index);
-        retire(index);
     }
 
     /// Replaces a dead node with a new one, and returns that one's index once no group is moving.

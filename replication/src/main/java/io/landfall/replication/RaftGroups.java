@@ -118,7 +118,7 @@ public final class RaftGroups implements Groups {
     @Override
     public void proceedWithout(Set<Integer> nodes) {
         LOG.warn(
-                "Groups will start without hearing from nodes {}. What only they hold may be lost, so empty their data folders before they return.",
+                "Groups will start without hearing from nodes {}. What only they hold may be lost, so if they return, they will set their data aside.",
                 nodes);
         Set<Integer> excused = Set.copyOf(nodes);
         onEveryLoop(host -> host.excuse(excused));

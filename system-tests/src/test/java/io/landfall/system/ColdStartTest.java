@@ -74,6 +74,9 @@ class ColdStartTest {
             load.awaitMore(200);
             nodes.up();
             cluster.awaitFullStrength();
+            assertThat(nodes.data(0).resolve("set-aside"))
+                    .as("its data may have forked")
+                    .isNotEmptyDirectory();
             load.verify();
         }
     }

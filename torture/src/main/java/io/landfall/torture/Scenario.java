@@ -17,6 +17,8 @@ public enum Scenario {
     DAMAGED_DISKS,
     /// Nodes that die for good, together with the network's faults.
     REPLACEMENTS,
+    /// Nodes join, are drained and die unreported, together with the network's faults.
+    RESIZING,
     COORDINATOR_CRASH,
     SUCCESSOR_DIES,
     COORDINATOR_PAUSED,
@@ -40,6 +42,10 @@ public enum Scenario {
         };
     }
 
+    String[] nodeOptions() {
+return this == RESIZING ? new String[] {"--replace-after", "5"} : new String[0];
+}
+
     void play(Run run, Nodes nodes) {
         Function<RandomGenerator, List<Nemesis.Fault>> network = random -> new NetworkFaults(run, nodes, random).all();
         switch (this) {
@@ -47,6 +53,7 @@ public enum Scenario {
             case CRASHES -> deal(run, random -> new ProcessFaults(run, nodes, random).crashes());
             case DAMAGED_DISKS -> deal(run, random -> new DiskDamage(run, nodes, random).all(), network);
             case REPLACEMENTS -> deal(run, random -> new Replacements(run, nodes, random).all(), network);
+case RESIZING -> deal(run, random -> new Resizings(run, nodes, random).all(), network);
             case COORDINATOR_CRASH -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.KILLED).play();
             case SUCCESSOR_DIES -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.SUCCESSOR_DIES).play();
             case COORDINATOR_PAUSED -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.PAUSED).play();

@@ -1,5 +1,7 @@
 package io.landfall.replication.member;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.replication.Groups;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,10 @@ final class Admission {
     }
 
     void excuse(Set<Integer> nodes) {
+        // An earlier order may have been void for naming too many, some of which have come back since.
+        if (inquiry != null) {
+            excused.removeIf(inquiry::hasAnsweredWithData);
+        }
         excused.addAll(nodes);
     }
 
@@ -85,15 +91,22 @@ final class Admission {
     }
 
     private void concluded(Inquiry.Verdict verdict) {
+        List<Integer> passedOver = requireNonNull(inquiry).passedOver();
         if (log.standing().unconfirmed()) {
             host.count(Event.COLD_STARTS);
-            admit(verdict.term(), verdict.floor());
+            admit(member.exiles().leaveBehind(passedOver, verdict.term()), verdict.floor());
             return;
         }
         inquiry = null;
         nextInquiryAt = host.now() + DOUBT_AFTER_TICKS;
         if (verdict.floor().isBelow(log.standing().floor())) {
             host.count(Event.FLOORS_LOWERED);
+            if (!passedOver.isEmpty() && member.isRunning()) {
+                member.raiseTerm(member.exiles()
+                        .leaveBehind(
+                                passedOver,
+                                Math.max(verdict.term(), log.standing().term())));
+            }
             log.write(log.standing().withFloor(verdict.floor()));
         }
     }

@@ -110,6 +110,13 @@ final class Inquiry {
         return Optional.empty();
     }
 
+    /// The voters that a verdict now would pass over, unless they are known to have kept nothing.
+    List<Integer> passedOver() {
+        return voters().stream()
+                .filter(node -> !answered.contains(node) && !blank.contains(node))
+                .toList();
+    }
+
     /// Those that have not answered. Or, if most voters have lost everything, those: only an operator can accept that.
     List<Integer> waitingFor() {
         List<Integer> silent =
@@ -139,7 +146,17 @@ final class Inquiry {
     }
 
     private List<Integer> awaited() {
-        return voters().stream().filter(node -> !excused.contains(node)).toList();
+        List<Integer> needed =
+                voters().stream().filter(node -> !excused.contains(node)).toList();
+        // Those left behind lose their data, which is for nothing unless the rest can elect a leader.
+        long present = committed.voters().stream()
+                .filter(node -> needed.contains(node) || blank.contains(node))
+                .count();
+        return present > committed.voters().size() / 2 ? needed : List.copyOf(voters());
+    }
+
+    boolean hasAnsweredWithData(int node) {
+        return answered.contains(node) && !blank.contains(node);
     }
 
     private LogEnd bestLog() {

@@ -1,5 +1,7 @@
 package io.landfall.replication.member;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.replication.Groups;
 import io.landfall.replication.StateStore;
 import io.landfall.replication.net.Network;
@@ -23,6 +25,7 @@ final class Member {
     private final MemberLog log;
     private final Machine machine;
     private final Admission admission;
+    private final Exiles exiles;
     private final CopySender sender;
     private final CopyReceiver receiver;
     /// The commit index at each of the host's last few marks, oldest first.
@@ -41,6 +44,7 @@ final class Member {
         this.placement = placement;
         machine = new Machine(group, host);
         admission = new Admission(this);
+        exiles = new Exiles(this);
         sender = new CopySender(this);
         receiver = new CopyReceiver(this);
     }
@@ -101,12 +105,15 @@ final class Member {
     }
 
     void receive(RaftMessage message, long candidacy) {
-        if (consensus != null) {
+        if (consensus != null && exiles.admits(Peer.nodeOf(message.getSender()), message.getTerm())) {
             consensus.deliver(message, candidacy);
         }
     }
 
     void receive(int from, Note note) {
+        if (!exiles.admits(from, note.term())) {
+            return;
+        }
         switch (note) {
             case Note.Ask ask -> answer(from, ask);
             case Note.Answer answer -> admission.answered(from, answer);
@@ -115,6 +122,8 @@ final class Member {
             case Note.PageRequest request -> sender.requested(from, request);
             case Note.Page page -> receiver.received(page);
             case Note.CopyGone gone -> receiver.gone(gone.copy());
+            case Note.WhoWasLeft _ -> exiles.tell(from);
+            case Note.Left left -> exiles.told(left);
         }
     }
 
@@ -288,6 +297,16 @@ final class Member {
 
     MemberLog log() {
         return log;
+    }
+
+    Exiles exiles() {
+        return exiles;
+    }
+
+    /// Call only while a consensus runs.
+    void raiseTerm(int term) {
+        Consensus running = requireNonNull(consensus);
+        running.run(() -> running.node().toFollower(term));
     }
 
     Admission admission() {

@@ -1,6 +1,7 @@
 package io.landfall.replication.member;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Map;
 
 /// The messages between members that are not Raft's: those of an [Inquiry], and those of a copy.
 sealed interface Note {
@@ -15,7 +16,12 @@ sealed interface Note {
             implements Note {}
 
     /// The leader appended this entry after it heard the nonce, and has committed it.
-    record Confirmed(long nonce, LogEnd entry) implements Note {}
+    record Confirmed(long nonce, LogEnd entry) implements Note {
+        @Override
+        public int term() {
+            return entry.term();
+        }
+    }
 
     /// The leader has no entries up to this point, so a member that lacks them needs a copy.
     record CopyOffer(int term, Point oldest) implements Note {}
@@ -26,6 +32,16 @@ sealed interface Note {
     record Page(long copy, int number, int term, Point point, byte[] bytes) implements Note {}
 
     record CopyGone(long copy) implements Note {}
+
+    /// See [Exiles].
+    record WhoWasLeft() implements Note {}
+
+    record Left(int throughTerm, Map<Integer, Integer> exiles) implements Note {}
+
+    /// The sender's term, or 0 if this kind of note has none.
+    default int term() {
+        return 0;
+    }
 
     default void write(ByteBuf out) {
         switch (this) {
@@ -60,6 +76,8 @@ sealed interface Note {
                 Wire.writeBytes(out, page.bytes);
             }
             case CopyGone(long copy) -> out.writeByte(FIRST_KIND + 6).writeLong(copy);
+            case WhoWasLeft _ -> out.writeByte(FIRST_KIND + 7);
+            case Left left -> Exiles.write(out.writeByte(FIRST_KIND + 8).writeInt(left.throughTerm), left.exiles);
         }
     }
 
@@ -81,6 +99,8 @@ sealed interface Note {
             case 4 -> new PageRequest(in.readLong(), in.readInt());
             case 5 -> new Page(in.readLong(), in.readInt(), in.readInt(), Wire.readPoint(in), Wire.readBytes(in));
             case 6 -> new CopyGone(in.readLong());
+            case 7 -> new WhoWasLeft();
+            case 8 -> new Left(in.readInt(), Exiles.read(in));
             default -> throw new IllegalArgumentException("Unknown kind of message: " + kind);
         };
     }

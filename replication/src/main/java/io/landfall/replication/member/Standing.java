@@ -2,6 +2,7 @@ package io.landfall.replication.member;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// What a member must remember besides its entries.
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// @param discarded whether its log proved unusable and was thrown away since it was last confirmed
 /// @param floor a log at least as good as any that it has forgotten; it helps elect nobody whose log is below that
 /// @param removedBy a committed configuration without this member, once it has retired
+/// @param exiles for each node that the group went on without, the term from which it did; see [Exiles]
 record Standing(
         List<Integer> founders,
         int term,
@@ -18,9 +20,10 @@ record Standing(
         boolean unconfirmed,
         boolean discarded,
         LogEnd floor,
-        @Nullable Members removedBy) {
+        @Nullable Members removedBy,
+        Map<Integer, Integer> exiles) {
     static Standing blank(List<Integer> founders) {
-        return new Standing(founders, 0, Peer.NOBODY, true, false, LogEnd.EMPTY, null);
+        return new Standing(founders, 0, Peer.NOBODY, true, false, LogEnd.EMPTY, null, Map.of());
     }
 
     /// Whether the member has never been confirmed on this disk.
@@ -29,28 +32,32 @@ record Standing(
     }
 
     Standing withVote(int newTerm, int newVote) {
-        return new Standing(founders, newTerm, newVote, unconfirmed, discarded, floor, removedBy);
+        return new Standing(founders, newTerm, newVote, unconfirmed, discarded, floor, removedBy, exiles);
     }
 
     Standing withFloor(LogEnd newFloor) {
-        return new Standing(founders, term, vote, unconfirmed, discarded, newFloor, removedBy);
+        return new Standing(founders, term, vote, unconfirmed, discarded, newFloor, removedBy, exiles);
     }
 
     /// It may have voted in any term up to the one given, so it takes that as spent, on itself.
     Standing confirmed(int self, int highestTerm, LogEnd newFloor) {
-        return new Standing(founders, Math.max(term, highestTerm), self, false, false, newFloor, null);
+        return new Standing(founders, Math.max(term, highestTerm), self, false, false, newFloor, null, exiles);
+    }
+
+    Standing withExiles(Map<Integer, Integer> newExiles) {
+        return new Standing(founders, term, vote, unconfirmed, discarded, floor, removedBy, newExiles);
     }
 
     Standing inDoubt() {
-        return new Standing(founders, term, vote, true, discarded, floor, null);
+        return new Standing(founders, term, vote, true, discarded, floor, null, exiles);
     }
 
     Standing withoutLog() {
-        return new Standing(founders, term, vote, true, true, floor, removedBy);
+        return new Standing(founders, term, vote, true, true, floor, removedBy, exiles);
     }
 
     Standing retired(Members without) {
-        return new Standing(founders, term, vote, true, discarded, floor, without);
+        return new Standing(founders, term, vote, true, discarded, floor, without, exiles);
     }
 
     void write(ByteBuf out) {
@@ -62,6 +69,7 @@ record Standing(
         if (removedBy != null) {
             Wire.writeMembers(out, removedBy);
         }
+        Exiles.write(out, exiles);
     }
 
     static Standing read(ByteBuf in) {
@@ -72,6 +80,7 @@ record Standing(
                 in.readBoolean(),
                 in.readBoolean(),
                 Wire.readEnd(in),
-                in.readBoolean() ? Wire.readMembers(in) : null);
+                in.readBoolean() ? Wire.readMembers(in) : null,
+                Exiles.read(in));
     }
 }

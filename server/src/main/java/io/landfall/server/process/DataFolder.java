@@ -152,7 +152,7 @@ final class DataFolder implements AutoCloseable {
         sync(root);
         Files.delete(marker);
         sync(root);
-        LOG.warn("The damaged log and state are now in {}, which may be deleted. Peers will restore them.", aside);
+        LOG.warn("The old log and state are now in {}, which may be deleted. Peers will restore them.", aside);
     }
 
     /// Call before the log or the store is opened, so that a power cut cannot drop their folders.

@@ -7,6 +7,7 @@ import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
+import io.landfall.replication.LeftBehind;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.UnknownFormat;
 import io.landfall.replication.loop.Halt;
@@ -205,18 +206,20 @@ final class NodeProcess implements Host {
     }
 
     /// Every thread that touches a damaged store fails. The first restarts the node, and the others wait here.
+    /// A disk that the cluster has left behind is treated the same way.
     private synchronized void restartIfDamaged(Throwable thrown) {
         for (Throwable cause : Throwables.getCausalChain(thrown)) {
-            if (cause instanceof StoreFailure failure && failure.kind() == StoreFailure.Kind.DAMAGED) {
+            if (cause instanceof LeftBehind
+                    || (cause instanceof StoreFailure failure && failure.kind() == StoreFailure.Kind.DAMAGED)) {
                 try {
                     folder.markDamaged();
                 } catch (IOException e) {
-                    throw Halt.because(failure.getMessage() + ". Start it again with an empty data folder", null);
+                    throw Halt.because(cause.getMessage() + ". Start it again with an empty data folder", null);
                 }
-                String obstacle = Restart.because(String.valueOf(failure.getMessage()));
+                String obstacle = Restart.because(String.valueOf(cause.getMessage()));
                 throw Halt.because(
                         "%s, and %s. Start it again, and it will copy its data from its peers"
-                                .formatted(failure.getMessage(), obstacle),
+                                .formatted(cause.getMessage(), obstacle),
                         null);
             }
         }

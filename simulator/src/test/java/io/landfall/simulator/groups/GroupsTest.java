@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.Groups;
+import io.landfall.replication.LeftBehind;
 import io.landfall.replication.RaftSettings;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.simulator.world.Machine;
@@ -11,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// One scripted story for each promise of [RaftGroups]. All times are simulated.
 class GroupsTest {
@@ -267,6 +270,44 @@ class GroupsTest {
                 .allMatch(member -> member.waitingFor().equals(List.of(4)));
         back.forEach(node -> cluster.node(node).proceedWithout(Set.of(4)));
         cluster.awaitWrites(A_WHILE);
+    }
+
+    /// It may have kept its note, as when it was only cut off, and those that left it may all have restarted.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatWasLeftBehindCannotReturnWithItsDisk(boolean keptItsNote) {
+        Cluster cluster = settled(4, RaftSettings.tiny());
+        List<Integer> back = List.of(0, 1, 2, 3);
+        cluster.machine(4).crash();
+        (keptItsNote ? back : cluster.members())
+                .forEach(node -> cluster.machine(node).losePower());
+        back.forEach(cluster::boot);
+        back.forEach(node -> cluster.node(node).proceedWithout(Set.of(4)));
+        cluster.awaitWrites(A_WHILE);
+        cluster.world.runFor(A_WHILE);
+        back.forEach(node -> cluster.machine(node).crash());
+        back.forEach(cluster::boot);
+
+        cluster.boot(4);
+        assertThatThrownBy(() -> cluster.world.runFor(A_WHILE)).isInstanceOf(LeftBehind.class);
+
+        cluster.machine(4).crash();
+        cluster.machine(4).wipeDisk();
+        cluster.boot(4);
+        cluster.awaitConvergence();
+        cluster.members().forEach(node -> cluster.machine(node).losePower());
+        cluster.bootAll().awaitConvergence();
+    }
+
+    @Test
+    void aMinorityThatIsToldToGoOnLeavesNobodyBehind() {
+        Cluster cluster = settled(4, RaftSettings.tiny());
+        cluster.members().forEach(node -> cluster.machine(node).losePower());
+        List.of(0, 1).forEach(cluster::boot);
+        List.of(0, 1).forEach(node -> cluster.node(node).proceedWithout(Set.of(2, 3, 4)));
+        cluster.world.runFor(A_WHILE);
+        List.of(2, 3, 4).forEach(cluster::boot);
+        cluster.awaitConvergence();
     }
 
     @Test
