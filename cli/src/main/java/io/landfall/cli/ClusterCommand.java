@@ -160,8 +160,8 @@ final class ClusterCommand {
     void drain(@Parameters(paramLabel = "N") int index, @Mixin Folder folder) throws IOException {
         try (LocalCluster cluster = LocalCluster.open(folder.dir)) {
             cluster.drain(index, ReplaceCommand.NO_LIMIT, ReplaceCommand.progress());
-cluster.stop(index);
-cluster.retire(index);
+            cluster.stop(index);
+            cluster.retire(index);
             folder.report("Node " + index + " is drained and stopped. You may delete " + cluster.data(index));
         }
     }

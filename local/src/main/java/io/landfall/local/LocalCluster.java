@@ -152,7 +152,11 @@ public final class LocalCluster implements AutoCloseable {
             throw e;
         }
         awaitServing(index);
-        var _ = Poll.until(Duration.ofMinutes(1), () -> status(index).filter(status -> !status.getSelf().getAbsent()).isPresent());
+        var _ = Poll.until(
+                Duration.ofMinutes(1),
+                () -> status(index)
+                        .filter(status -> !status.getSelf().getAbsent())
+                        .isPresent());
         return index;
     }
 

@@ -49,10 +49,14 @@ final class Resizings {
         }
         nodes.cluster().retire(order.getFirst());
         run.connectTo(nodes.cluster().addresses());
-        List<Integer> members = nodes.all().stream().map(node -> nodes.cluster().node(node).id()).toList();
+        List<Integer> members = nodes.all().stream()
+                .map(node -> nodes.cluster().node(node).id())
+                .toList();
         findings.require(
                 run.await(() -> run.watch().allServe()
-                        && groups().stream().allMatch(group -> Set.copyOf(group.getVotersList()).equals(Set.copyOf(members)))),
+                        && groups().stream()
+                                .allMatch(group ->
+                                        Set.copyOf(group.getVotersList()).equals(Set.copyOf(members)))),
                 "not every group has the voters %s: %s",
                 members,
                 run.watch().describe());
@@ -61,7 +65,11 @@ final class Resizings {
     /// The network's faults can get the request refused or lost, so it is repeated as an operator would.
     private void drain(int node) {
         run.note("drain " + node);
-        findings.require(run.await(() -> tryToDrain(node)), "node %d was not drained: %s", node, run.watch().describe());
+        findings.require(
+                run.await(() -> tryToDrain(node)),
+                "node %d was not drained: %s",
+                node,
+                run.watch().describe());
         nodes.killForGood(node);
     }
 
@@ -76,6 +84,8 @@ final class Resizings {
     }
 
     private List<GroupStatus> groups() {
-        return run.watch().statuses().stream().flatMap(status -> status.getGroupsList().stream()).toList();
+        return run.watch().statuses().stream()
+                .flatMap(status -> status.getGroupsList().stream())
+                .toList();
     }
 }

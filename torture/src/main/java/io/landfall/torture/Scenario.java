@@ -43,8 +43,8 @@ public enum Scenario {
     }
 
     String[] nodeOptions() {
-return this == RESIZING ? new String[] {"--replace-after", "5"} : new String[0];
-}
+        return this == RESIZING ? new String[] {"--replace-after", "5"} : new String[0];
+    }
 
     void play(Run run, Nodes nodes) {
         Function<RandomGenerator, List<Nemesis.Fault>> network = random -> new NetworkFaults(run, nodes, random).all();
@@ -53,7 +53,7 @@ return this == RESIZING ? new String[] {"--replace-after", "5"} : new String[0];
             case CRASHES -> deal(run, random -> new ProcessFaults(run, nodes, random).crashes());
             case DAMAGED_DISKS -> deal(run, random -> new DiskDamage(run, nodes, random).all(), network);
             case REPLACEMENTS -> deal(run, random -> new Replacements(run, nodes, random).all(), network);
-case RESIZING -> deal(run, random -> new Resizings(run, nodes, random).all(), network);
+            case RESIZING -> deal(run, random -> new Resizings(run, nodes, random).all(), network);
             case COORDINATOR_CRASH -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.KILLED).play();
             case SUCCESSOR_DIES -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.SUCCESSOR_DIES).play();
             case COORDINATOR_PAUSED -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.PAUSED).play();

@@ -22,7 +22,9 @@ public record Torture(Plan plan, Path evidence, boolean keep, Consumer<String> p
 
     /// Starts a cluster of its own, and removes it afterwards.
     public Report local(Scenario scenario) throws IOException {
-        Settings settings = Settings.forTests(NODES).withLedgerShards(scenario.ledgerShards()).withNodeOptions(scenario.nodeOptions());
+        Settings settings = Settings.forTests(NODES)
+                .withLedgerShards(scenario.ledgerShards())
+                .withNodeOptions(scenario.nodeOptions());
         Files.createDirectories(evidence);
         LocalCluster cluster = LocalCluster.create(Files.createTempDirectory(evidence, "cluster"), settings);
         var onInterrupt = new Thread(cluster::destroy);
