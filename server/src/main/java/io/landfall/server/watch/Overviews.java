@@ -92,9 +92,7 @@ public final class Overviews {
     }
 
     private static boolean counts(Survey.@Nullable Node node, int group) {
-        return node != null
-                && node.getOverview().getState() != NodeOverview.State.NOT_ANSWERING
-                && !node.getGroupsCatchingUpList().contains(group);
+        return node != null && node.getGroupsCountedList().contains(group);
     }
 
     /// Leaves out every collection, key and transaction that the caller may not read, and the keys it did not ask for.

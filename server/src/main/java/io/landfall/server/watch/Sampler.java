@@ -107,13 +107,13 @@ public final class Sampler {
     }
 
     private Survey.Node.Builder describeNode(List<Groups.Status> held, int led) {
-        List<Integer> catchingUp = held.stream()
-                .filter(Groups.Status::catchingUp)
+        List<Integer> counted = held.stream()
+                .filter(group -> !group.catchingUp())
                 .map(Groups.Status::group)
                 .toList();
-        boolean counts = catchingUp.isEmpty() && groups.isVouchedFor();
+        boolean counts = counted.size() == held.size() && groups.isVouchedFor();
         return Survey.Node.newBuilder()
-                .addAllGroupsCatchingUp(catchingUp)
+                .addAllGroupsCounted(counted)
                 .setOverview(NodeOverview.newBuilder()
                         .setId(self)
                         .setState(counts ? NodeOverview.State.SERVING : NodeOverview.State.CATCHING_UP)

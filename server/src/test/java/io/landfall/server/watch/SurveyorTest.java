@@ -53,6 +53,7 @@ class SurveyorTest {
 
     private final ManualLoop loop = new ManualLoop();
     private final Set<Integer> dead = new HashSet<>();
+    private final Set<Integer> emptied = new HashSet<>();
     private final List<Peer> peers =
             IntStream.range(0, NODES).mapToObj(Peer::new).toList();
 
@@ -95,6 +96,13 @@ class SurveyorTest {
         assertThat(nodesThatAre(NOT_ANSWERING, overview)).containsExactly(64, 65);
         assertThat(nodesThatAre(SERVING, overview)).hasSize(NODES - 2);
         assertThat(overview.getFailuresTolerated()).isZero();
+    }
+
+    @Test
+    void aVoterThatAnswersButLacksItsGroupsIsOneOfTheFailures() {
+        emptied.add(7);
+
+        assertThat(overview().getFailuresTolerated()).isEqualTo(1);
     }
 
     @Test
@@ -165,6 +173,10 @@ class SurveyorTest {
                             .addCollections("c-" + id)
                             .addCollections("c-" + (id + 1)));
             survey.addNodesBuilder()
+                    .addAllGroupsCounted(CATALOG.groups().stream()
+                            .filter(group -> group.members().contains(id) && !emptied.contains(id))
+                            .map(Catalog.Group::id)
+                            .toList())
                     .getOverviewBuilder()
                     .setId(id)
                     .setState(SERVING)
