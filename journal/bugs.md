@@ -195,3 +195,16 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** only a true resend looked for the closure.
 - **Fix:** both do.
 - **Test:** `audit/run --short`.
+
+## A planned handover lost the bookings that it was staging
+
+- **Symptom:** two bookings of a rolling restart were lost as `INTERRUPTED`. The answers were true, and retryable.
+- **Cause and fix:** see [a handover that loses nothing](console.md#a-handover-that-loses-nothing).
+- **Test:** `RollingRestartTest`.
+
+## Open: a group stays without a leader while one of its voters never starts it
+
+- **Symptom:** simulator seed 519 at `74b2544`, the one failure among 3,000. Collection `c0` has voters 0 to 4. Node 1 was
+  abandoned and node 0 lost its disk. Node 2 is up and `SERVING`, but holds no member of `c0`, so 3 and 4 have no majority.
+- **Likely cause, not confirmed:** node 2 was down when `c0` was made, and the directory no longer wanted it there by the
+  time it came back. `Host.place` starts a founder that is not wanted only on a disk that has not been vouched for.
