@@ -208,3 +208,4 @@ Each was found by a test, a fuzzer, a model or a simulation.
   abandoned and node 0 lost its disk. Node 2 is up and `SERVING`, but holds no member of `c0`, so 3 and 4 have no majority.
 - **Likely cause, not confirmed:** node 2 was down when `c0` was made, and the directory no longer wanted it there by the
   time it came back. `Host.place` starts a founder that is not wanted only on a disk that has not been vouched for.
+- The seed passes after `fcd63ae`. That changed the cold start, but also what the seed does, so it does not show a fix.
