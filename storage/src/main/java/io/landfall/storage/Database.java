@@ -22,7 +22,9 @@ import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.Holder;
+import org.rocksdb.KeyMayExist;
+import org.rocksdb.KeyMayExist.KeyMayExistEnum;
+import java.nio.ByteBuffer;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -39,6 +41,14 @@ final class Database implements AutoCloseable {
     interface Action {
         void on(RocksDB rocks) throws RocksDBException;
     }
+
+    private record Buffers(ByteBuffer key, ByteBuffer row) {}
+
+    /// Longer keys and rows are left to a lookup off the loop.
+    private static final int GLIMPSE_BYTES = 4096;
+
+    private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(
+            () -> new Buffers(ByteBuffer.allocateDirect(GLIMPSE_BYTES), ByteBuffer.allocateDirect(GLIMPSE_BYTES)));
 
     static {
         loadLibrary();
@@ -133,16 +143,26 @@ final class Database implements AutoCloseable {
         });
     }
 
-    Store.Glimpse glimpse(Table table, byte[] key) {
-        return call(open -> {
-            Holder<byte[]> row = new Holder<>();
-            if (!open.keyMayExist(family(table), key, row)) {
-                return Store.Glimpse.ABSENT;
-            }
-            // RocksDB has been known to give an empty value for one that it could not reach.
-            boolean known = row.getValue() != null && row.getValue().length > 0;
-            return known ? new Store.Glimpse(true, row.getValue()) : Store.Glimpse.UNKNOWN;
-        });
+    /// Through direct buffers: for arrays, RocksDB's binding looks a Java class up by name on every call.
+    Store.Glimpse glimpse(Prefix prefix, byte[] key) {
+        Buffers buffers = BUFFERS.get();
+        if (Prefix.BYTES + key.length > GLIMPSE_BYTES) {
+            return Store.Glimpse.UNKNOWN;
+        }
+        buffers.key.clear().putInt(prefix.group()).putInt(prefix.generation()).put(key).flip();
+        KeyMayExist found = call(open -> open.keyMayExist(family(Table.KEYS), buffers.key, buffers.row.clear()));
+        if (found.exists == KeyMayExistEnum.kNotExist) {
+            return Store.Glimpse.ABSENT;
+        }
+        // RocksDB has been known to give an empty value for one that it could not reach.
+        if (found.exists != KeyMayExistEnum.kExistsWithValue
+                || found.valueLength == 0
+                || found.valueLength > GLIMPSE_BYTES) {
+            return Store.Glimpse.UNKNOWN;
+        }
+        byte[] row = new byte[found.valueLength];
+        buffers.row.get(0, row);
+        return new Store.Glimpse(true, row);
     }
 
     void write(WriteBatch batch) {

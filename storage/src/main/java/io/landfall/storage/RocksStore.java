@@ -92,7 +92,7 @@ public final class RocksStore implements Store {
     @Override
     public Glimpse glimpse(int group, byte[] key) {
         Generations.Live live = generations.live();
-        Glimpse found = database.glimpse(Table.KEYS, live.of(group).before(key));
+        Glimpse found = database.glimpse(live.of(group), key);
         return generations.isCurrent(live) ? found : Glimpse.UNKNOWN;
     }
 
