@@ -162,7 +162,14 @@ public final class Census {
         if (call.hasLookup() && result.failedWith(Status.Code.NOT_FOUND) && !seenStaged.contains(result.id())) {
             return List.of(anyNode(Call.newBuilder().setResolve(call.getLookup())));
         }
-        return result.failedWith(Status.Code.INVALID_ARGUMENT) ? List.of() : repeat(question);
+        if (call.hasChanges() && result.failedWith(Status.Code.OUT_OF_RANGE)) {
+            Call.Builder kept = call.toBuilder();
+            kept.getChangesBuilder().setAfter(result.heard().getFailure().getPrunedThrough());
+            return List.of(new Question(question.node(), kept.build(), false));
+        }
+        return result.failedWith(Status.Code.INVALID_ARGUMENT) || result.failedWith(Status.Code.OUT_OF_RANGE)
+                ? List.of()
+                : repeat(question);
     }
 
     private List<Question> moreChanges(Question question, ChangesResponse page) {

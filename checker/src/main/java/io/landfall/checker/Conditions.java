@@ -5,8 +5,17 @@ package io.landfall.checker;
 /// @param onlyCrashes nodes were killed, but never paused, cut off or stalled for as long as a default hold, so no
 ///     transaction with that hold may be partial
 /// @param trueClocks no node's clock ran faster than the history's, so a hold lasts at least as long as it says
-public record Conditions(boolean onlyCrashes, boolean trueClocks) {
+/// @param retention an operator set one, so IDs may expire and changes be pruned
+public record Conditions(boolean onlyCrashes, boolean trueClocks, boolean retention) {
     public static final Conditions ONLY_CRASHES = new Conditions(true, true);
     public static final Conditions ANY_FAULTS = new Conditions(false, true);
     public static final Conditions ANY_FAULTS_AND_SKEWED_CLOCKS = new Conditions(false, false);
+
+    public Conditions(boolean onlyCrashes, boolean trueClocks) {
+        this(onlyCrashes, trueClocks, false);
+    }
+
+    public Conditions withRetention(boolean set) {
+        return new Conditions(onlyCrashes, trueClocks, set);
+    }
 }

@@ -26,6 +26,7 @@ public final class HistoryFile {
             var header = new JsonObject();
             header.addProperty("only_crashes", history.conditions().onlyCrashes());
             header.addProperty("true_clocks", history.conditions().trueClocks());
+            header.addProperty("retention", history.conditions().retention());
             header.addProperty("healed", history.healedNanos());
             out.append(header.toString()).append('\n');
             for (History.Note note : history.notes()) {
@@ -80,7 +81,8 @@ public final class HistoryFile {
             JsonObject header = JsonParser.parseString(text).getAsJsonObject();
             var history = History.builder(new Conditions(
                     header.get("only_crashes").getAsBoolean(),
-                    header.get("true_clocks").getAsBoolean()));
+                    header.get("true_clocks").getAsBoolean(),
+                    header.has("retention") && header.get("retention").getAsBoolean()));
             history.healed(header.get("healed").getAsLong());
             return history;
         } catch (RuntimeException e) {

@@ -184,6 +184,20 @@ class CheckerTest {
                                 "feed end",
                                 "{partialFeed:{events:[{cursor:'2', partial:{id:'half', outcome:'PARTIAL'}}], cursor:'2', caughtUp:true}}")),
                 new Lie("partials-feed", "never read to its end", s -> s.answer("feed end", null)),
+                new Lie(
+                        "expiry",
+                        "no retention",
+                        s -> s.expire("stock", "final stock").under(Conditions.ANY_FAULTS)),
+                new Lie(
+                        "expiry",
+                        "a name without a time",
+                        s -> s.expire("stock", "final stock").answer("final late", Story.EXPIRED)),
+                new Lie("expiry", "known again", s -> s.expire("ghost", "ghost")),
+                new Lie(
+                        "expiry",
+                        "ran afterwards",
+                        s -> s.expire("rival", "final rival").moveAfter("stock", "final rival")),
+                new Lie("expiry", "an open partial", s -> s.expire("half", "final half")),
                 new Lie("well-formed", "a collection forgotten", s -> s.answer("early read", NOT_FOUND)),
                 new Lie(
                         "well-formed",
@@ -239,6 +253,13 @@ class CheckerTest {
         return Checker.check(story.history()).broken().stream()
                 .map(Verdict::promise)
                 .toList();
+    }
+
+    @Test
+    void aFinishedNameMayExpire() {
+        assertThat(Checker.check(new Story().expire("stock", "final stock").history())
+                        .broken())
+                .isEmpty();
     }
 
     @Test

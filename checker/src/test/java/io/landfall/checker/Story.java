@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// An honest history, written by hand, with a case for every promise. Each call has a label, by which a test changes
 /// it. Calls follow one another a second apart, unless a test moves them.
 final class Story {
+    static final String EXPIRED = "{failure:{code:11, message:'expired'}}";
     private static final long SECOND = 1_000_000_000L;
 
     private static final String STOCK = "{id:'stock', parts:[{collection:'a', actions:[{put:{key:'seats', int:2}}]}]}";
@@ -151,6 +152,13 @@ final class Story {
         add("acknowledge", "{acknowledge:{id:'half', note:'ok'}}", closedBy("acknowledged:'ok'"));
         add("acknowledged", "{lookup:{id:'half'}}", closedBy("acknowledged:'ok'"));
         return this;
+    }
+
+    /// Sets a retention, and tells one call about this ID, which becomes a UUIDv7, that it has expired.
+    Story expire(String id, String label) {
+        return under(conditions.withRetention(true))
+                .answer(label, EXPIRED)
+                .changeAll("'" + id + "'", "'01900000-0000-7000-8000-000000000000'");
     }
 
     /// Adds a submit of the first booking's ID with other content, which is told that it is pending.

@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             DrainCommand.class,
             ReplaceCommand.class,
+            RetentionCommand.class,
             ProceedWithoutCommand.class,
             SimulateCommand.class,
             TortureCommand.class,

@@ -238,6 +238,10 @@ final class Attempts {
         long now = System.nanoTime();
         deadline = now + Math.max(deadline - now, SETTLE_NANOS);
         then(ledger.lookup(id(), deadline), (known, error) -> {
+            if (hasExpired(error)) {
+                result.completeExceptionally(error);
+                return;
+            }
             if (error != null) {
                 result.complete(new Outcome.Pending(id(), List.of(), loss.message() + " " + error.getMessage()));
                 return;
@@ -252,12 +256,21 @@ final class Attempts {
         });
     }
 
+    /** Asking again would never tell more, so the caller must not be left with "pending". */
+    private static boolean hasExpired(@Nullable Throwable error) {
+        return error instanceof LandfallException e && e.code() == Status.Code.OUT_OF_RANGE;
+    }
+
     /** Passes on the final outcome, or a pending one if the deadline comes first. */
     private void whenFinal(Outcome soFar, Consumer<Outcome> next) {
         if (soFar instanceof Outcome.Pending) {
-            then(
-                    ledger.resolve(soFar.id(), deadline),
-                    (outcome, error) -> next.accept(error == null ? outcome : soFar));
+            then(ledger.resolve(soFar.id(), deadline), (outcome, error) -> {
+                if (hasExpired(error)) {
+                    result.completeExceptionally(error);
+                } else {
+                    next.accept(error == null ? outcome : soFar);
+                }
+            });
         } else {
             next.accept(soFar);
         }

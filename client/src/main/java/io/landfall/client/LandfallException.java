@@ -30,7 +30,10 @@ public final class LandfallException extends RuntimeException {
         this.first = first;
     }
 
-    /** {@code DEADLINE_EXCEEDED} if no node answered in time, {@code CANCELLED} if the client was closed. */
+    /**
+     * {@code DEADLINE_EXCEEDED} if no node answered in time, {@code CANCELLED} if the client was closed, and {@code
+     * OUT_OF_RANGE} for an ID or for changes that are past their retention.
+     */
     public Status.Code code() {
         return code;
     }

@@ -3,6 +3,7 @@ package io.landfall.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.collection.CollectionReplica;
+import io.landfall.core.group.Rows;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToCollection.Step.Verb;
@@ -13,6 +14,7 @@ import io.landfall.core.model.Cell;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.Reason;
+import io.landfall.core.model.Retention;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class CollectionTest {
     private static final int HOLD_MILLIS = 1_000;
     private static final Bytes KEY = Bytes.of("lane");
+    private static final Retention TEN_SECONDS = new Retention(Retention.FOR_EVER, 10_000, 0);
 
     private final Rig rig = new Rig(20, CollectionReplica::new);
 
@@ -357,6 +360,63 @@ class CollectionTest {
         rig.remove();
         rig.pass(200);
         assertThat(rig.answers).isEmpty();
+    }
+
+    @Test
+    void pruningTheHistoryLosesNoValueAndBringsNoneBack() {
+        for (int number = 1; number <= 30; number++) {
+            commitPut(number, Bytes.of("key-" + number % 20), text("x", 10_000 + number));
+        }
+        commitPut(31, Bytes.of("key-11"), Value.absent());
+        rig.age(TEN_SECONDS, 0, 1);
+        commitPut(32, Bytes.of("key-12"), text("y", 100));
+        Message before = scanAll();
+        rig.age(TEN_SECONDS, 0, 14);
+        assertThat(rig.count(Rows.Table.HISTORY)).isZero();
+        rig.elect();
+        assertThat(scanAll()).isEqualTo(before);
+    }
+
+    @Test
+    void aReaderWhoFellBehindIsToldSoButNeverBeforeTheRetentionHasPassed() {
+        commitPut(1, KEY, text("x", 100));
+        rig.age(TEN_SECONDS, 0, 9);
+        commitPut(2, KEY, text("y", 100));
+        assertThat(changesAfter(0)).isInstanceOf(ToGateway.Changes.class);
+        rig.elect();
+        rig.age(TEN_SECONDS, 0, 5);
+        assertThat(changesAfter(0)).isEqualTo(new ToGateway.Pruned(1));
+        assertThat(((ToGateway.Changes) changesAfter(1)).changes()).hasSize(1);
+    }
+
+    @Test
+    void aValueThatIsPrunedWhileItIsFetchedIsFoundAtItsKeyOrReadAgain() {
+        Bytes other = Bytes.of("other");
+        commitPut(1, KEY, text("x", 100));
+        commitPut(2, other, text("o", 100));
+        rig.elect();
+        rig.slowReads(20_000);
+        rig.receive(new ToCollection.Read(List.of(other)));
+        rig.receive(new ToCollection.Read(List.of(KEY)));
+        commitPut(3, KEY, text("y", 100));
+        rig.answers.clear();
+        rig.age(TEN_SECONDS, 0, 21);
+        assertThat(rig.answers)
+                .containsExactly(
+                        new ToGateway.Cells(2, List.of(new Cell(2, Bytes.of("t2"), text("o", 100)))),
+                        new ToGateway.Cells(3, List.of(new Cell(3, Bytes.of("t3"), text("y", 100)))));
+    }
+
+    private Message scanAll() {
+        rig.receive(new ToCollection.Scan(Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, 100));
+        rig.pass(20);
+        return rig.answers.getLast();
+    }
+
+    private Message changesAfter(long revision) {
+        rig.receive(new ToCollection.ListChanges(revision, 100, false));
+        rig.pass(20);
+        return rig.answers.getLast();
     }
 
     private void commitPut(int number, Bytes key, Value value) {

@@ -12,6 +12,7 @@ import io.landfall.core.group.Term;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.Messages;
+import io.landfall.core.model.Retention;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
@@ -25,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -57,7 +59,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     private long nowNanos;
     private long order;
 
-    Rig(int group, java.util.function.BiFunction<Host, View, Replica> load) {
+    Rig(int group, BiFunction<Host, View, Replica> load) {
         this.group = group;
         replica = load.apply(this, this);
         leadership = new Term(this, replica, this);
@@ -93,6 +95,18 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     void slowLookUps(long millis) {
         lookUpNanos = MILLISECONDS.toNanos(millis);
+    }
+
+    /// Lets the seconds pass under this retention, with a wall clock that shows `wallMillis` at their start.
+    void age(Retention retention, long wallMillis, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            leadership.age(retention, wallMillis + second * 1000L);
+            pass(1000);
+        }
+    }
+
+    int count(Table table) {
+        return table(table).size();
     }
 
     void slowReads(long millis) {
@@ -210,6 +224,16 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     }
 
     @Override
+    public <T> void rewrite(BiFunction<View, Writer, T> writes, Consumer<T> written) {
+        soon(() -> written.accept(writes.apply(this, this)));
+    }
+
+    @Override
+    public void deleteRange(Table table, byte[] start, byte[] end) {
+        table(table).subMap(new Bytes(start), new Bytes(end)).clear();
+    }
+
+    @Override
     public void lookUp(Bytes key, Consumer<byte @Nullable []> found) {
         schedule(lookUpNanos, () -> found.accept(get(Table.KEYS, key.array())));
     }
@@ -226,7 +250,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     @Override
     public void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
-        for (var row : table(table).tailMap(new Bytes(start)).entrySet()) {
+        for (var row : new TreeMap<>(table(table).tailMap(new Bytes(start))).entrySet()) {
             if (!visitor.test(row.getKey().array(), row.getValue())) {
                 return;
             }

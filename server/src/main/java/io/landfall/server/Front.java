@@ -8,6 +8,7 @@ import io.landfall.api.Faults;
 import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
+import io.landfall.api.Retention;
 import io.landfall.server.watch.Readings;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,9 @@ public interface Front {
 
     /// Completes once the directory has recorded it, and this node refuses the token.
     CompletableFuture<Void> revoke(String tokenId);
+
+    /// Completes once the directory has recorded it. Throws a [Refusal] if a time is out of range.
+    CompletableFuture<Void> retain(Retention retention);
 
     /// As far as this node has heard. Asks nobody.
     boolean isRevoked(String tokenId);

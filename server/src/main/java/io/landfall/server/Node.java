@@ -8,6 +8,7 @@ import io.landfall.api.Faults;
 import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
+import io.landfall.api.Retention;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.replication.Groups;
 import io.landfall.replication.RaftGroups;
@@ -40,6 +41,7 @@ public final class Node implements Front {
     private final Stalls stalls;
     private final List<Gateway> gateways;
     private final Calls calls;
+    private final Retentions retentions;
     private final StatusReport report;
     private final Meters meters;
     private final Surveyor surveyor;
@@ -86,6 +88,10 @@ public final class Node implements Front {
                         members,
                         settings.balancing().periodNanos())
                 .start();
+        retentions = new Retentions(catalog::get, members, platform.wallMicros());
+        posts.getFirst()
+                .loop()
+                .execute(() -> retentions.keepTicking(posts.getFirst().loop()));
     }
 
     /// Replays the log and starts every member that it holds. Waits for no loop.
@@ -141,6 +147,11 @@ public final class Node implements Front {
     @Override
     public CompletableFuture<Void> revoke(String tokenId) {
         return calls.changeDirectory(new ToDirectory.Revoke(tokenId));
+    }
+
+    @Override
+    public CompletableFuture<Void> retain(Retention retention) {
+        return calls.changeDirectory(retentions.request(retention));
     }
 
     @Override

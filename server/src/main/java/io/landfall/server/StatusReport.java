@@ -70,6 +70,7 @@ final class StatusReport {
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setCluster(identity.cluster())
                 .setSelf(NodeInfo.newBuilder().setId(identity.node()))
+                .setRetention(Retentions.describe(known.retention()))
                 .setLedgerShards(known.ledgerShards())
                 .setCollections(known.collections().size());
         for (Catalog.Node node : known.nodes()) {

@@ -10,6 +10,7 @@ import java.util.Locale;
 
 /// Injects the plan's faults, each for a while, and many at once. Each comes in the middle of a burst of work.
 final class Nemesis {
+    static final long MOST_SKEW_MICROS = 60_000_000;
     static final double SLOWEST_CLOCK = 0.7;
 
     private final World world;
@@ -106,7 +107,7 @@ final class Nemesis {
             }
             case CLOCK_SKEW ->
                 host.machine.skewClocks(
-                        world.random().nextLong(-60_000_000, 60_000_000),
+                        world.random().nextLong(-MOST_SKEW_MICROS, MOST_SKEW_MICROS),
                         world.random().nextDouble(SLOWEST_CLOCK, 1 / SLOWEST_CLOCK));
             case STEP_DOWN -> {
                 if (!host.isUp()) {

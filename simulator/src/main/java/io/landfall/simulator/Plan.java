@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 ///
 /// @param keys how many keys of each sort a collection has; fewer make more rivals
 /// @param shortHolds the share of transactions whose hold is zero or short
+/// @param retention whether an operator has outcomes and changes pruned, and most names are UUIDv7s
 /// @param faultGap the longest time between two faults
 record Plan(
         int nodes,
@@ -27,7 +28,8 @@ record Plan(
         Duration faultGap,
         Duration length,
         int segmentBytes,
-        NodeSettings settings) {
+        NodeSettings settings,
+        boolean retention) {
 
     static Plan draw(World world) {
         var random = world.random();
@@ -43,7 +45,8 @@ record Plan(
                 Duration.ofMillis(world.pick(List.of(500, 1500, 4000))),
                 Duration.ofSeconds(world.pick(List.of(5, 8, 8, 20))),
                 world.pick(List.of(2 << 10, 16 << 10)),
-                drawSettings(world));
+                drawSettings(world),
+                world.chance(0.4));
     }
 
     /// So little log that even a short run trims it, and members catch up from disk and by copy.

@@ -10,6 +10,7 @@ import io.landfall.checker.Checker;
 import io.landfall.checker.Conditions;
 import io.landfall.checker.History;
 import io.landfall.checker.Report;
+import io.landfall.checker.facts.Facts;
 import io.landfall.simulator.world.World;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -50,16 +51,22 @@ public final class Simulation {
     private final Cluster cluster;
     private final Calls calls;
     private final Workload workload;
+    private final Retainer retainer;
+    private final Archive archive = new Archive();
 
     private Simulation(long seed, @Nullable PrintStream narration) {
         world = new World(seed);
         plan = Plan.draw(world);
         boolean skewed = plan.faults().contains(Fault.CLOCK_SKEW);
         Conditions conditions = skewed ? Conditions.ANY_FAULTS_AND_SKEWED_CLOCKS : Conditions.ANY_FAULTS;
-        diary = new Diary(world, History.builder(conditions), narration);
+        diary = new Diary(world, History.builder(conditions.withRetention(plan.retention())), narration);
         cluster = new Cluster(world, plan);
         calls = new Calls(world, cluster, diary);
         workload = new Workload(world, plan, calls);
+        retainer = new Retainer(world, cluster, diary);
+        if (plan.retention()) {
+            world.watchStores(archive);
+        }
     }
 
     /// @param narration where to tell of every call and fault, if anywhere
@@ -89,6 +96,9 @@ public final class Simulation {
         Nemesis nemesis = new Nemesis(world, plan, cluster, workload, diary);
         workload.start();
         nemesis.start();
+        if (plan.retention()) {
+            retainer.start(workload);
+        }
         for (int i = 0; i < REPAIRERS; i++) {
             new Repairer(world, calls, workload).start();
         }
@@ -111,6 +121,7 @@ public final class Simulation {
 
         diary.history.healed(world.nowNanos());
         takeCensus();
+        archive.asOperations(world.nowNanos()).forEach(diary.history::add);
         judge();
     }
 
@@ -172,6 +183,9 @@ public final class Simulation {
         }
         if (!report.passed()) {
             throw new AssertionError(new Report(report.broken(), Map.of()).toString());
+        }
+        if (plan.retention()) {
+            retainer.requireNothingPrunedEarly(new Facts(diary.history.build()));
         }
     }
 

@@ -76,7 +76,7 @@ final class Workload {
 
     /// Books a key of each of two collections with no hold, and then sends a rival for the second.
     void bookAgainstARival(String first, String second) {
-        String name = "b" + names++;
+        String name = nextName();
         Transaction.Builder victim = Transaction.newBuilder().setId(name).setHold(Durations.ZERO);
         victim.addPartsBuilder()
                 .setCollection(first)
@@ -87,8 +87,7 @@ final class Workload {
                 .addChecks(Check.newBuilder().setKey("own/" + name))
                 .addActionsBuilder()
                 .setPut(Put.newBuilder().setKey("own/" + name).setText(name));
-        Transaction.Builder rival =
-                Transaction.newBuilder().setId("b" + names++).addParts(victim.getParts(1));
+        Transaction.Builder rival = Transaction.newBuilder().setId(nextName()).addParts(victim.getParts(1));
         remember(victim.build());
         calls.send(Call.newBuilder().setSubmit(victim), _ -> {});
         world.after(60_000_000, () -> {
@@ -142,10 +141,15 @@ final class Workload {
         }
     }
 
+    private String nextName() {
+        String plain = "b" + names++;
+        return plan.retention() && world.chance(0.85) ? Retainer.timedName(world) : plain;
+    }
+
     private void book() {
         if (!stopped && booking < 3 * plan.clients()) {
             booking++;
-            new Booking(world, plan, calls, this, "b" + names++, () -> booking--).attempt();
+            new Booking(world, plan, calls, this, nextName(), () -> booking--).attempt();
         }
     }
 

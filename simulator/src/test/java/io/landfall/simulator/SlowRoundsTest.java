@@ -119,6 +119,17 @@ class SlowRoundsTest {
                 usual.maxTimeout(),
                 usual.maxHold());
         return new Plan(
-                5, 3, List.of("a", "b", "c"), 0, 0, 0, List.of(), Duration.ZERO, Duration.ZERO, 1 << 20, settings);
+                5,
+                3,
+                List.of("a", "b", "c"),
+                0,
+                0,
+                0,
+                List.of(),
+                Duration.ZERO,
+                Duration.ZERO,
+                1 << 20,
+                settings,
+                false);
     }
 }

@@ -18,6 +18,7 @@ final class Batch implements Store.Writer {
     private static final int MOST_ROW_OVERHEAD = 1 + 3 * 5 + Prefix.BYTES;
     private static final byte DELETE = 4;
     private static final byte PUT = 5;
+    private static final byte DELETE_RANGE = 14;
 
     /// @param value null for a deletion
     private record Row(byte[] key, byte @Nullable [] value) {}
@@ -43,6 +44,18 @@ final class Batch implements Store.Writer {
     @Override
     public void delete(Table table, byte[] key) {
         add(table, new Row(key, null));
+        if (table == Table.HISTORY) {
+            database.reclaimer().deleted(table, key, key);
+        }
+    }
+
+    @Override
+    public void deleteRange(Table table, byte[] start, byte[] end) {
+        byte[] storedEnd = prefix.before(end);
+        startRow(DELETE_RANGE, table, start, storedEnd.length);
+        putVarint(storedEnd.length);
+        bytes.put(storedEnd);
+        database.reclaimer().deleted(table, prefix.before(start), storedEnd);
     }
 
     private void add(Table table, Row row) {

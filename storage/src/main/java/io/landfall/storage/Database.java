@@ -6,6 +6,7 @@ import io.landfall.storage.Store.Table;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,10 +22,10 @@ import org.rocksdb.AbstractEventListener.EnabledEventCallback;
 import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.KeyMayExist;
 import org.rocksdb.KeyMayExist.KeyMayExistEnum;
-import java.nio.ByteBuffer;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -65,6 +66,7 @@ final class Database implements AutoCloseable {
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
     private final int[] familyIds;
+    private final Reclaimer reclaimer;
     private final RocksDB rocks;
     private final ReadWriteLock closing = new ReentrantReadWriteLock();
     private boolean closed;
@@ -87,6 +89,7 @@ final class Database implements AutoCloseable {
             throw StoreFailure.of(folder, e.getStatus());
         }
         familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
+        reclaimer = new Reclaimer(this, folder, tuning.own(new CompactRangeOptions()));
     }
 
     /// Until this is called, failures are only thrown.
@@ -100,6 +103,10 @@ final class Database implements AutoCloseable {
 
     ColumnFamilyHandle family(Table table) {
         return families.get(table.ordinal() + 1);
+    }
+
+    Reclaimer reclaimer() {
+        return reclaimer;
     }
 
     int familyId(Table table) {
@@ -149,7 +156,12 @@ final class Database implements AutoCloseable {
         if (Prefix.BYTES + key.length > GLIMPSE_BYTES) {
             return Store.Glimpse.UNKNOWN;
         }
-        buffers.key.clear().putInt(prefix.group()).putInt(prefix.generation()).put(key).flip();
+        buffers.key
+                .clear()
+                .putInt(prefix.group())
+                .putInt(prefix.generation())
+                .put(key)
+                .flip();
         KeyMayExist found = call(open -> open.keyMayExist(family(Table.KEYS), buffers.key, buffers.row.clear()));
         if (found.exists == KeyMayExistEnum.kNotExist) {
             return Store.Glimpse.ABSENT;

@@ -92,6 +92,9 @@ final class Generations {
                 database.write(batch);
             }
         });
+        for (Table table : Table.values()) {
+            database.reclaimer().deleted(table, spare.start(), spare.end());
+        }
     }
 
     private List<Prefix> marked(byte kind) {

@@ -30,12 +30,13 @@ public final class RocksStore implements Store {
     private final ExecutorService lookups = threads("lookup", 2);
     private final ExecutorService slowReads = threads("read", 2);
     private final ExecutorService flushes = threads("flush", 1);
-    private final ExecutorService scrubbing = threads("scrub", 1);
+    private final ExecutorService upkeep = threads("upkeep", 2);
 
     private RocksStore(Database database, Generations generations) {
         this.database = database;
         this.generations = generations;
-        scrubbing.execute(new Scrubber(database));
+        upkeep.execute(new Scrubber(database));
+        upkeep.execute(database.reclaimer());
     }
 
     /// Opens the store in the folder, or makes an empty one.
@@ -144,10 +145,18 @@ public final class RocksStore implements Store {
     /// Like a crash, this keeps only what has been flushed.
     @Override
     public void close() {
-        scrubbing.shutdownNow();
+        if (!upkeep.isShutdown()) {
+            upkeep.shutdownNow();
+            database.reclaimer().cancel();
+        }
         lanes.forEach(lane -> lane.thread.close());
-        List.of(lookups, slowReads, flushes, scrubbing).forEach(ExecutorService::close);
+        List.of(lookups, slowReads, flushes, upkeep).forEach(ExecutorService::close);
         database.close();
+    }
+
+    /// Does now what is otherwise done about twice a minute.
+    void reclaim() {
+        database.reclaimer().reclaim();
     }
 
     private Lane laneOf(int group) {

@@ -1,7 +1,10 @@
 package io.landfall.storage;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,6 +29,9 @@ public interface Store extends AutoCloseable {
         void put(Table table, byte[] key, byte[] value);
 
         void delete(Table table, byte[] key);
+
+        /// Deletes from `start` up to but not including `end`. The same write must put nothing there.
+        void deleteRange(Table table, byte[] start, byte[] end);
     }
 
     /// One group's rows at one moment. Valid only during the call that it is passed to.
@@ -53,6 +59,13 @@ public interface Store extends AutoCloseable {
 
     /// Applies the writes atomically, after the group's earlier ones.
     CompletableFuture<Void> write(int group, Consumer<Writer> writes);
+
+    /// A write that sees the rows as the group's earlier writes left them.
+    default <T> CompletableFuture<T> rewrite(int group, BiFunction<View, Writer, T> writes) {
+        AtomicReference<T> result = new AtomicReference<>();
+        return write(group, writer -> result.set(readNow(group, rows -> writes.apply(rows, writer))))
+                .thenApply(_ -> Objects.requireNonNull(result.get()));
+    }
 
     /// Finds each row, or null, in the same order. Sees every write that has finished.
     CompletableFuture<List<byte @Nullable []>> lookUp(List<Lookup> lookups);

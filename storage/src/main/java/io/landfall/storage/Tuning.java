@@ -106,6 +106,8 @@ final class Tuning implements AutoCloseable {
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setWriteBufferSize(bufferBytes)
                 .setMaxWriteBufferNumber(3)
+                // Reads slow down with the deleted ranges in a buffer, and a quiet node would never fill it.
+                .setMemtableMaxRangeDeletions(2000)
                 .setLevel0SlowdownWritesTrigger(48)
                 .setLevel0StopWritesTrigger(64);
     }

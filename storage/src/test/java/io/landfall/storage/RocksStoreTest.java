@@ -1,6 +1,7 @@
 package io.landfall.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -92,6 +94,48 @@ class RocksStoreTest {
         Store.Glimpse changed = store.glimpse(1, bytes("changed"));
         assertThat(changed.row()).isEqualTo(changed.known() ? bytes("new") : null);
         assertThat(store.glimpse(1, bytes("deleted")).row()).isNull();
+    }
+
+    @Test
+    void aRewriteSeesEarlierWritesAndDeletesARangeOfItsOwnGroupOnly() {
+        for (int group = 1; group <= 2; group++) {
+            var _ = store.write(
+                    group,
+                    rows -> Stream.of("a", "b", "c", "d").forEach(key -> rows.put(Table.KEYS, bytes(key), bytes("d"))));
+        }
+        store.rewrite(1, (rows, writer) -> {
+                    writer.deleteRange(Table.KEYS, bytes("b"), requireNonNull(rows.get(Table.KEYS, bytes("a"))));
+                    return true;
+                })
+                .join();
+        store.flush().join();
+        assertThat(rows(1)).containsExactly("KEYS a=d", "KEYS d=d");
+        assertThat(store.glimpse(1, bytes("b")).row()).isNull();
+        assertThat(rows(2)).hasSize(4);
+    }
+
+    @Test
+    void theSpaceOfADroppedGroupIsGivenBackThoughItSharesEveryFile() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int i = 0; i < 3000; i++) {
+            byte[] key = bytes("row " + i);
+            byte[] noise = new byte[12_000];
+            random.nextBytes(noise);
+            store.write(i % 3 == 0 ? 2 : 1, rows -> {
+                        rows.put(Table.HISTORY, key, noise);
+                        rows.put(Table.KEYS, key, noise);
+                    })
+                    .join();
+        }
+        store.flush().join();
+        List<String> kept = rows(2);
+        store.startImport(1).finish().join();
+        store.reclaim();
+        crash();
+        try (Stream<Path> files = Files.list(folder)) {
+            assertThat(files.mapToLong(file -> file.toFile().length()).sum()).isLessThan(27_000_000);
+        }
+        assertThat(rows(2).equals(kept)).isTrue();
     }
 
     @Test

@@ -20,6 +20,7 @@ final class AnswersAreWellFormed extends Promise {
             Status.Code.INVALID_ARGUMENT,
             Status.Code.NOT_FOUND,
             Status.Code.ALREADY_EXISTS,
+            Status.Code.OUT_OF_RANGE,
             Status.Code.RESOURCE_EXHAUSTED,
             Status.Code.UNAVAILABLE);
 

@@ -29,6 +29,9 @@ final class EverythingFinishes extends Promise {
                     && dossier.calls().stream().anyMatch(call -> call.answer() != null);
             findings.require(
                     invalid
+                            || dossier.calls().stream()
+                                    .anyMatch(call ->
+                                            facts.afterHealing(call) && call.failedWith(Status.Code.OUT_OF_RANGE))
                             || dossier.told().stream()
                                     .anyMatch(told -> facts.afterHealing(told.by()) && Dossier.isFinal(told.outcome())),
                     "%s has no final outcome after healing; the last answer was %s",

@@ -30,6 +30,7 @@ public abstract class Promise {
                 new PartialsAreListed(),
                 new ClosedOnce(),
                 new FeedHasEachPartialOnce(),
+                new ExpiryIsFinal(),
                 new AnswersAreWellFormed(),
                 new EverythingFinishes());
     }

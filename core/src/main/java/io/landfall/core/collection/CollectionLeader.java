@@ -16,6 +16,7 @@ import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Cell;
 import io.landfall.core.model.Reason;
+import io.landfall.core.model.Retention;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Value;
@@ -40,6 +41,7 @@ final class CollectionLeader implements Leader {
     private final Turns turns;
     private final Reads reads;
     private final Watchers watchers;
+    private final AgeClock ageClock;
     private long nextOverdueCheckNanos;
 
     CollectionLeader(Host host, Rounds rounds, CollectionReplica replica) {
@@ -53,6 +55,7 @@ final class CollectionLeader implements Leader {
         admission = new Admission(host, rounds, parts, turns);
         reads = new Reads(host, rounds, replica, cache, whole, turns, admission);
         watchers = new Watchers(host, replica::revision);
+        ageClock = new AgeClock(host, rounds, replica);
         nextOverdueCheckNanos = host.nanoTime();
     }
 
@@ -236,6 +239,11 @@ final class CollectionLeader implements Leader {
                 host.send(part.ticket.shard(), new ToLedger.Overdue(part.ticket, host.group(), part.header));
             }
         }
+    }
+
+    @Override
+    public void age(Retention retention, long wallMillis) {
+        ageClock.tick(retention.changesMillis());
     }
 
     @Override

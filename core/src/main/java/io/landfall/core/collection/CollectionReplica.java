@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Leader;
+import io.landfall.core.group.Mark;
 import io.landfall.core.group.Replica;
 import io.landfall.core.group.Rounds;
 import io.landfall.core.group.Rows;
@@ -11,6 +12,7 @@ import io.landfall.core.group.SavedSet;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
+import io.landfall.core.model.Change;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
@@ -31,7 +33,9 @@ public final class CollectionReplica extends Replica {
         COMMIT,
         /// Refuses or drops a part.
         BAR,
-        FORGET;
+        FORGET,
+        /// Time has passed; see [Ages].
+        AGE;
 
         private static final List<Decision> ALL = List.of(values());
 
@@ -54,12 +58,24 @@ public final class CollectionReplica extends Replica {
     private final SavedSet<OpenPart> open;
     private final Receipts receipts;
     private final History history;
+    private final Ages ages;
+
+    /// No row of the history is left that ends at or before this.
+    private long droppedThrough;
+
+    private long dueThrough;
+    private boolean dropping;
 
     public CollectionReplica(Host host, Rows.View saved) {
         super(host, saved);
         open = new SavedSet<>('o', saved, OpenPart::read, OpenPart::write);
         receipts = new Receipts(saved);
         history = new History(saved);
+        ages = new Ages(saved);
+        if (ages.prunedThrough() > 0) {
+            long through = ages.prunedThrough();
+            host.soon(() -> drop(through));
+        }
     }
 
     @Override
@@ -67,6 +83,10 @@ public final class CollectionReplica extends Replica {
         Decision decision = entry.choice(Decision.ALL);
         if (decision == Decision.FORGET) {
             receipts.forget(Watermark.read(entry));
+            return;
+        }
+        if (decision == Decision.AGE) {
+            ages.pass(entry.number(), entry.number(), history.revision());
             return;
         }
         Ticket ticket = Ticket.read(entry);
@@ -94,7 +114,33 @@ public final class CollectionReplica extends Replica {
 
     @Override
     protected Consumer<Rows.Writer> takeUnsaved() {
-        return open.takeUnsaved().andThen(receipts.takeUnsaved()).andThen(history.takeUnsaved());
+        return open.takeUnsaved()
+                .andThen(receipts.takeUnsaved())
+                .andThen(history.takeUnsaved(ages.retainedFrom()))
+                .andThen(ages.takeUnsaved());
+    }
+
+    @Override
+    protected void prune() {
+        drop(ages.prunedThrough());
+    }
+
+    /// Only what a save has recorded as pruned may be dropped, or a crash could leave a gap that nobody is told of.
+    private void drop(long savedThrough) {
+        dueThrough = Math.max(dueThrough, savedThrough);
+        if (dropping || droppedThrough == dueThrough || isClosed()) {
+            return;
+        }
+        dropping = true;
+        long after = droppedThrough;
+        long through = dueThrough;
+        long retainedFrom = ages.retainedFrom();
+        host.rows().rewrite((rows, writer) -> Pruning.step(rows, writer, after, through, retainedFrom), step -> {
+            dropping = false;
+            droppedThrough = step.reached();
+            host.mark(Mark.VALUES_MOVED, step.valuesMoved());
+            drop(through);
+        });
     }
 
     @Override
@@ -111,12 +157,21 @@ public final class CollectionReplica extends Replica {
         return false;
     }
 
+    /// The commits in one row of the history, for tools that watch a store.
+    public static void forEachCommit(byte[] historyRow, Consumer<Change> visitor) {
+        History.forEachCommit(historyRow, visitor);
+    }
+
     public long revision() {
         return history.revision();
     }
 
     Map<Ticket, OpenPart> openParts() {
         return open.items();
+    }
+
+    Ages ages() {
+        return ages;
     }
 
     Receipts receipts() {

@@ -51,13 +51,14 @@ final class History {
         }
     }
 
-    Consumer<Rows.Writer> takeUnsaved() {
+    /// @param retainedFrom see [Ages#retainedFrom]
+    Consumer<Rows.Writer> takeUnsaved(long retainedFrom) {
         closeRow();
         List<Row> taken = unsaved;
         unsaved = new ArrayList<>();
         byte[] revisionRow = new Encoder().number(revision).toArray();
         return rows -> {
-            taken.forEach(row -> save(row, rows));
+            taken.forEach(row -> save(row, retainedFrom, rows));
             rows.put(Rows.Table.STATE, REVISION_ROW.array(), revisionRow);
         };
     }
@@ -67,7 +68,11 @@ final class History {
         return row == null ? 0 : new Decoder(row).number();
     }
 
-    static ToGateway.Changes changes(Rows.View rows, ToCollection.ListChanges request) {
+    static ToGateway changes(Rows.View rows, ToCollection.ListChanges request) {
+        long prunedThrough = new Ages(rows).prunedThrough();
+        if (request.after() < prunedThrough) {
+            return new ToGateway.Pruned(prunedThrough);
+        }
         List<Change> changes = new ArrayList<>();
         PageBudget budget = new PageBudget(request.limit());
         rows.scan(Rows.Table.HISTORY, key(request.after() + 1), (_, commits) -> {
@@ -110,10 +115,14 @@ final class History {
         }
     }
 
-    private static void save(Row row, Rows.Writer rows) {
+    private static void save(Row row, long retainedFrom, Rows.Writer rows) {
         rows.put(Rows.Table.HISTORY, key(row.lastRevision), row.commits);
-        for (Decoder in = new Decoder(row.commits); in.hasMore(); ) {
-            Keys.save(readCommit(in.number(), in), rows);
+        forEachCommit(row.commits, change -> Keys.save(change, change.revision() >= retainedFrom, rows));
+    }
+
+    static void forEachCommit(byte[] commits, Consumer<Change> visitor) {
+        for (Decoder in = new Decoder(commits); in.hasMore(); ) {
+            visitor.accept(readCommit(in.number(), in));
         }
     }
 
@@ -132,7 +141,7 @@ final class History {
         return new Change(revision, transaction, writes);
     }
 
-    private static byte[] key(long revision) {
+    static byte[] key(long revision) {
         return new Encoder(Long.BYTES).fixed(revision).toArray();
     }
 }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /// A collection's present values, one row of [Rows.Table#KEYS] for each key that exists.
 ///
 /// These rows are rewritten as the store compacts, and [History] never is. So the row of a large value holds only its
-/// revision, which is all that a check needs, and a read finds the rest in the history.
+/// revision, which is all that a check needs, and a read finds the rest in the history. Once the history is
+/// to be pruned, that no longer pays: new values stay in their keys' rows, and [Pruning] brings the old ones there.
 final class Keys {
     private static final int LARGEST_INLINE_BYTES = 48;
     /// Stands in for a large value. Like it, it is not an integer.
@@ -27,13 +28,13 @@ final class Keys {
 
     private Keys() {}
 
-    static void save(Change change, Rows.Writer rows) {
+    static void save(Change change, boolean historyIsPruned, Rows.Writer rows) {
         Encoder row = new Encoder(256);
         for (Change.Write write : change.writes()) {
             if (write.value() instanceof Value.Absent) {
                 rows.delete(Rows.Table.KEYS, write.key().array());
             } else {
-                if (write.value().size() <= LARGEST_INLINE_BYTES) {
+                if (historyIsPruned || write.value().size() <= LARGEST_INLINE_BYTES) {
                     change.cell(write).write(row.clear());
                 } else {
                     row.clear().number(change.revision());
@@ -41,6 +42,23 @@ final class Keys {
                 rows.put(Rows.Table.KEYS, write.key().array(), row.toArray());
             }
         }
+    }
+
+    /// Puts in their keys' rows those of the change's values that are current, and only in the history. Says how many.
+    static int bringHome(Change change, Rows.View rows, Rows.Writer writer) {
+        int moved = 0;
+        for (Change.Write write : change.writes()) {
+            if (write.value().size() > LARGEST_INLINE_BYTES) {
+                Cell now = cell(rows.get(Rows.Table.KEYS, write.key().array()));
+                if (now.revision() == change.revision() && isElsewhere(now)) {
+                    Encoder row = new Encoder();
+                    change.cell(write).write(row);
+                    writer.put(Rows.Table.KEYS, write.key().array(), row.toArray());
+                    moved++;
+                }
+            }
+        }
+        return moved;
     }
 
     static Cell cell(byte @Nullable [] row) {

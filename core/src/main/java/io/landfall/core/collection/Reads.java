@@ -104,6 +104,7 @@ final class Reads {
     /// A value was overwritten and pruned while it was being fetched, so a later moment has to be read.
     private void readAgain(Address to, List<Bytes> keys) {
         if (!rounds.hasEnded()) {
+            host.mark(Mark.READ_AGAIN);
             read(to, new ToCollection.Read(keys));
         }
     }

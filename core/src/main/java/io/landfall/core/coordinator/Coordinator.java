@@ -20,6 +20,7 @@ import io.landfall.core.model.Closure;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Reason;
+import io.landfall.core.model.Retention;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
@@ -51,15 +52,17 @@ public final class Coordinator implements Leader {
     @Override
     public void receive(Address from, Message message) {
         switch (message) {
-            case ToLedger.Submit submit -> withEntry(submit.header().id(), entry -> submit(from, submit, entry));
-            case ToLedger.Lookup lookup -> withEntry(lookup.id(), entry -> lookUp(from, lookup, entry));
+            case ToLedger.Submit submit ->
+                unlessExpired(from, submit.header().id(), entry -> submit(from, submit, entry));
+            case ToLedger.Lookup lookup -> unlessExpired(from, lookup.id(), entry -> lookUp(from, lookup, entry));
             case ToLedger.Stands stands -> runs.ifOpen(stands.ticket(), run -> run.hear(stands));
             case ToLedger.Wound(Ticket ticket) -> runs.ifOpen(ticket, Run::wound);
             case ToLedger.Overdue overdue -> overdue(overdue);
             case ToLedger.ListPartials request -> ledger.listPartials(from, request);
             case ToLedger.FeedPartials feed ->
                 watchers.await(from, feed.after(), feed.waitMillis(), () -> ledger.feedPartials(from, feed));
-            case ToLedger.Acknowledge request -> withEntry(request.id(), entry -> acknowledge(from, request, entry));
+            case ToLedger.Acknowledge request ->
+                unlessExpired(from, request.id(), entry -> acknowledge(from, request, entry));
             default -> {}
         }
     }
@@ -80,6 +83,9 @@ public final class Coordinator implements Leader {
         } else if (open != null || entry.landedAttempt() != 0) {
             loseToOtherAttempt(
                     from, submit, entry, open != null ? open.header().id().attempt() : entry.landedAttempt());
+        } else if (ledger.repairsExpired(entry)
+                && runs.ofName(requireNonNull(header.id().repairedName())) == null) {
+            declineExpired(from, header.id());
         } else if (entry.hasNothingToRepair()) {
             decline(from, ToGateway.Declined.Why.NOT_PARTIAL, "'" + header.id().repairedName() + "' has no partial");
         } else if (entry.isTooLateToRepair()) {
@@ -206,7 +212,7 @@ public final class Coordinator implements Leader {
         }
         TransactionId id = overdue.header().id();
         withEntry(id, entry -> {
-            if (entry.outcome() == null && runs.ofId(id) == null) {
+            if (entry.outcome() == null && runs.ofId(id) == null && !hasExpired(id, entry)) {
                 host.mark(Mark.ORPHAN_LOST);
                 ledger.lose(entry, overdue.header(), Outcome.lost(Reason.INTERRUPTED, List.of()));
             }
@@ -214,6 +220,26 @@ public final class Coordinator implements Leader {
             rounds.hold(
                     () -> runs.contacts().send(overdue.collection(), new ToCollection.Step(Verb.DISCARD, ticket, 0)));
         });
+    }
+
+    private void unlessExpired(Address from, TransactionId id, Consumer<Entry> task) {
+        withEntry(id, entry -> {
+            if (hasExpired(id, entry)) {
+                declineExpired(from, id);
+            } else {
+                task.accept(entry);
+            }
+        });
+    }
+
+    private boolean hasExpired(TransactionId id, Entry entry) {
+        Run open = runs.ofName(id.name());
+        return ledger.hasExpired(entry, open == null ? null : open.header().id());
+    }
+
+    private void declineExpired(Address from, TransactionId id) {
+        host.mark(Mark.EXPIRED);
+        decline(from, ToGateway.Declined.Why.EXPIRED, "'" + id + "' has expired");
     }
 
     private void withEntry(TransactionId id, Consumer<Entry> task) {
@@ -229,6 +255,11 @@ public final class Coordinator implements Leader {
         boolean hasRuns = runs.tick();
         boolean hasWatchers = watchers.tick();
         return ledger.trim() || hasRuns || hasWatchers;
+    }
+
+    @Override
+    public void age(Retention retention, long wallMillis) {
+        ledger.age(retention, wallMillis);
     }
 
     @Override

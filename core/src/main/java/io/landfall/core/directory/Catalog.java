@@ -1,5 +1,6 @@
 package io.landfall.core.directory;
 
+import io.landfall.core.model.Retention;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
@@ -32,6 +33,7 @@ public final class Catalog {
                             .number(group.home)
                             .number(group.cell);
                 case Revocation revocation -> out.number(2).text(revocation.tokenId);
+                case Retained retained -> retained.retention.write(out.number(7));
             }
         }
 
@@ -40,6 +42,7 @@ public final class Catalog {
                 case 0 -> new Group(in.integer(), in.text(), in.integers(), in.integers(), in.integer(), in.integer());
                 case 1 -> Node.readFields(in);
                 case 2 -> new Revocation(in.text());
+                case 7 -> new Retained(Retention.read(in));
                 default -> throw new Decoder.Malformed("unknown kind of event");
             };
         }
@@ -135,12 +138,15 @@ public final class Catalog {
     /// The token with this ID is refused from now on.
     public record Revocation(String tokenId) implements Event {}
 
+    public record Retained(Retention retention) implements Event {}
+
     private final int ledgerShards;
     private final int version;
     private final List<Node> nodes;
     private final List<Group> groups;
     private final Map<String, Group> collections;
     private final Set<String> revokedTokens = new HashSet<>();
+    private Retention retention = Retention.EVERYTHING;
 
     private Catalog(
             int ledgerShards, int version, List<Node> nodes, List<Group> groups, Map<String, Group> collections) {
@@ -166,8 +172,10 @@ public final class Catalog {
                 new ArrayList<>(groups),
                 new HashMap<>(collections));
         next.revokedTokens.addAll(revokedTokens);
+        next.retention = retention;
         for (Event event : events) {
             switch (event) {
+                case Retained retained -> next.retention = retained.retention;
                 case Revocation revocation -> next.revokedTokens.add(revocation.tokenId);
                 case Node node -> set(next.nodes, node.id, node);
                 case Group group -> {
@@ -224,6 +232,10 @@ public final class Catalog {
 
     public @Nullable Group collection(String name) {
         return collections.get(name);
+    }
+
+    public Retention retention() {
+        return retention;
     }
 
     public boolean isRevoked(String tokenId) {

@@ -48,6 +48,7 @@ final class DirectoryLeader implements Leader {
         steward.advanceTo(host.nanoTime());
         switch (message) {
             case ToDirectory.Fetch(int version) -> fetch(from, version);
+            case ToDirectory.Retain request -> rounds.answer(from, retain(request));
             case ToDirectory.Revoke(String tokenId) -> rounds.answer(from, revoke(tokenId));
             case ToDirectory.Create(String name) -> rounds.answer(from, create(name));
             case ToDirectory.Replace request -> rounds.answer(from, roster.replace(request));
@@ -63,6 +64,11 @@ final class DirectoryLeader implements Leader {
             behind.remove(from.node());
             rounds.answer(from, new ToGateway.Events(version, List.copyOf(events.subList(version, events.size()))));
         }
+    }
+
+    private ToGateway retain(ToDirectory.Retain request) {
+        decide(List.of(new Catalog.Retained(request.over(catalog.retention()))));
+        return new ToGateway.Done();
     }
 
     private ToGateway revoke(String tokenId) {

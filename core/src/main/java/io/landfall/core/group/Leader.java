@@ -2,6 +2,7 @@ package io.landfall.core.group;
 
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
+import io.landfall.core.model.Retention;
 import java.util.function.Consumer;
 
 /// A member while it leads one term.
@@ -17,6 +18,9 @@ public interface Leader {
 
     /// The last chance to add decisions to the round that is about to start.
     default void beforeRound() {}
+
+    /// Called about once a second while the operator has set a retention.
+    default void age(Retention retention, long wallMillis) {}
 
     /// Transactions or parts that have yet to finish.
     default int open() {

@@ -40,6 +40,13 @@ public enum Mark {
     NODE_GIVEN_UP,
     MEMBER_SWAPPED,
     MOVED_FOR_LOAD,
+    /// A request for an ID behind the horizon, and one for changes that are no longer kept.
+    EXPIRED,
+    FELL_BEHIND,
+    /// Values that moved to their keys' rows when their changes were pruned.
+    VALUES_MOVED,
+    /// A large value was pruned between finding its key and fetching it.
+    READ_AGAIN,
     OVERLOADED,
     GAVE_UP,
     WOUNDED,

@@ -58,6 +58,9 @@ public abstract class Replica {
     /// What has changed since the last call, as writes that share nothing mutable with this object.
     protected abstract Consumer<Rows.Writer> takeUnsaved();
 
+    /// Called when a save has been started, so that a rewrite which is started now sees all that has been applied.
+    protected void prune() {}
+
     /// Called with everything applied also saved.
     protected abstract Leader lead(Rounds rounds);
 
@@ -112,6 +115,10 @@ public abstract class Replica {
         afterSaves(done);
     }
 
+    protected final boolean isClosed() {
+        return closed;
+    }
+
     final void leading(boolean now) {
         leading = now;
     }
@@ -142,6 +149,7 @@ public abstract class Replica {
             savedEntries = Math.max(savedEntries, entries);
             savesInFlight.remove().forEach(Runnable::run);
         });
+        prune();
     }
 
     private void afterSaves(Runnable task) {

@@ -1,6 +1,7 @@
 package io.landfall.core.group;
 
 import io.landfall.core.wire.Bytes;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,6 +20,9 @@ public interface Rows {
         void put(Table table, byte[] key, byte[] value);
 
         void delete(Table table, byte[] key);
+
+        /// Deletes from `start` up to but not including `end`. The same write must put nothing there.
+        void deleteRange(Table table, byte[] start, byte[] end);
     }
 
     /// The rows at one moment.
@@ -31,6 +35,9 @@ public interface Rows {
 
     /// Atomic, and in order. `writes` runs on another thread, so it must use only what nothing else will change.
     void write(Consumer<Writer> writes, Runnable written);
+
+    /// A write that depends on the rows as the writes before it left them. It holds up later writes, so keep it short.
+    <T> void rewrite(BiFunction<View, Writer, T> writes, Consumer<T> written);
 
     /// Finds a row of [Table#KEYS], or null. May call back at once.
     void lookUp(Bytes key, Consumer<byte @Nullable []> found);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
+import io.landfall.core.model.Retention;
 import java.util.function.Consumer;
 
 /// Runs a [Leader] for one term: starts it, ticks it while it has work, and silences it at the end.
@@ -39,6 +40,10 @@ public final class Term {
         }
         leader.receive(from, message);
         keepTicking();
+    }
+
+    public void age(Retention retention, long wallMillis) {
+        leader.age(retention, wallMillis);
     }
 
     public int open() {

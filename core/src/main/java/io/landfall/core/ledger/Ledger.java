@@ -1,5 +1,7 @@
 package io.landfall.core.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
 import io.landfall.core.group.Rounds;
@@ -10,6 +12,7 @@ import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Closure;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Retention;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Bytes;
@@ -26,6 +29,7 @@ public final class Ledger {
     private final Rounds rounds;
     private final LedgerReplica replica;
     private final RowCache<IdRow> cache;
+    private final Horizon horizon;
     private long nextSequence;
 
     Ledger(Host host, Rounds rounds, LedgerReplica replica) {
@@ -33,6 +37,7 @@ public final class Ledger {
         this.rounds = rounds;
         this.replica = replica;
         cache = new RowCache<>(host, rounds, IdRow::new);
+        horizon = new Horizon(host, rounds, replica.horizonMillis());
     }
 
     public Rounds rounds() {
@@ -51,13 +56,13 @@ public final class Ledger {
 
     /// The entry may be used once [#whenLoaded] says so, and until it is released.
     public Entry pin(TransactionId id) {
-        IdRow name = cache.pin(id.name());
+        IdRow name = cache.pin(IdKeys.of(id.name()));
         Bytes repaired = id.repairedName();
         return new Entry(
                 id,
-                id.attempt() == 1 ? name : cache.pin(id.bytes()),
+                id.attempt() == 1 ? name : cache.pin(IdKeys.of(id.bytes())),
                 name,
-                repaired == null ? null : cache.pin(repaired));
+                repaired == null ? null : cache.pin(IdKeys.of(repaired)));
     }
 
     public void whenLoaded(Entry entry, Runnable task) {
@@ -120,7 +125,31 @@ public final class Ledger {
 
     /// Closes the open partial that this entry is. No repair of it may be open.
     public void acknowledge(Entry entry, String note) {
-        closePartial(rounds.decide(), entry.name, new Closure.Acknowledged(note));
+        closePartial(rounds.decide(), entry.id.name(), entry.name, new Closure.Acknowledged(note));
+    }
+
+    public void age(Retention retention, long wallMillis) {
+        horizon.advance(retention, wallMillis);
+    }
+
+    /// Whether nothing may be said or recorded of this ID any more. Once true, it stays true.
+    ///
+    /// Behind the horizon no attempt begins. An unfinished name is kept whole, so its known IDs answer.
+    ///
+    /// @param open the attempt of its name that has a ticket, if any
+    public boolean hasExpired(Entry entry, @Nullable TransactionId open) {
+        if (!horizon.hasPassed(entry.name)) {
+            return false;
+        }
+        boolean isKept = open != null || entry.name.closure instanceof Closure.Open;
+        return !isKept || (entry.own.outcome == null && !entry.id.equals(open));
+    }
+
+    /// Whether this is a repair of a name that is behind the horizon, and has no partial that is still open.
+    public boolean repairsExpired(Entry entry) {
+        return entry.repaired != null
+                && horizon.hasPassed(entry.repaired)
+                && !(entry.repaired.closure instanceof Closure.Open);
     }
 
     /// Lets go of rows that are saved, and says whether any remain.
@@ -147,22 +176,32 @@ public final class Ledger {
         }
         if (outcome.landed() && entry.repaired != null) {
             host.mark(Mark.REPAIRED);
-            closePartial(decision, entry.repaired, new Closure.Repaired(entry.id.attempt()));
+            closePartial(
+                    decision,
+                    requireNonNull(entry.id.repairedName()),
+                    entry.repaired,
+                    new Closure.Repaired(entry.id.attempt()));
         }
     }
 
-    private void closePartial(Encoder decision, IdRow name, Closure closure) {
+    private void closePartial(Encoder decision, Bytes named, IdRow name, Closure closure) {
         if (!(name.closure instanceof Closure.Open)) {
-            throw new IllegalStateException(name.key + " has no open partial to close");
+            throw new IllegalStateException(named + " has no open partial to close");
         }
         name.closure = closure;
         put(decision, name);
-        new TransactionId(name.key, Math.max(1, name.landedAttempt))
+        new TransactionId(named, Math.max(1, name.landedAttempt))
                 .write(decision.choice(LedgerReplica.Decision.CLOSE_PARTIAL));
     }
 
     private void put(Encoder decision, IdRow row) {
         decision.choice(LedgerReplica.Decision.PUT).bytes(row.key).array(row.encode());
         cache.written(row);
+        boolean ofPartial = row.closure != null || (row.outcome != null && row.outcome.kind() == Outcome.Kind.PARTIAL);
+        if (ofPartial && IdKeys.millis(row.key) != IdKeys.UNTIMED) {
+            decision.choice(LedgerReplica.Decision.PUT)
+                    .bytes(IdKeys.lasting(row.key))
+                    .array(row.encode());
+        }
     }
 }

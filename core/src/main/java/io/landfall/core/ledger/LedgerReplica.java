@@ -25,7 +25,8 @@ public final class LedgerReplica extends Replica {
         CLOSE,
         PUT,
         OPEN_PARTIAL,
-        CLOSE_PARTIAL;
+        CLOSE_PARTIAL,
+        HORIZON;
 
         private static final List<Decision> ALL = List.of(values());
     }
@@ -38,6 +39,7 @@ public final class LedgerReplica extends Replica {
     private final Coordinators coordinators;
     private final SavedSet<Binding> open;
     private final PartialRows partials;
+    private final ExpiredRows expired;
     private Encoder unsavedRows = new Encoder();
     private @Nullable Ticket lastBegun;
 
@@ -46,6 +48,7 @@ public final class LedgerReplica extends Replica {
         this.coordinators = coordinators;
         open = new SavedSet<>('o', saved, Binding::read, Binding::write);
         partials = new PartialRows(saved);
+        expired = new ExpiredRows(saved);
     }
 
     @Override
@@ -56,6 +59,7 @@ public final class LedgerReplica extends Replica {
             case PUT -> unsavedRows.array(entry.array()).array(entry.array());
             case OPEN_PARTIAL -> partials.opened(TransactionId.read(entry));
             case CLOSE_PARTIAL -> partials.closed(TransactionId.read(entry));
+            case HORIZON -> expired.advance(entry.number());
         }
     }
 
@@ -72,16 +76,28 @@ public final class LedgerReplica extends Replica {
     protected Consumer<Rows.Writer> takeUnsaved() {
         Encoder taken = unsavedRows;
         unsavedRows = new Encoder(Math.min(taken.size(), 64 << 10));
-        return open.takeUnsaved().andThen(partials.takeUnsaved()).andThen(rows -> {
-            for (Decoder in = new Decoder(taken.buffer(), taken.size()); in.hasMore(); ) {
-                rows.put(Rows.Table.KEYS, in.array(), in.array());
-            }
-        });
+        return open.takeUnsaved()
+                .andThen(partials.takeUnsaved())
+                .andThen(expired.takeUnsaved())
+                .andThen(rows -> {
+                    for (Decoder in = new Decoder(taken.buffer(), taken.size()); in.hasMore(); ) {
+                        rows.put(Rows.Table.KEYS, in.array(), in.array());
+                    }
+                });
+    }
+
+    @Override
+    protected void prune() {
+        expired.drop(host.rows(), open.items().values());
     }
 
     @Override
     protected Leader lead(Rounds rounds) {
         return coordinators.lead(host, new Ledger(host, rounds, this));
+    }
+
+    long horizonMillis() {
+        return expired.horizonMillis();
     }
 
     long partials() {

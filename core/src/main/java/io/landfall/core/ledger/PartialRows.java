@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /// A shard's two indexes of partials: the open ones by ID, and the feed of all of them by position.
 ///
@@ -77,10 +76,19 @@ final class PartialRows {
             if (budget.isSpent()) {
                 return false;
             }
-            outcomes.add(requireNonNull(requireNonNull(load(rows, id, budget)).outcome));
+            outcomes.add(requireNonNull(load(rows, id, budget).outcome));
             return true;
         });
         return new ToGateway.Partials(ids.subList(0, outcomes.size()), outcomes, ids.size() > outcomes.size());
+    }
+
+    static void forEachOpen(Rows.View rows, Consumer<Bytes> visitor) {
+        rows.scan(Rows.Table.KEYS, openKey(Bytes.EMPTY), (key, _) -> {
+            if (key[0] == OPEN) {
+                visitor.accept(new Bytes(Arrays.copyOfRange(key, 1, key.length)));
+            }
+            return key[0] == OPEN;
+        });
     }
 
     static ToGateway feed(Rows.View rows, ToLedger.FeedPartials request) {
@@ -94,30 +102,25 @@ final class PartialRows {
         long position = request.after();
         while (position < count && !budget.isSpent()) {
             Partial partial = at(rows, ++position, budget);
-            if (partial != null && (partial.closure() instanceof Closure.Open || !request.onlyOpen())) {
+            if (partial.closure() instanceof Closure.Open || !request.onlyOpen()) {
                 partials.add(partial);
             }
         }
         return new ToGateway.PartialFeed(partials, position, position < count);
     }
 
-    /// Null if retention has taken it, which it may do only to a closed one.
-    private static @Nullable Partial at(Rows.View rows, long position, PageBudget budget) {
+    private static Partial at(Rows.View rows, long position, PageBudget budget) {
         TransactionId id =
                 TransactionId.read(new Decoder(requireNonNull(rows.get(Rows.Table.KEYS, feedKey(position)))));
         IdRow own = load(rows, id.bytes(), budget);
         IdRow name = id.attempt() == 1 ? own : load(rows, id.name(), new PageBudget(1));
-        return own == null || own.outcome == null || name == null || name.closure == null
-                ? null
-                : new Partial(position, id, own.outcome, name.closure);
+        return new Partial(position, id, requireNonNull(own.outcome), requireNonNull(name.closure));
     }
 
-    private static @Nullable IdRow load(Rows.View rows, Bytes id, PageBudget budget) {
-        byte[] stored = rows.get(Rows.Table.KEYS, id.array());
-        budget.spend(stored == null ? 0 : stored.length);
-        if (stored == null) {
-            return null;
-        }
+    private static IdRow load(Rows.View rows, Bytes id, PageBudget budget) {
+        byte[] stored = requireNonNull(
+                rows.get(Rows.Table.KEYS, IdKeys.lasting(IdKeys.of(id)).array()));
+        budget.spend(stored.length);
         IdRow row = new IdRow(id);
         row.load(stored);
         return row;

@@ -52,7 +52,9 @@ public final class Messages {
             new Kind(ToDirectory.Revoke.class, ToDirectory.Revoke::read),
             new Kind(ToDirectory.Join.class, ToDirectory.Join::read),
             new Kind(ToDirectory.Drain.class, ToDirectory.Drain::read),
-            new Kind(ToDirectory.Report.class, ToDirectory.Report::read));
+            new Kind(ToDirectory.Report.class, ToDirectory.Report::read),
+            new Kind(ToDirectory.Retain.class, ToDirectory.Retain::read),
+            new Kind(ToGateway.Pruned.class, in -> new ToGateway.Pruned(in.number())));
 
     private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
 

@@ -1,6 +1,7 @@
 package io.landfall.core.message;
 
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.model.Retention;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.List;
@@ -27,6 +28,27 @@ public sealed interface ToDirectory extends Message {
 
         static Create read(Decoder in) {
             return new Create(in.text());
+        }
+    }
+
+    /// Either time may be [#UNCHANGED].
+    record Retain(Retention wanted) implements ToDirectory {
+        public static final long UNCHANGED = -1;
+
+        public Retention over(Retention old) {
+            return new Retention(
+                    wanted.outcomesMillis() == UNCHANGED ? old.outcomesMillis() : wanted.outcomesMillis(),
+                    wanted.changesMillis() == UNCHANGED ? old.changesMillis() : wanted.changesMillis(),
+                    wanted.outcomesMillis() == UNCHANGED ? old.setAtMillis() : wanted.setAtMillis());
+        }
+
+        @Override
+        public void write(Encoder out) {
+            wanted.write(out);
+        }
+
+        static Retain read(Decoder in) {
+            return new Retain(Retention.read(in));
         }
     }
 

@@ -53,6 +53,14 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /// The changes that were asked for are no longer kept, up to and including this revision.
+    record Pruned(long through) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            out.number(through);
+        }
+    }
+
     /// @param reused whether the ID belongs to a transaction with other content, whose outcome this is
     record Verdict(Outcome outcome, boolean reused) implements ToGateway {
         @Override
@@ -136,6 +144,7 @@ public sealed interface ToGateway extends Message {
     record Declined(Why why, String message) implements ToGateway {
         public enum Why {
             UNKNOWN_ID,
+            EXPIRED,
             OVERLOADED,
             INVALID,
             NOT_PARTIAL,

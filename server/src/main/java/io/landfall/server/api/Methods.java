@@ -21,6 +21,7 @@ import io.landfall.api.PartialsRequest;
 import io.landfall.api.ProceedWithoutRequest;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.ReplaceRequest;
+import io.landfall.api.Retention;
 import io.landfall.api.RevokeRequest;
 import io.landfall.api.ScanRequest;
 import io.landfall.api.StatusRequest;
@@ -90,6 +91,7 @@ final class Methods {
                 yield host.status(false);
             }
             case RevokeRequest revoke -> host.front().revoke(tokenId(revoke)).thenCompose(_ -> host.status(false));
+            case Retention retention -> host.front().retain(retention).thenCompose(_ -> host.status(false));
             case Faults faults -> {
                 host.setFaults(faults);
                 yield host.status(false);

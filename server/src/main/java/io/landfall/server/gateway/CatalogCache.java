@@ -136,7 +136,7 @@ public final class CatalogCache {
             catalog = before.with(news);
             for (Catalog.Event event : news) {
                 switch (event) {
-                    case Catalog.Revocation _ -> {}
+                    case Catalog.Revocation _, Catalog.Retained _ -> {}
                     case Catalog.Node node -> platform.network().locate(node.id(), node.peer());
                     case Catalog.Group group -> changed(group, before);
                 }

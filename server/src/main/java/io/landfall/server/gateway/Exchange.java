@@ -52,6 +52,8 @@ final class Exchange {
             next.accept(expected.cast(answer));
         } else if (answer instanceof ToGateway.Declined declined) {
             decline(declined);
+        } else if (answer instanceof ToGateway.Pruned(long through)) {
+            fellBehind(through);
         } else {
             timedOut();
         }
@@ -104,6 +106,14 @@ final class Exchange {
         fail(failure.toBuilder().setRetryAfterMillis(RETRY_AFTER_MILLIS).build());
     }
 
+    private void fellBehind(long through) {
+        gateway.post().marks().count(Mark.FELL_BEHIND, 1);
+        String advice = "the changes up to revision " + through + " are past their retention; scan the collection,"
+                + " and go on from the revision of the scan's first page";
+        fail(new Refusal(Status.Code.OUT_OF_RANGE, advice)
+                .toFailure().toBuilder().setPrunedThrough(through).build());
+    }
+
     private void decline(ToGateway.Declined declined) {
         switch (declined.why()) {
             case INVALID -> fail(Status.Code.INVALID_ARGUMENT, declined.message());
@@ -111,6 +121,11 @@ final class Exchange {
             case NOT_PARTIAL -> fail(Status.Code.FAILED_PRECONDITION, declined.message() + "; look it up");
             case BEING_REPAIRED ->
                 fail(Status.Code.ABORTED, "the repair " + declined.message() + "; send this again once that has ended");
+            case EXPIRED ->
+                fail(
+                        Status.Code.OUT_OF_RANGE,
+                        declined.message() + ": its time is behind the retention of outcomes. It"
+                                + " will not run now, but may have landed before. Read the data to find out, and use a new ID");
             case UNKNOWN_ID ->
                 fail(
                         Status.Code.NOT_FOUND,

@@ -16,7 +16,7 @@ import io.landfall.core.wire.Bytes;
 import java.util.List;
 
 /// Turns what collections answer into the API's form.
-final class Responses {
+public final class Responses {
     private Responses() {}
 
     static ReadResponse read(List<ByteString> keys, ToGateway.Cells answer) {
@@ -39,7 +39,7 @@ final class Responses {
         return response.build();
     }
 
-    static ChangesResponse changes(ToGateway.Changes answer) {
+    public static ChangesResponse changes(ToGateway.Changes answer) {
         ChangesResponse.Builder response = ChangesResponse.newBuilder().setRevision(answer.revision());
         for (Change change : answer.changes()) {
             io.landfall.api.Change.Builder out = io.landfall.api.Change.newBuilder()

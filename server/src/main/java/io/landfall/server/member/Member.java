@@ -8,6 +8,7 @@ import io.landfall.core.group.OpenTransaction;
 import io.landfall.core.group.Replica;
 import io.landfall.core.group.Term;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Retention;
 import io.landfall.replication.Leadership;
 import io.landfall.replication.StateMachine;
 import io.landfall.server.post.Post;
@@ -95,6 +96,12 @@ final class Member implements StateMachine {
 
     int messagesLed() {
         return messagesLed;
+    }
+
+    void age(Retention retention, long wallMillis) {
+        if (term != null) {
+            term.age(retention, wallMillis);
+        }
     }
 
     int open() {

@@ -10,6 +10,7 @@ import io.landfall.core.group.Replica;
 import io.landfall.core.group.Rows;
 import io.landfall.core.group.Settings;
 import io.landfall.core.ledger.LedgerReplica;
+import io.landfall.core.model.Retention;
 import io.landfall.replication.StateMachine;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.post.Post;
@@ -80,6 +81,18 @@ public final class Members implements StateMachine.Factory {
     public int messagesLed(int group) {
         Member member = byGroup.get(group);
         return member == null ? 0 : member.messagesLed();
+    }
+
+    /// Lets every group that is led here move its retention on.
+    public void age(Retention retention, long wallMillis) {
+        for (Post post : posts) {
+            post.loop()
+                    .execute(() -> byGroup.forEach((group, member) -> {
+                        if (group % posts.size() == post.loop().index()) {
+                            member.age(retention, wallMillis);
+                        }
+                    }));
+        }
     }
 
     public CompletableFuture<Open> open() {

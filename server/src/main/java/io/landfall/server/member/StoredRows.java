@@ -5,6 +5,7 @@ import io.landfall.core.wire.Bytes;
 import io.landfall.replication.loop.Loop;
 import io.landfall.storage.Store;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,6 +28,11 @@ public final class StoredRows implements Rows {
     @Override
     public void write(Consumer<Writer> writes, Runnable written) {
         then(store.write(group, rows -> writes.accept(writer(rows))), loop, _ -> written.run());
+    }
+
+    @Override
+    public <T> void rewrite(BiFunction<View, Writer, T> writes, Consumer<T> written) {
+        then(store.rewrite(group, (rows, writer) -> writes.apply(view(rows), writer(writer))), loop, written);
     }
 
     @Override
@@ -73,6 +79,11 @@ public final class StoredRows implements Rows {
             @Override
             public void delete(Table table, byte[] key) {
                 rows.delete(stored(table), key);
+            }
+
+            @Override
+            public void deleteRange(Table table, byte[] start, byte[] end) {
+                rows.deleteRange(stored(table), start, end);
             }
         };
     }

@@ -11,6 +11,7 @@ import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
 import io.landfall.api.ReplaceRequest;
+import io.landfall.api.Retention;
 import io.landfall.server.Front;
 import io.landfall.server.Refusal;
 import io.landfall.server.watch.Readings;
@@ -124,6 +125,11 @@ final class ScriptedNode implements Host, Front, AutoCloseable {
     @Override
     public CompletableFuture<Void> revoke(String tokenId) {
         revoked.add(tokenId);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> retain(Retention retention) {
         return CompletableFuture.completedFuture(null);
     }
 

@@ -61,18 +61,27 @@ final class Rows {
         return groups.computeIfAbsent(group, _ -> new Group());
     }
 
-    void write(int group, Consumer<Store.Writer> changes) {
+    void write(int group, Consumer<Store.Writer> changes, World.StoreWatcher watcher) {
         Group rows = group(group);
         Undo undo = new Undo(++writes, group, new ArrayList<>());
         changes.accept(new Store.Writer() {
             @Override
             public void put(Table table, byte[] key, byte[] value) {
+                watcher.put(group, table, key, value);
                 set(prefixed(table, key), value.clone());
             }
 
             @Override
             public void delete(Table table, byte[] key) {
                 set(prefixed(table, key), null);
+            }
+
+            @Override
+            public void deleteRange(Table table, byte[] start, byte[] end) {
+                List.copyOf(rows.rows
+                                .subMap(prefixed(table, start), prefixed(table, end))
+                                .keySet())
+                        .forEach(key -> set(key, null));
             }
 
             private void set(byte[] key, byte @Nullable [] value) {

@@ -1,5 +1,6 @@
 package io.landfall.simulator.world;
 
+import java.util.function.BiFunction;
 import io.landfall.storage.Store;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -36,7 +37,15 @@ final class SimulatedStore implements Store {
 
     @Override
     public CompletableFuture<Void> write(int group, Consumer<Writer> writes) {
-        return inOrder(group, () -> rows.write(group, writes));
+        return inOrder(group, () -> rows.write(group, writes, world.storeWatcher));
+    }
+
+    /// Reads a copy, since these rows change with each put and a real store's only with the whole write.
+    @Override
+    public <T> CompletableFuture<T> rewrite(int group, BiFunction<View, Writer, T> writes) {
+        List<T> result = new ArrayList<>();
+        return write(group, writer -> result.add(writes.apply(rows.group(group).copy(), writer)))
+                .thenApply(_ -> result.getFirst());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.landfall.simulator.world;
 
 import io.landfall.replication.loop.Halt;
+import io.landfall.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -35,6 +36,12 @@ public final class World {
     private long trace;
     private Halt.@Nullable Halted halted;
 
+    public interface StoreWatcher {
+        void put(int group, Store.Table table, byte[] key, byte[] value);
+    }
+
+    StoreWatcher storeWatcher = (_, _, _, _) -> {};
+
     public World(long seed) {
         random = new SplittableRandom(seed);
     }
@@ -44,6 +51,11 @@ public final class World {
         Machine machine = new Machine(this, node);
         wires.connect(machine);
         return machine;
+    }
+
+    /// Hears of every row that any store writes.
+    public void watchStores(StoreWatcher watcher) {
+        storeWatcher = watcher;
     }
 
     public Wires wires() {

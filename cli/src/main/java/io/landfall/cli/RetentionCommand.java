@@ -1,0 +1,101 @@
+package io.landfall.cli;
+
+import com.google.protobuf.Duration;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.Retention;
+import io.landfall.api.StatusRequest;
+import io.landfall.local.Admins;
+import io.landfall.local.Health;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+@Command(
+        name = "retention",
+        description = {
+            "Shows or sets how long outcomes and changes are kept.",
+            "A TIME is like 90s, 45m, 12h or 30d, or `forever`. What has been pruned never comes back."
+        })
+final class RetentionCommand implements Runnable {
+    private static final String UNITS = "dhms";
+    private static final long[] UNIT_SECONDS = {86_400, 3_600, 60, 1};
+
+    @Option(
+            names = "--outcomes",
+            paramLabel = "TIME",
+            converter = Time.class,
+            description = "For finished names that are a UUIDv7, from the time in the name. Others are always kept.")
+    @Nullable
+    Duration outcomes;
+
+    @Option(names = "--changes", paramLabel = "TIME", converter = Time.class, description = "For every collection.")
+    @Nullable
+    Duration changes;
+
+    @Mixin
+    ClusterOption cluster = new ClusterOption();
+
+    @Option(names = "--json", description = "Prints the result as JSON.")
+    boolean json;
+
+    @Override
+    public void run() {
+        Retention.Builder wanted = Retention.newBuilder();
+        if (outcomes != null) {
+            wanted.setOutcomes(outcomes);
+        }
+        if (changes != null) {
+            wanted.setChanges(changes);
+        }
+        try (Admins admins = new Admins()) {
+            var node = admins.at(
+                    Health.ask(admins, cluster.addresses()).reachable().getFirst());
+            NodeStatus status = outcomes == null && changes == null
+                    ? node.status(StatusRequest.getDefaultInstance())
+                    : node.setRetention(wanted.build());
+            print(
+                    status.getRetention().getOutcomes().getSeconds(),
+                    status.getRetention().getChanges().getSeconds());
+        }
+    }
+
+    private void print(long outcomeSeconds, long changeSeconds) {
+        if (json) {
+            System.out.println("{\"outcomes\":\"" + outcomeSeconds + "s\",\"changes\":\"" + changeSeconds + "s\"}");
+        } else {
+            System.out.println("Outcomes are kept for " + inWords(outcomeSeconds)
+                    + (outcomeSeconds > 0 ? " if their names are UUIDv7s, and otherwise for ever." : "."));
+            System.out.println("Changes are kept for " + inWords(changeSeconds) + ".");
+        }
+    }
+
+    private static String inWords(long seconds) {
+        int unit = 0;
+        while (seconds % UNIT_SECONDS[unit] != 0) {
+            unit++;
+        }
+        return seconds == 0 ? "ever" : "" + seconds / UNIT_SECONDS[unit] + UNITS.charAt(unit);
+    }
+
+    static final class Time implements ITypeConverter<Duration> {
+        private static final Pattern FORM = Pattern.compile("([1-9][0-9]{0,8})([" + UNITS + "])");
+
+        @Override
+        public Duration convert(String text) {
+            if (text.equals("forever")) {
+                return Duration.getDefaultInstance();
+            }
+            Matcher time = FORM.matcher(text);
+            if (!time.matches()) {
+                throw new TypeConversionException("write a time like 90s, 45m, 12h or 30d, or `forever`");
+            }
+            long seconds = Long.parseLong(time.group(1)) * UNIT_SECONDS[UNITS.indexOf(time.group(2))];
+            return Duration.newBuilder().setSeconds(seconds).build();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.landfall.core.ledger;
+
+import io.landfall.core.group.Rows;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.Collection;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/// A shard's applied [Horizon], and the dropping of the rows behind it.
+///
+/// No answer depends on whether an expired name's rows are still there, and no expired name is written again. So each
+/// member drops them in its own time, and what a crash interrupts is done when the horizon next moves.
+final class ExpiredRows {
+    private static final Bytes ROW = Bytes.of("horizon");
+
+    private long horizonMillis;
+    private long droppedBeforeMillis;
+
+    ExpiredRows(Rows.View saved) {
+        byte[] row = saved.get(Rows.Table.STATE, ROW.array());
+        horizonMillis = row == null ? 0 : new Decoder(row).number();
+    }
+
+    long horizonMillis() {
+        return horizonMillis;
+    }
+
+    void advance(long millis) {
+        if (millis <= horizonMillis) {
+            throw new IllegalStateException("the horizon cannot go from " + horizonMillis + " to " + millis);
+        }
+        horizonMillis = millis;
+    }
+
+    Consumer<Rows.Writer> takeUnsaved() {
+        if (horizonMillis == droppedBeforeMillis) {
+            return _ -> {};
+        }
+        byte[] row = new Encoder().number(horizonMillis).toArray();
+        return rows -> rows.put(Rows.Table.STATE, ROW.array(), row);
+    }
+
+    /// Call just after a save was started, with the tickets that are open in it.
+    void drop(Rows rows, Collection<Binding> open) {
+        if (horizonMillis == droppedBeforeMillis) {
+            return;
+        }
+        long before = horizonMillis;
+        droppedBeforeMillis = before;
+        SortedSet<Bytes> unfinished = new TreeSet<>();
+        open.forEach(binding -> spare(binding.header().id().name(), before, unfinished));
+        rows.rewrite(
+                (saved, writer) -> {
+                    PartialRows.forEachOpen(saved, id -> spare(id, before, unfinished));
+                    Bytes start = IdKeys.firstAt(0);
+                    for (Bytes name : unfinished) {
+                        dropRange(saved, writer, start, name);
+                        start = IdKeys.afterName(name);
+                    }
+                    dropRange(saved, writer, start, IdKeys.firstAt(before));
+                    return true;
+                },
+                _ -> {});
+    }
+
+    private static void spare(Bytes id, long beforeMillis, SortedSet<Bytes> names) {
+        Bytes key = IdKeys.of(id);
+        if (IdKeys.millis(key) < beforeMillis) {
+            names.add(IdKeys.name(key));
+        }
+    }
+
+    /// A deleted range costs every lookup a little, so it starts at the first row, and an empty one is left alone.
+    private static void dropRange(Rows.View saved, Rows.Writer writer, Bytes start, Bytes end) {
+        saved.scan(Rows.Table.KEYS, start.array(), (first, _) -> {
+            if (new Bytes(first).compareTo(end) < 0) {
+                writer.deleteRange(Rows.Table.KEYS, first, end.array());
+            }
+            return false;
+        });
+    }
+}

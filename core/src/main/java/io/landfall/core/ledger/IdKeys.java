@@ -1,0 +1,101 @@
+package io.landfall.core.ledger;
+
+import io.landfall.core.wire.Bytes;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/// The key of an ID's row. It is the ID itself, unless its name is a UUIDv7, which carries its own time.
+///
+/// Such *timed* names lie apart from the others and in order of time, each followed by its later attempts, so that
+/// retention can drop them by the range. Their key is a byte that no ID can start with, the UUID's 16 bytes, whether
+/// it is in capitals, and the attempt's mark. A repair's name is not timed.
+final class IdKeys {
+    static final long UNTIMED = Long.MAX_VALUE;
+
+    private static final byte TIMED = 2;
+    private static final byte LASTING = 3;
+    private static final int UUID_CHARS = 36;
+    private static final int VERSION_AT = 14;
+    private static final int VARIANT_AT = 19;
+    private static final int MILLIS_BYTES = 6;
+    private static final int NAME_BYTES = 1 + 16 + 1;
+
+    private IdKeys() {}
+
+    static Bytes of(Bytes id) {
+        byte[] text = id.array();
+        if (!looksTimed(text)) {
+            return id;
+        }
+        byte[] key = new byte[NAME_BYTES + text.length - UUID_CHARS];
+        boolean small = false;
+        boolean capital = false;
+        for (int i = 0, digit = 0; i < UUID_CHARS; i++) {
+            byte next = text[i];
+            boolean isDash = i == 8 || i == 13 || i == 18 || i == 23;
+            if (isDash ? next != '-' : !HexFormat.isHexDigit(next)) {
+                return id;
+            }
+            if (!isDash) {
+                key[1 + digit / 2] |= (byte) (HexFormat.fromHexDigit(next) << (digit++ % 2 == 0 ? 4 : 0));
+                small |= next >= 'a';
+                capital |= next >= 'A' && next <= 'F';
+            }
+        }
+        key[0] = TIMED;
+        key[NAME_BYTES - 1] = (byte) (capital ? 1 : 0);
+        System.arraycopy(text, UUID_CHARS, key, NAME_BYTES, text.length - UUID_CHARS);
+        return small && capital ? id : new Bytes(key);
+    }
+
+    /// The time in a key's name, or [#UNTIMED].
+    static long millis(Bytes key) {
+        if (key.isEmpty() || key.array()[0] != TIMED) {
+            return UNTIMED;
+        }
+        long millis = 0;
+        for (int i = 1; i <= MILLIS_BYTES; i++) {
+            millis = millis << 8 | (key.array()[i] & 0xFF);
+        }
+        return millis;
+    }
+
+    /// Where a partial's row can be found for ever, so that the feed of partials has no gaps. A timed row has a copy.
+    static Bytes lasting(Bytes key) {
+        if (millis(key) == UNTIMED) {
+            return key;
+        }
+        byte[] copy = key.array().clone();
+        copy[0] = LASTING;
+        return new Bytes(copy);
+    }
+
+    /// The lowest key of a name with this time.
+    static Bytes firstAt(long millis) {
+        byte[] key = new byte[1 + MILLIS_BYTES];
+        key[0] = TIMED;
+        for (int i = 1; i <= MILLIS_BYTES; i++) {
+            key[i] = (byte) (millis >>> (8 * (MILLIS_BYTES - i)));
+        }
+        return new Bytes(key);
+    }
+
+    /// The key of a timed key's name, which is also the lowest of that name's.
+    static Bytes name(Bytes key) {
+        return new Bytes(Arrays.copyOf(key.array(), NAME_BYTES));
+    }
+
+    /// The lowest key after all those of a timed key's name.
+    static Bytes afterName(Bytes key) {
+        byte[] after = Arrays.copyOf(key.array(), NAME_BYTES);
+        after[NAME_BYTES - 1]++;
+        return new Bytes(after);
+    }
+
+    private static boolean looksTimed(byte[] text) {
+        boolean isAttempt = text.length > UUID_CHARS + 1 && text[UUID_CHARS] == '~' && text[UUID_CHARS + 1] <= '9';
+        return (text.length == UUID_CHARS || isAttempt)
+                && text[VERSION_AT] == '7'
+                && "89abAB".indexOf(text[VARIANT_AT]) >= 0;
+    }
+}

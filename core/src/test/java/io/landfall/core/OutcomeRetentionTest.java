@@ -1,0 +1,175 @@
+package io.landfall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.coordinator.Coordinator;
+import io.landfall.core.group.Rows;
+import io.landfall.core.ledger.LedgerReplica;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Retention;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.wire.Bytes;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class OutcomeRetentionTest {
+    private static final long NOW = 1_800_000_000_000L;
+    private static final long HOUR = 3_600_000;
+    private static final Retention AN_HOUR = new Retention(HOUR, Retention.FOR_EVER, NOW);
+    private static final String OLD = named(NOW - 2 * HOUR);
+    private static final List<Integer> COLLECTIONS = List.of(20, 21);
+    private static final Standing LANDED = new Standing.Committed(1);
+    private static final Standing DROPPED = new Standing.Dropped(Reason.STALE, Bytes.of("lane"), new byte[] {1});
+
+    private final Rig rig = new Rig(1, (host, saved) -> new LedgerReplica(host, saved, Coordinator::new));
+
+    @Test
+    void anExpiredNameIsRefusedToEveryRequestUnderEveryLeaderAndLeavesNoRow() {
+        finish(submit(OLD, 2), LANDED);
+        rig.age(AN_HOUR, NOW, 2);
+        rig.elect();
+        rig.sent.clear();
+        for (int attempt = 1; attempt <= 3; attempt++) {
+            TransactionId id = id(OLD, attempt);
+            assertExpired(submission(id));
+            assertExpired(new ToLedger.Lookup(id, false, 0));
+            assertExpired(new ToLedger.Lookup(id, true, 0));
+            assertExpired(new ToLedger.Acknowledge(id, ""));
+            rig.receive(
+                    new ToLedger.Overdue(new Ticket(1, 1, 9), 20, submission(id).header()));
+        }
+        rig.pass(1_000);
+        assertThat(rig.sent).noneMatch(sent -> sent.message() instanceof ToCollection.Pend);
+        assertThat(rig.count(Rows.Table.KEYS)).isZero();
+    }
+
+    @Test
+    void onlyAUuid7BehindTheHorizonExpires() {
+        List<String> kept = List.of(
+                named(NOW - HOUR + 60_000),
+                "booking",
+                OLD + "x",
+                "x" + OLD,
+                OLD.replace("-7", "-4"),
+                OLD.replaceFirst("a", "A"),
+                OLD.replace('-', '7'));
+        String capitals = OLD.toUpperCase(Locale.ROOT);
+        kept.forEach(name -> finish(submit(name, 1), LANDED));
+        finish(submit(OLD, 1), LANDED);
+        finish(submit(capitals, 1), LANDED);
+        rig.age(AN_HOUR, NOW, 2);
+        rig.elect();
+        kept.forEach(name -> assertThat(outcome(name, 1).kind()).isEqualTo(Outcome.Kind.COMMITTED));
+        assertExpired(new ToLedger.Lookup(id(capitals, 1), false, 0));
+        assertThat(rig.count(Rows.Table.KEYS)).isEqualTo(kept.size());
+    }
+
+    @Test
+    void theHorizonNeverGoesBackAndDoesNotFollowAClockThatLeaps() {
+        rig.age(AN_HOUR, NOW, 2);
+        rig.age(new Retention(9 * HOUR, Retention.FOR_EVER, NOW), NOW, 2);
+        rig.elect();
+        rig.age(AN_HOUR, NOW + 1_000 * HOUR, 100);
+        assertExpired(submission(id(OLD, 1)));
+        finish(submit(named(NOW), 1), LANDED);
+        assertThat(outcome(named(NOW), 1).kind()).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    @Test
+    void aNameIsKeptWholeWhileAnAttemptIsOpen() {
+        rig.receive(new ToLedger.Lookup(id(OLD, 1), true, 0));
+        Ticket ticket = submit(OLD, 2);
+        rig.elect();
+        rig.age(AN_HOUR, NOW, 2);
+        assertThat(outcome(OLD, 1).reason()).isEqualTo(Reason.RESOLVED);
+        assertThat(outcome(OLD, 2).kind()).isEqualTo(Outcome.Kind.PENDING);
+        assertExpired(submission(id(OLD, 3)));
+        finish(ticket, LANDED);
+        assertExpired(new ToLedger.Lookup(id(OLD, 2), false, 0));
+    }
+
+    @Test
+    void aPartialIsKeptUntilItIsAcknowledgedAndStaysInTheFeed() {
+        finish(submit(OLD, 2), DROPPED);
+        rig.age(AN_HOUR, NOW, 2);
+        rig.elect();
+        assertThat(outcome(OLD, 2).kind()).isEqualTo(Outcome.Kind.PARTIAL);
+        assertThat(ask(new ToLedger.Acknowledge(id(OLD, 2), "refunded"))).isInstanceOf(ToGateway.Closed.class);
+        rig.age(AN_HOUR, NOW + 2_000, 70);
+        assertExpired(new ToLedger.Lookup(id(OLD, 2), false, 0));
+        assertExpired(submission(id(OLD + "~repair", 1)));
+        assertThat(((ToGateway.PartialFeed) ask(new ToLedger.FeedPartials(0, 10, false, 0))).partials())
+                .hasSize(1);
+    }
+
+    @Test
+    void theRepairOfAnOldPartialLandsOnceAndKeepsItsOutcome() {
+        finish(submit(OLD, 1), DROPPED);
+        rig.age(AN_HOUR, NOW, 2);
+        finish(submit(OLD + "~repair", 1), LANDED);
+        rig.age(AN_HOUR, NOW + 2_000, 70);
+        rig.elect();
+        assertExpired(new ToLedger.Lookup(id(OLD, 1), false, 0));
+        assertThat(outcome(OLD + "~repair", 1).kind()).isEqualTo(Outcome.Kind.COMMITTED);
+        rig.receive(submission(id(OLD + "~repair", 2)));
+        assertThat(outcome(OLD + "~repair", 2).reason()).isEqualTo(Reason.OTHER_ATTEMPT);
+    }
+
+    private static String named(long millis) {
+        return new UUID(millis << 16 | 0x7abc, 0x8abc_0000_0000_0001L).toString();
+    }
+
+    private static TransactionId id(String name, int attempt) {
+        return new TransactionId(Bytes.of(name), attempt);
+    }
+
+    private static ToLedger.Submit submission(TransactionId id) {
+        Header header = new Header(id, 7, 1, 10_000);
+        return new ToLedger.Submit(header, COLLECTIONS, List.of(new byte[1], new byte[1]), 5_000, 15_000);
+    }
+
+    private Ticket submit(String name, int attempt) {
+        rig.sent.clear();
+        rig.receive(submission(id(name, attempt)));
+        return rig.sent.stream()
+                .filter(sent -> sent.message() instanceof ToCollection.Pend)
+                .map(sent -> ((ToCollection.Pend) sent.message()).ticket())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /// The first part lands.
+    private void finish(Ticket ticket, Standing second) {
+        rig.receive(new ToLedger.Stands(ticket, 20, ToCollection.Pend.QUESTION, LANDED));
+        rig.receive(new ToLedger.Stands(ticket, 21, ToCollection.Pend.QUESTION, second));
+        rig.pass(20);
+    }
+
+    private Outcome outcome(String name, int attempt) {
+        return ((ToGateway.Verdict) ask(new ToLedger.Lookup(id(name, attempt), false, 0))).outcome();
+    }
+
+    private void assertExpired(Message request) {
+        assertThat(ask(request))
+                .isInstanceOfSatisfying(
+                        ToGateway.Declined.class,
+                        declined -> assertThat(declined.why()).isEqualTo(ToGateway.Declined.Why.EXPIRED));
+    }
+
+    private Message ask(Message request) {
+        rig.answers.clear();
+        rig.receive(request);
+        rig.pass(20);
+        return rig.answers.getLast();
+    }
+}

@@ -1,0 +1,60 @@
+package io.landfall.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.Duration;
+import com.google.protobuf.util.Durations;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.model.Retention;
+import io.landfall.replication.loop.Loop;
+import io.landfall.server.member.Members;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/// Carries the operator's retention from the API to the directory, and from the catalog to the groups' leaders.
+final class Retentions {
+    private static final long TICK_NANOS = SECONDS.toNanos(1);
+    private static final long LONGEST_SECONDS = 100 * 366 * 86_400L;
+
+    private final Supplier<Catalog> catalog;
+    private final Members members;
+    private final LongSupplier wallMicros;
+
+    Retentions(Supplier<Catalog> catalog, Members members, LongSupplier wallMicros) {
+        this.catalog = catalog;
+        this.members = members;
+        this.wallMicros = wallMicros;
+    }
+
+    /// Call once, on the loop.
+    void keepTicking(Loop loop) {
+        Retention retention = catalog.get().retention();
+        if (retention.prunes()) {
+            members.age(retention, wallMicros.getAsLong() / 1000);
+        }
+        loop.schedule(TICK_NANOS, () -> keepTicking(loop));
+    }
+
+    ToDirectory.Retain request(io.landfall.api.Retention asked) {
+        return new ToDirectory.Retain(new Retention(
+                asked.hasOutcomes() ? millis(asked.getOutcomes()) : ToDirectory.Retain.UNCHANGED,
+                asked.hasChanges() ? millis(asked.getChanges()) : ToDirectory.Retain.UNCHANGED,
+                wallMicros.getAsLong() / 1000));
+    }
+
+    static io.landfall.api.Retention describe(Retention retention) {
+        return io.landfall.api.Retention.newBuilder()
+                .setOutcomes(Durations.fromMillis(retention.outcomesMillis()))
+                .setChanges(Durations.fromMillis(retention.changesMillis()))
+                .build();
+    }
+
+    private static long millis(Duration kept) {
+        boolean forEver = kept.equals(Duration.getDefaultInstance());
+        if (!forEver && (!Durations.isValid(kept) || kept.getSeconds() < 1 || kept.getSeconds() > LONGEST_SECONDS)) {
+            throw Refusal.invalid("a retention must be between a second and 100 years, or 0 to keep for ever");
+        }
+        return Durations.toMillis(kept);
+    }
+}
