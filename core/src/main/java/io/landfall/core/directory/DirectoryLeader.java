@@ -67,7 +67,7 @@ final class DirectoryLeader implements Leader {
     }
 
     private ToGateway retain(ToDirectory.Retain request) {
-        decide(List.of(new Catalog.Retained(request.over(catalog.retention()))));
+        steward.decide(List.of(new Catalog.Retained(request.over(steward.catalog().retention()))));
         return new ToGateway.Done();
     }
 
