@@ -209,3 +209,10 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Likely cause, not confirmed:** node 2 was down when `c0` was made, and the directory no longer wanted it there by the
   time it came back. `Host.place` starts a founder that is not wanted only on a disk that has not been vouched for.
 - The seed passes after `fcd63ae`. That changed the cold start, but also what the seed does, so it does not show a fix.
+## A retired member dropped its state before its log
+
+- **Symptom:** in the simulator, "a node discarded a log although its disk was never bad". No answer was wrong.
+- **Cause:** the empty state became durable before the record of the retirement did. After a crash between the two, the log
+  was ahead of the state, which is taken for a sign of a mixed-up disk.
+- **Fix:** the state is dropped only once that record is durable.
+- **Test:** `SimulationTest`, where seed 197 found it.

@@ -223,7 +223,8 @@ final class Member {
                 log.standing().retired(removedBy),
                 Point.beginning(log.standing().founders()));
         replacingState = true;
-        machine.replaceState(host.store().startImport(group), () -> replacingState = false);
+        // If the state went first, a crash would leave a log that looks as if it came from another disk.
+        log.whenDurable(() -> machine.replaceState(host.store().startImport(group), () -> replacingState = false));
     }
 
     /// Notes how far the log is committed, and drops from the heap what was committed `kept` marks ago.
