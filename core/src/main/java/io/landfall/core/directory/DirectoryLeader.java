@@ -67,7 +67,8 @@ final class DirectoryLeader implements Leader {
     }
 
     private ToGateway retain(ToDirectory.Retain request) {
-        steward.decide(List.of(new Catalog.Retained(request.over(steward.catalog().retention()))));
+        steward.decide(
+                List.of(new Catalog.Retained(request.over(steward.catalog().retention()))));
         return new ToGateway.Done();
     }
 
