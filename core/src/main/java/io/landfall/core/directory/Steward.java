@@ -124,7 +124,7 @@ final class Steward {
 
     private void spreadLoad(Layout layout, Bindings bindings, List<Integer> healthy) {
         List<Integer> atRest = healthy.stream().filter(layout::isAtRest).toList();
-        atRest.forEach(cell -> new Homes(layout, restraint, cell).spread());
+        atRest.forEach(cell -> new Homes(layout, restraint, cell, settings.loops()).spread());
         bindings.spreadHeat(atRest);
     }
 

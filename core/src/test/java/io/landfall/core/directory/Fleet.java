@@ -19,7 +19,7 @@ import java.util.function.ToDoubleFunction;
 /// Reports to a [Steward] as a cluster would whose groups take one period for each move. It fails the test if the
 /// steward ever changes two members of a group at once, or sends a node too many.
 final class Fleet {
-    private static final Balancing SETTINGS = Balancing.defaults();
+
     private static final long PERIOD_SECONDS = 5;
 
     final Set<Integer> silent = new HashSet<>();
@@ -28,11 +28,12 @@ final class Fleet {
     int homeChanges;
 
     private final Map<Integer, List<Integer>> voters = new HashMap<>();
+    private Balancing settings = Balancing.defaults();
     private Steward steward;
     private long nanos;
 
     Fleet(Catalog catalog) {
-        steward = new Steward(catalog, SETTINGS, nanos, _ -> {}, _ -> {});
+        steward = new Steward(catalog, settings, nanos, _ -> {}, _ -> {});
         catalog.groups().forEach(group -> voters.put(group.id(), group.members()));
     }
 
@@ -41,7 +42,12 @@ final class Fleet {
     }
 
     void startNewTerm() {
-        steward = new Steward(catalog(), SETTINGS, nanos, _ -> {}, _ -> {});
+        steward = new Steward(catalog(), settings, nanos, _ -> {}, _ -> {});
+    }
+
+    void useLoops(int loops) {
+        settings = settings.withLoops(loops);
+        startNewTerm();
     }
 
     void join(String zone, String machine) {
@@ -103,7 +109,7 @@ final class Fleet {
             if (!added.isEmpty() && !silent.contains(added.getFirst())) {
                 assertThat(Set.copyOf(group.members())).hasSize(5).contains(group.home());
                 assertThat(arrivals.merge(added.getFirst(), 1, Integer::sum))
-                        .isLessThanOrEqualTo(SETTINGS.movesPerNode());
+                        .isLessThanOrEqualTo(settings.movesPerNode());
                 voters.put(group.id(), group.members());
                 swaps++;
             }

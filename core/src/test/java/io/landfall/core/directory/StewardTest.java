@@ -211,6 +211,22 @@ class StewardTest {
     }
 
     @Test
+    void theLoopThatLeadsAHotCollectionIsRelievedThoughItsNodeIsNoBusierThanOthers() {
+        Fleet fleet = fleet(5, 300);
+        fleet.useLoops(4);
+        int hot = fleet.catalog().collections().getFirst().id();
+        fleet.load = group -> group.id() == hot ? 8_000 : 1_000;
+        fleet.runMinutes(2);
+        int moves = fleet.homeChanges;
+        fleet.runMinutes(30);
+
+        Map<Integer, Double> loads = fleet.catalog().groups().stream()
+                .collect(groupingBy(group -> 4 * group.home() + group.id() % 4, summingDouble(fleet.load)));
+        assertThat(Collections.max(loads.values())).isLessThanOrEqualTo(19_000);
+        assertThat(fleet.homeChanges).isEqualTo(moves);
+    }
+
+    @Test
     void hotCollectionsInOneCellArePartedOnce() {
         Fleet fleet = fleet(15, 45);
         List<String> hot = fleet.catalog().collections().stream()

@@ -43,7 +43,7 @@ public final class Members implements StateMachine.Factory {
                 .toList();
         this.store = store;
         this.settings = settings;
-        this.balancing = balancing;
+        this.balancing = balancing.withLoops(posts.size());
         this.founded = founded;
     }
 
