@@ -66,6 +66,12 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--generator", paramLabel = "I", description = "Which of --generators this is, from 0.")
     int generator;
 
+    @Option(
+            names = "--gateways",
+            paramLabel = "N",
+            description = "Each generator calls only N nodes, which pass its calls on (default: it calls the leaders).")
+    int gateways = Integer.MAX_VALUE;
+
     @Mixin
     ClientOptions client = new ClientOptions();
 
@@ -76,6 +82,7 @@ public final class BenchCommand implements Callable<Integer> {
         Workload workload;
         try {
             traffic.validate();
+            TrafficOptions.require(gateways > 0, "--gateways must be positive");
             TrafficOptions.require(
                     generator >= 0 && generator < Math.max(1, generators.size()),
                     "--generator counts --generators from 0");
@@ -92,7 +99,7 @@ public final class BenchCommand implements Callable<Integer> {
                         ? Team.alone()
                         : Team.join(generators, generator, traffic.describe() + " " + warmup);
                 Nodes nodes = new Nodes(seeds, team);
-                Landfall landfall = Landfall.connect(nodes.addresses(), settings)) {
+                Landfall landfall = Landfall.connect(nodes.gateways(gateways, generator, Math.max(1, generators.size())), settings)) {
             if (traffic.trace == null) {
                 command.getErr().println("Seed " + traffic.seed + ".");
             }

@@ -1,5 +1,6 @@
 package io.landfall.bench;
 
+import java.util.stream.LongStream;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.landfall.api.AdminGrpc;
@@ -50,8 +51,15 @@ final class Nodes implements AutoCloseable {
         metered = addresses.stream().filter(team::owns).toList();
     }
 
-    List<String> addresses() {
-        return addresses;
+    /// One generator's, such that those of all generators are spread evenly over the nodes.
+    List<String> gateways(int count, int generator, int generators) {
+        if (count >= addresses.size()) {
+            return addresses;
+        }
+        return LongStream.range(0, count)
+                .map(nth -> (nth * generators + generator) * addresses.size() / ((long) count * generators))
+                .mapToObj(index -> addresses.get((int) index))
+                .toList();
     }
 
     /// Asks all at once, and leaves out those that do not answer.

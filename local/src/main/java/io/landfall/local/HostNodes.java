@@ -29,13 +29,17 @@ public final class HostNodes {
         if (!host.zone().isEmpty()) {
             options.addAll(List.of("--zone", host.zone()));
         }
+        NodeJvm jvm = NodeJvm.onThisMachine(host.nodes());
+        if (jvm.isCrowded() && nodeOptions.stream().noneMatch(option -> option.startsWith("--beat"))) {
+            options.addAll(List.of("--beat", Integer.toString(jvm.crowdedBeatMillis())));
+        }
         options.addAll(nodeOptions);
         List<LocalNode> nodes = new ArrayList<>();
         for (int index = 0; index < host.nodes(); index++) {
             LocalNode node = node(index, host.api(index), host.peer(index));
             if (processes.find(node).isEmpty()) {
                 Files.createDirectories(folder(index));
-                node = node.withPid(processes.launch(node, NodeJvm.onThisMachine(host.nodes()), List.of(), options));
+                node = node.withPid(processes.launch(node, jvm, List.of(), options));
                 Files.writeString(folder(index).resolve("pid"), node.pid() + "\n");
             }
             nodes.add(node);

@@ -12,6 +12,8 @@ import java.util.List;
 public record NodeJvm(int machineCores, long machineMiB, int jvms) {
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_HEAP_MIB = 4096;
+    private static final int BEAT_MILLIS_PER_SHARER = 5;
+    private static final int MAX_BEAT_MILLIS = 40;
 
     public static NodeJvm onThisMachine(int jvms) {
         long bytes =
@@ -40,13 +42,23 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
         return Math.clamp(machineMiB * 2 / 5 / jvms, MIN_HEAP_MIB, MAX_HEAP_MIB);
     }
 
+    /// Whether each has less than a core.
+    public boolean isCrowded() {
+        return machineCores < jvms;
+    }
+
+    /// A turn costs about the same whatever it carries, so nodes that share a core take fewer. See `journal/scale.md`.
+    public int crowdedBeatMillis() {
+        return Math.min(MAX_BEAT_MILLIS, BEAT_MILLIS_PER_SHARER * jvms / machineCores);
+    }
+
     public List<String> flags() {
         List<String> flags = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-Xms" + heapMiB() / 2 + "m",
+                "-Xms" + heapMiB() / (isCrowded() ? 4 : 2) + "m",
                 // Fixed, and large enough that what a booking leaves in memory dies before it would be promoted.
-                "-Xmn" + heapMiB() / 3 + "m",
+                "-Xmn" + heapMiB() / (isCrowded() ? 6 : 3) + "m",
                 "-Xmx" + heapMiB() + "m",
                 // Sizes the collector's, the compiler's and every library's thread pools.
                 "-XX:ActiveProcessorCount=" + cores(),
@@ -63,7 +75,7 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
             // First touching memory can take a virtual machine milliseconds, which a collection would add to its pause.
             flags.add("-XX:+AlwaysPreTouch");
         }
-        if (machineCores < jvms) {
+        if (isCrowded()) {
             // With less than a core each, the optimising compilers would starve the nodes.
             flags.add("-XX:TieredStopAtLevel=1");
         }

@@ -20,9 +20,23 @@ public record RaftSettings(
         long pinnedLogBytes,
         long copyBytesPerSecond) {
     private static final long MIB = 1 << 20;
+    private static final long FULL_HEAP_BYTES = 3072 * MIB;
 
     public static RaftSettings defaults() {
         return new RaftSettings(Duration.ofMillis(250), 192 * MIB, 2048, 256 * MIB, 1024 * MIB, 8192 * MIB, 64 * MIB);
+    }
+
+    /// A small heap means a small share of the machine, and so of its disk and its traffic too.
+    public RaftSettings forHeap(long heapBytes) {
+        double share = Math.min(1, (double) heapBytes / FULL_HEAP_BYTES);
+        return new RaftSettings(
+                heartbeat,
+                (long) (heapLogBytes * share),
+                heapLogEntries,
+                (long) (checkpointBytes * share),
+                (long) (keptLogBytes * share),
+                pinnedLogBytes,
+                copyBytesPerSecond);
     }
 
     /// So little log that a short test trims it, and makes members catch up from disk and by copy.

@@ -22,12 +22,14 @@ import org.rocksdb.RateLimiter;
 /// RocksDB's options, and the native objects behind them. `journal/storage.md` has the measurements.
 ///
 /// Memory is taken only as it is used, and is at most the cache and three buffers for each table: about 1.3 GiB.
+/// A node with a heap under 3 GiB has a small share of its machine, and takes less in proportion.
 final class Tuning implements AutoCloseable {
     private static final long MIB = 1 << 20;
-    private static final long CACHE_BYTES = 448 * MIB;
-    private static final long LARGE_BUFFER_BYTES = 128 * MIB;
+    private static final long SCALED_MIB = Math.min(MIB, Runtime.getRuntime().maxMemory() / 3072);
+    private static final long CACHE_BYTES = 448 * SCALED_MIB;
+    private static final long LARGE_BUFFER_BYTES = 128 * SCALED_MIB;
     private static final long BACKGROUND_BYTES_PER_SECOND = 96 * MIB;
-    private static final long SMALL_BUFFER_BYTES = 32 * MIB;
+    private static final long SMALL_BUFFER_BYTES = 32 * SCALED_MIB;
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
     private final Cache cache = own(new HyperClockCache(CACHE_BYTES, 0, -1, false));

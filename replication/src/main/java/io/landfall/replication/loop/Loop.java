@@ -20,4 +20,9 @@ public interface Loop extends Executor {
 
     /// A monotonic clock.
     long nanoTime();
+
+    /// How long this loop gathers work between turns when it is busy.
+    default long beatNanos() {
+        return 0;
+    }
 }

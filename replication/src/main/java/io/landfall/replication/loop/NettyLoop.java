@@ -1,5 +1,6 @@
 package io.landfall.replication.loop;
 
+import java.time.Duration;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
@@ -19,7 +20,6 @@ public final class NettyLoop implements Loop {
     /// read.
     private static final long TURN_NANOS = 2_000_000;
 
-    private static final long BEAT_NANOS = Long.getLong("beat", 700) * 1000;
     private static final int TASKS_PER_CLOCK_READ = 16;
 
     private record Timer(long dueNanos, long sequence, Runnable task) implements Comparable<Timer> {
@@ -32,6 +32,7 @@ public final class NettyLoop implements Loop {
     }
 
     private final int index;
+    private final long beatNanos;
     private final EventLoop thread;
     private final Runnable turn = this::turn;
 
@@ -51,7 +52,8 @@ public final class NettyLoop implements Loop {
     private long alarmNanos;
     private long lastTurnEndNanos = System.nanoTime();
 
-    NettyLoop(int index, EventLoop thread) {
+    NettyLoop(int index, EventLoop thread, Duration beat) {
+        beatNanos = beat.toNanos();
         this.index = index;
         this.thread = thread;
     }
@@ -97,6 +99,11 @@ public final class NettyLoop implements Loop {
         return System.nanoTime();
     }
 
+    @Override
+    public long beatNanos() {
+        return beatNanos;
+    }
+
     private void requireOwnThread() {
         if (!thread.inEventLoop()) {
             throw new IllegalStateException("called from " + Thread.currentThread() + ", not from loop " + index);
@@ -139,8 +146,8 @@ public final class NettyLoop implements Loop {
     /// far more than a message does, so the next turn should have many.
     private void linger(long startNanos) {
         long now = nanoTime();
-        boolean busy = startNanos - lastTurnEndNanos < BEAT_NANOS;
-        long rest = lastTurnEndNanos + BEAT_NANOS - now;
+        boolean busy = startNanos - lastTurnEndNanos < beatNanos;
+        long rest = lastTurnEndNanos + beatNanos - now;
         if (busy && rest > 0 && ready.isEmpty() && after.isEmpty()) {
             LockSupport.parkNanos(rest);
         }

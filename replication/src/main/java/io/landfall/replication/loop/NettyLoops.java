@@ -1,5 +1,6 @@
 package io.landfall.replication.loop;
 
+import java.time.Duration;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -19,15 +20,21 @@ import java.util.concurrent.TimeUnit;
 
 /// A node's loops, on epoll where there is one.
 public final class NettyLoops implements AutoCloseable {
+    public static final Duration USUAL_BEAT = Duration.ofNanos(Long.getLong("beat", 700) * 1000);
+
     private final EventLoopGroup threads;
     private final List<NettyLoop> loops = new ArrayList<>();
 
     public NettyLoops(int count) {
+        this(count, USUAL_BEAT);
+    }
+
+    public NettyLoops(int count, Duration beat) {
         threads = new MultiThreadIoEventLoopGroup(
                 count,
                 new DefaultThreadFactory("loop", true),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-        threads.forEach(thread -> loops.add(new NettyLoop(loops.size(), (EventLoop) thread)));
+        threads.forEach(thread -> loops.add(new NettyLoop(loops.size(), (EventLoop) thread, beat)));
     }
 
     public List<Loop> loops() {

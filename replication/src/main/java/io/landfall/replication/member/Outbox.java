@@ -24,6 +24,8 @@ final class Outbox {
     private static final int WINDOW_BYTES = 4 * MAX_BYTES;
     /// A commit is announced if no entry has carried the news within this part of a heartbeat.
     private static final int NOTICES_PER_HEARTBEAT = 12;
+    /// With a long beat the next entry takes longer too.
+    private static final int BEATS_PER_NOTICE = 12;
 
     private final Host host;
     private final Consensus consensus;
@@ -119,7 +121,8 @@ final class Outbox {
         }
         noticeScheduled = true;
         long last = node.state().log().lastLogOrSnapshotIndex();
-        host.loop().schedule(host.heartbeatNanos() / NOTICES_PER_HEARTBEAT, () -> consensus.run(() -> notice(last)));
+        long delay = Math.max(host.heartbeatNanos() / NOTICES_PER_HEARTBEAT, BEATS_PER_NOTICE * host.loop().beatNanos());
+        host.loop().schedule(delay, () -> consensus.run(() -> notice(last)));
     }
 
     private void notice(long lastWhenScheduled) {

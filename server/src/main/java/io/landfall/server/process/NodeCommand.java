@@ -102,7 +102,7 @@ public class NodeCommand implements Callable<Integer> {
                 .setMachine(machine)
                 .build();
         return new NodeProcess.Options(
-                data, self, listen, exposure, clusterId, loops, testFaults, settings.toSettings());
+                data, self, listen, exposure, clusterId, loops, settings.beat(), testFaults, settings.toSettings());
     }
 
     private static HostAndPort address(String option, String text) {

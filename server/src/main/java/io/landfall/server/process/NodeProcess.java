@@ -59,6 +59,7 @@ final class NodeProcess implements Host {
             Exposure exposure,
             @Nullable String expectedCluster,
             int loops,
+            Duration beat,
             boolean testFaults,
             NodeSettings settings) {}
 
@@ -81,7 +82,7 @@ final class NodeProcess implements Host {
         this.options = options;
         this.folder = folder;
         this.membership = membership;
-        this.loops = new NettyLoops(options.loops());
+        this.loops = new NettyLoops(options.loops(), options.beat());
         String peer = options.self().getPeer();
         NodeKeys keys = options.exposure().keys();
         PeerTls tls = keys == null ? null : new PeerTls(keys.key(), keys.chain(), keys.trustInNodes());

@@ -1,5 +1,7 @@
 package io.landfall.server.process;
 
+import static com.google.common.collect.Comparators.max;
+import io.landfall.replication.loop.NettyLoops;
 import io.landfall.core.directory.Balancing;
 import io.landfall.core.group.Settings;
 import io.landfall.replication.RaftSettings;
@@ -12,6 +14,8 @@ import picocli.CommandLine.Option;
 final class SettingsOptions {
     private static final NodeSettings USUAL = NodeSettings.defaults();
     private static final int MIB_SHIFT = 20;
+    private static final int BEATS_PER_ROUND = 2;
+    private static final int BEATS_PER_TURN = 40;
 
     @Option(
             names = "--max-timeout",
@@ -34,7 +38,7 @@ final class SettingsOptions {
     @Option(
             names = "--kept-log",
             paramLabel = "MIB",
-            description = "Log kept on disk for members that fall behind (1024 MiB).")
+            description = "Log kept on disk for members that fall behind (1024 MiB, or less with a heap under 3 GiB).")
     @Nullable
     Long keptLogMiB;
 
@@ -72,11 +76,17 @@ final class SettingsOptions {
             description = "Clusters of more nodes relay their messages, so that they batch (${DEFAULT-VALUE}).")
     int relayAbove = USUAL.relayAbove();
 
+    @Option(
+            names = "--beat",
+            paramLabel = "MS",
+            description = "How long a busy node gathers work (${DEFAULT-VALUE} ms). Longer saves CPU, and adds waiting.")
+    double beatMillis = NettyLoops.USUAL_BEAT.toNanos() / 1e6;
+
     @Option(names = "--tiny-log", hidden = true, description = "Flushes, trims and copies after very little work.")
     boolean tinyLog;
 
     @Option(names = "--pace-micros", hidden = true)
-    long paceMicros = USUAL.protocol().pace().toNanos() / 1000;
+    @Nullable Long paceMicros;
 
     @Option(names = "--full-round", hidden = true)
     int fullRound = USUAL.protocol().fullRound();
@@ -85,7 +95,7 @@ final class SettingsOptions {
     int depth = USUAL.protocol().depth();
 
     @Option(names = "--turn-millis", hidden = true)
-    long turnMillis = USUAL.protocol().turn().toMillis();
+    @Nullable Long turnMillis;
 
     @Option(names = "--patience-millis", hidden = true)
     long patienceMillis = USUAL.protocol().patience().toMillis();
@@ -93,15 +103,22 @@ final class SettingsOptions {
     @Option(names = "--rivalry", hidden = true)
     Settings.Rivalry rivalry = USUAL.protocol().rivalry();
 
+    Duration beat() {
+        if (!(beatMillis >= 0 && beatMillis <= heartbeatMillis / 5.0)) {
+            throw new CannotStart("--beat must be from 0 to a fifth of --heartbeat");
+        }
+        return Duration.ofNanos(Math.round(beatMillis * 1e6));
+    }
+
     NodeSettings toSettings() {
         Settings protocol = new Settings(
-                Duration.ofNanos(1000 * within("--pace-micros", paceMicros, 0, 1_000_000)),
+                paceMicros == null ? max(USUAL.protocol().pace(), beat().multipliedBy(BEATS_PER_ROUND)) : Duration.ofNanos(1000 * within("--pace-micros", paceMicros, 0, 1_000_000)),
                 (int) within("--full-round", fullRound, 1, 1_000_000),
                 (int) within("--depth", depth, 1, 64),
-                Duration.ofMillis(within("--turn-millis", turnMillis, 0, 60_000)),
+                turnMillis == null ? max(USUAL.protocol().turn(), beat().multipliedBy(BEATS_PER_TURN)) : Duration.ofMillis(within("--turn-millis", turnMillis, 0, 60_000)),
                 Duration.ofMillis(within("--patience-millis", patienceMillis, 0, 60_000)),
                 rivalry);
-        RaftSettings sizes = tinyLog ? RaftSettings.tiny() : USUAL.raft();
+        RaftSettings sizes = tinyLog ? RaftSettings.tiny() : USUAL.raft().forHeap(Runtime.getRuntime().maxMemory());
         RaftSettings raft = new RaftSettings(
                 Duration.ofMillis(within("--heartbeat", heartbeatMillis, 10, 60_000)),
                 sizes.heapLogBytes(),
