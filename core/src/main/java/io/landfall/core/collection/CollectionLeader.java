@@ -233,7 +233,7 @@ final class CollectionLeader implements Leader {
         }
         nextOverdueCheckNanos = now + OVERDUE_CHECK_NANOS;
         for (LivePart part : parts.live()) {
-            if (!part.isNew() && now - part.lastContactNanos >= OVERDUE_NANOS) {
+            if (!part.isNew() && now - part.lastContactNanos >= host.patienceNanos(OVERDUE_NANOS)) {
                 part.lastContactNanos = now;
                 host.doubt(part.ticket.shard());
                 host.send(part.ticket.shard(), new ToLedger.Overdue(part.ticket, host.group(), part.header));

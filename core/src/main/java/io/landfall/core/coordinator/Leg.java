@@ -70,7 +70,7 @@ final class Leg {
         }
         if (host.route(collection()) != sentRoute) {
             send(request, nowNanos);
-        } else if (nowNanos - sentNanos >= ASK_AGAIN_NANOS) {
+        } else if (nowNanos - sentNanos >= host.patienceNanos(ASK_AGAIN_NANOS)) {
             contact.unanswered(askedNanos);
             send(request, nowNanos);
         }

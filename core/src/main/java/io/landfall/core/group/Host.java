@@ -41,4 +41,9 @@ public interface Host {
     default void conflict(Mark mark, Bytes key) {
         mark(mark);
     }
+
+    /// How long to wait for an answer that usually comes well within this time. Longer where each hop is.
+    default long patienceNanos(long usualNanos) {
+        return usualNanos;
+    }
 }

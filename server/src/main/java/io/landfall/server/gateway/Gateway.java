@@ -156,7 +156,7 @@ public final class Gateway {
                 expired.add(call);
             } else if (post.routes().version(call.errand.group()) != call.sentRoute) {
                 send(call, now);
-            } else if (now - call.sentNanos >= call.patienceNanos) {
+            } else if (now - call.sentNanos >= loop().patienceNanos(call.patienceNanos)) {
                 call.patienceNanos =
                         post.routes().isFirstHand(call.errand.group()) ? 3 * ASK_AGAIN_NANOS : ASK_AGAIN_NANOS;
                 post.routes().doubt(call.errand.group(), now);

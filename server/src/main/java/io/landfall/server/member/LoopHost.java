@@ -54,6 +54,11 @@ final class LoopHost implements Host {
     }
 
     @Override
+    public long patienceNanos(long usualNanos) {
+        return post.loop().patienceNanos(usualNanos);
+    }
+
+    @Override
     public void soon(Runnable task) {
         post.loop().afterTurn(task);
     }
