@@ -99,7 +99,8 @@ public final class BenchCommand implements Callable<Integer> {
                         ? Team.alone()
                         : Team.join(generators, generator, traffic.describe() + " " + warmup);
                 Nodes nodes = new Nodes(seeds, team);
-                Landfall landfall = Landfall.connect(nodes.gateways(gateways, generator, Math.max(1, generators.size())), settings)) {
+                Landfall landfall = Landfall.connect(
+                        nodes.gateways(gateways, generator, Math.max(1, generators.size())), settings)) {
             if (traffic.trace == null) {
                 command.getErr().println("Seed " + traffic.seed + ".");
             }

@@ -1,6 +1,5 @@
 package io.landfall.bench;
 
-import java.util.stream.LongStream;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.landfall.api.AdminGrpc;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 
 /// The nodes of a cluster, found through any one of them, and what each has used.
 final class Nodes implements AutoCloseable {

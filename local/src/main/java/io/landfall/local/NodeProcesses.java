@@ -79,7 +79,8 @@ final class NodeProcesses {
                 .redirectErrorStream(true);
         builder.environment().put("CLASSPATH", classPath());
         // Huge pages are faster, but each of malloc's arenas then takes whole ones.
-        builder.environment().putIfAbsent("GLIBC_TUNABLES", jvm.isCrowded() ? "glibc.malloc.arena_max=2" : "glibc.malloc.hugetlb=1");
+        builder.environment()
+                .putIfAbsent("GLIBC_TUNABLES", jvm.isCrowded() ? "glibc.malloc.arena_max=2" : "glibc.malloc.hugetlb=1");
         try {
             Files.writeString(log.toPath(), STARTED + Instant.now() + "\n", CREATE, APPEND);
             Process child = builder.start();

@@ -121,7 +121,9 @@ final class Outbox {
         }
         noticeScheduled = true;
         long last = node.state().log().lastLogOrSnapshotIndex();
-        long delay = Math.max(host.heartbeatNanos() / NOTICES_PER_HEARTBEAT, BEATS_PER_NOTICE * host.loop().beatNanos());
+        long delay = Math.max(
+                host.heartbeatNanos() / NOTICES_PER_HEARTBEAT,
+                BEATS_PER_NOTICE * host.loop().beatNanos());
         host.loop().schedule(delay, () -> consensus.run(() -> notice(last)));
     }
 

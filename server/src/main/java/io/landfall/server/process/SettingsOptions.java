@@ -1,10 +1,11 @@
 package io.landfall.server.process;
 
 import static com.google.common.collect.Comparators.max;
-import io.landfall.replication.loop.NettyLoops;
+
 import io.landfall.core.directory.Balancing;
 import io.landfall.core.group.Settings;
 import io.landfall.replication.RaftSettings;
+import io.landfall.replication.loop.NettyLoops;
 import io.landfall.server.NodeSettings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -79,14 +80,16 @@ final class SettingsOptions {
     @Option(
             names = "--beat",
             paramLabel = "MS",
-            description = "How long a busy node gathers work (${DEFAULT-VALUE} ms). Longer saves CPU, and adds waiting.")
+            description =
+                    "How long a busy node gathers work (${DEFAULT-VALUE} ms). Longer saves CPU, and adds waiting.")
     double beatMillis = NettyLoops.USUAL_BEAT.toNanos() / 1e6;
 
     @Option(names = "--tiny-log", hidden = true, description = "Flushes, trims and copies after very little work.")
     boolean tinyLog;
 
     @Option(names = "--pace-micros", hidden = true)
-    @Nullable Long paceMicros;
+    @Nullable
+    Long paceMicros;
 
     @Option(names = "--full-round", hidden = true)
     int fullRound = USUAL.protocol().fullRound();
@@ -95,7 +98,8 @@ final class SettingsOptions {
     int depth = USUAL.protocol().depth();
 
     @Option(names = "--turn-millis", hidden = true)
-    @Nullable Long turnMillis;
+    @Nullable
+    Long turnMillis;
 
     @Option(names = "--patience-millis", hidden = true)
     long patienceMillis = USUAL.protocol().patience().toMillis();
@@ -112,13 +116,19 @@ final class SettingsOptions {
 
     NodeSettings toSettings() {
         Settings protocol = new Settings(
-                paceMicros == null ? max(USUAL.protocol().pace(), beat().multipliedBy(BEATS_PER_ROUND)) : Duration.ofNanos(1000 * within("--pace-micros", paceMicros, 0, 1_000_000)),
+                paceMicros == null
+                        ? max(USUAL.protocol().pace(), beat().multipliedBy(BEATS_PER_ROUND))
+                        : Duration.ofNanos(1000 * within("--pace-micros", paceMicros, 0, 1_000_000)),
                 (int) within("--full-round", fullRound, 1, 1_000_000),
                 (int) within("--depth", depth, 1, 64),
-                turnMillis == null ? max(USUAL.protocol().turn(), beat().multipliedBy(BEATS_PER_TURN)) : Duration.ofMillis(within("--turn-millis", turnMillis, 0, 60_000)),
+                turnMillis == null
+                        ? max(USUAL.protocol().turn(), beat().multipliedBy(BEATS_PER_TURN))
+                        : Duration.ofMillis(within("--turn-millis", turnMillis, 0, 60_000)),
                 Duration.ofMillis(within("--patience-millis", patienceMillis, 0, 60_000)),
                 rivalry);
-        RaftSettings sizes = tinyLog ? RaftSettings.tiny() : USUAL.raft().forHeap(Runtime.getRuntime().maxMemory());
+        RaftSettings sizes = tinyLog
+                ? RaftSettings.tiny()
+                : USUAL.raft().forHeap(Runtime.getRuntime().maxMemory());
         RaftSettings raft = new RaftSettings(
                 Duration.ofMillis(within("--heartbeat", heartbeatMillis, 10, 60_000)),
                 sizes.heapLogBytes(),
