@@ -1,8 +1,8 @@
 """One lie for each promise. Each is told in a copy of a real record, and that promise's check must catch it."""
 
-from judging.partials import DEFAULT_HOLD_SECONDS, hold_of
-from judging.record import is_up_to_date_read, name_of, revision_of
-from judging.recovery import calls_without_majority
+from judging.partials import hold_of, undisturbed
+from judging.record import end_of, is_up_to_date_read, name_of, revision_of
+from judging.recovery import calls_without_majority, is_new_work
 
 LIES = {}
 
@@ -98,6 +98,7 @@ def true_reasons(record):
                     collection.obstacles(sent, at) for at in collection.turning_points(sent, tx.sent, tx.known)):
                 said.update(reason="OUT_OF_BOUNDS", key=sent["actions"][0]["add"]["key"])
                 return rewrite(tx, reason="OUT_OF_BOUNDS", retryable=False, parts=tx.outcome["parts"])
+    raise StopIteration
 
 
 @lie
@@ -111,9 +112,8 @@ def partials_need_a_rival(record):
 
 @lie
 def no_partial_by_default(record):
-    """A transaction with the default hold is partial before any fault."""
-    rewrite(min((tx for tx in record.ended("COMMITTED") if hold_of(tx) == DEFAULT_HOLD_SECONDS),
-                key=lambda tx: tx.known), outcome="PARTIAL")
+    """A transaction with the default hold is partial with no outage."""
+    rewrite(next(undisturbed(record)), outcome="PARTIAL")
 
 
 @lie
@@ -126,9 +126,9 @@ def partials_listed(record):
 
 @lie
 def closed_once(record):
-    """A closed partial shows another closure later."""
-    tx = next(tx for tx in record.ended("PARTIAL") if "closure" in tx.finals[-1][1])
-    tx.finals[-1][1]["closure"] = {"acknowledged": "by someone else"}
+    """The error for a reused ID shows a closed partial as open."""
+    del next(outcome for tx in record.ended("PARTIAL") for line, outcome in tx.finals if line.get("status") == 409
+             and any("closure" in shown and end_of(earlier) < line["start"] for earlier, shown in tx.finals))["closure"]
 
 
 @lie
@@ -172,10 +172,9 @@ def whole_streams(record):
 @lie
 def needs_a_majority(record):
     """A node that is cut off reports a commit."""
-    for _, line in calls_without_majority(record, "cut off"):
-        if line["call"] == "submit" and not line.get("invalid") and len(
-                record.transactions[line["request"]["id"]].submits) == 1:
-            line.update(status=200, answer={"id": line["request"]["id"], "outcome": "COMMITTED"})
+    line = next(line for window, line in calls_without_majority(record, "cut off")
+                if is_new_work(record, window, line))
+    line.update(status=200, answer={"id": line["request"]["id"], "outcome": "COMMITTED"})
 
 
 @lie

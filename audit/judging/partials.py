@@ -33,13 +33,17 @@ def partials_need_a_rival(record):
 @promise
 def no_partial_by_default(record):
     """At the default hold, neither contention nor a crash of one or two nodes makes a partial."""
-    if record.about.get("outside_faults"):
-        return
+    for tx in undisturbed(record):
+        yield expect(tx.kind == "COMMITTED", f"{tx.id} is partial with no outage", tx.content, tx.finals[0][0])
+
+
+def undisturbed(record):
+    """What landed at the default hold, and met no outage. Nobody notes when one from outside is over."""
     outages = [fault for fault in record.notes("fault") if fault["fault"] not in MERE_CRASHES]
-    for tx in record.ended("COMMITTED", "PARTIAL"):
+    for tx in [] if record.about.get("outside_faults") else record.ended("COMMITTED", "PARTIAL"):
         if hold_of(tx) >= DEFAULT_HOLD_SECONDS and not any(
                 fault["start"] < min(tx.known, tx.sent + 60) and tx.sent < fault["end"] for fault in outages):
-            yield expect(tx.kind == "COMMITTED", f"{tx.id} is partial with no outage", tx.content, tx.finals[0][0])
+            yield tx
 
 
 @promise

@@ -17,6 +17,12 @@ def load(path):
         return [json.loads(line) for line in lines]
 
 
+def load_notes(path, lines):
+    """Notes from whoever broke the cluster, with their Unix times put on the clock of the record in `lines`."""
+    zero = lines[0]["about"]["unix_time_at_zero"]
+    return [{**note, **{time: note[time] - zero for time in ("start", "end") if time in note}} for note in load(path)]
+
+
 def revision_of(message):
     return int(message.get("revision", 0))
 

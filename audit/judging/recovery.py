@@ -15,16 +15,22 @@ def calls_without_majority(record, why):
                 yield window, line
 
 
+def is_new_work(record, window, line):
+    """A submit whose ID no node with a majority can have heard of."""
+    if line["call"] != "submit" or line.get("invalid"):
+        return False
+    tx = record.transactions[line["request"]["id"]]
+    return all(other["start"] > window["start"] and other["node"] in window["no_majority"]
+               for other in tx.submits + tx.questions if other["start"] < line["end"])
+
+
 def keeps_silent(record, why):
     for window, line in calls_without_majority(record, why):
         if line["call"] in ("read", "scan", "changes"):
             yield expect(not is_up_to_date_read(line), "a read was answered without a majority", window, line)
-        elif line["call"] == "submit" and not line.get("invalid"):
-            tx = record.transactions[line["request"]["id"]]
-            if all(other["start"] > window["start"] and other["node"] in window["no_majority"]
-                   for other in tx.submits + tx.questions if other["start"] < line["end"]):
-                yield expect(line["answer"].get("outcome") not in FINAL,
-                             "a new transaction got an outcome without a majority", window, line)
+        elif is_new_work(record, window, line):
+            yield expect(line["answer"].get("outcome") not in FINAL,
+                         "a new transaction got an outcome without a majority", window, line)
 
 
 @promise
@@ -45,7 +51,7 @@ def finishes(record):
     rests = record.notes("rested")
     yield expect(rests and all(map(at_rest, rests[0]["statuses"])), "the cluster did not come to rest", *rests)
     for fault in record.notes("fault"):
-        yield expect(fault["recovered"], "the cluster did not recover", fault)
+        yield expect(fault.get("recovered", True), "the cluster did not recover", fault)
     for tx in record.transactions.values():
         asked = [line for line in tx.questions if line.get("final")]
         seen_staged = any(part["state"] == "STAGED" for _, shown in tx.shown for part in shown.get("parts", []))

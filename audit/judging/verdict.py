@@ -7,7 +7,7 @@ from collections import Counter
 from judging import outcomes, partials, reads, recovery  # noqa: F401 (they register the promises)
 from judging.doctor import LIES
 from judging.promise import PROMISES
-from judging.record import FINAL, Record, load
+from judging.record import FINAL, Record, load, load_notes
 
 MOST_SHOWN = 3
 record = None
@@ -26,10 +26,11 @@ def examine(name):
     return len(findings), 0, [], "rejected" if any(PROMISES[name](Record(record.lines))) else "ACCEPTED"
 
 
-def judge(path):
+def judge(path, notes=()):
     """Prints the verdict, and says whether the audit passed."""
     global record
-    record = Record(load(path))
+    lines = load(path)
+    record = Record(lines + [note for file in notes for note in load_notes(file, lines)])
     ended = Counter(tx.kind for tx in record.ended())
     faults = Counter(note["fault"] for note in record.notes("fault"))
     print(f"\n{sum(map(len, record.calls.values())):,} calls, of which "

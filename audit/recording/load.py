@@ -50,6 +50,7 @@ class Load:
         self.clients = set()
         self.crashes = []
         self.stopping = False
+        self.outcomes_seen = set()
         self.behaviours = {
             self.book: 20, self.restock: 8, self.read_then_write: 22, self.write_long_value: 2, self.write_oddly: 3,
             self.race_resends: 4, self.race_other_content: 3, self.race_attempts: 4, self.race_resolve: 4,
@@ -80,6 +81,9 @@ class Load:
         if self.crashes:
             raise self.crashes[0]
 
+    async def has_met_every_case(self):
+        return self.outcomes_seen >= {"COMMITTED", "LOST", "PARTIAL"}
+
     def spawn(self, behaviour):
         def ended(task):
             self.clients.discard(task)
@@ -106,6 +110,7 @@ class Load:
         if tx not in contents:
             contents.append(tx)
         reply = await self.client.call("submit", tx, deadline=random.choice([6, 6, 6, 6, 1, 0.02]))
+        self.outcomes_seen.add(reply.outcome)
         if reply.outcome == "PARTIAL" and chance(0.6) and not self.stopping:
             self.spawn(self.close_partial(reply.body))
         if reply.final and chance(0.25):

@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 
-from recording.census import Census
+from recording.census import PATIENCE_SECONDS, Census, wait_until
 from recording.followers import Followers
 from recording.load import Load
 
@@ -20,6 +20,7 @@ async def record(client, rate, disturb, **about):
         followers = Followers(client, load.busy_collections[:3])
         running = asyncio.ensure_future(load.run(rate))
         await disturb(load)
+        await wait_until(load.has_met_every_case, PATIENCE_SECONDS)  # A slow machine gets less done in the time.
         load.stopping = True
         await running
         await Census(client, load, followers).take()
