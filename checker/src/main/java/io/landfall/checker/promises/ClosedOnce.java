@@ -61,7 +61,6 @@ final class ClosedOnce extends Promise {
                                 && call.startNanos() <= closed.by().endNanos());
         findings.require(isPartial(dossier) && wasSo, "nothing closed %s", closed.outcome());
         for (Dossier.Told told : dossier.told()) {
-            // The first outcome that an error carries has no closure.
             boolean mustKnow = told.by().startNanos() > closed.by().endNanos()
                     && !told.by().heard().hasFailure()
                     && !isSilence(told);
