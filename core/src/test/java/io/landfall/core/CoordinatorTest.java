@@ -80,6 +80,34 @@ class CoordinatorTest {
     }
 
     @Test
+    void anOpenRepairShutsOutAnAcknowledgementUnderItsSuccessorToo() {
+        makePartial();
+        submitRepair();
+        rig.elect();
+        rig.receive(new ToLedger.Acknowledge(id(1), "phoned"));
+        assertThat(rig.answers.getLast())
+                .isInstanceOfSatisfying(
+                        ToGateway.Declined.class,
+                        declined -> assertThat(declined.why()).isEqualTo(ToGateway.Declined.Why.BEING_REPAIRED));
+    }
+
+    @Test
+    void anAcknowledgementIsReportedOnlyOnceDurableAndThenShutsOutRepairs() {
+        makePartial();
+        rig.answers.clear();
+        rig.majority(false);
+        rig.receive(new ToLedger.Acknowledge(id(1), "phoned"));
+        rig.receive(new ToLedger.Lookup(id(1), false, 0));
+        assertThat(rig.answers).isEmpty();
+
+        rig.majority(true);
+        assertThat(rig.answers).hasSize(2).hasOnlyElementsOfType(ToGateway.Closed.class);
+        rig.elect();
+        submitRepair();
+        assertThat(outcome().reason()).isEqualTo(Reason.PARTIAL_CLOSED);
+    }
+
+    @Test
     void checksAloneCannotMakeAPartial() {
         submit(1, 7);
         answerBoth(Standing.staged());
@@ -238,8 +266,23 @@ class CoordinatorTest {
         return new TransactionId(Bytes.of("booking"), attempt);
     }
 
+    private void makePartial() {
+        submit(1, 7);
+        answerBoth(Standing.staged());
+        answer(A, new Standing.Committed(4));
+        answer(B, DROPPED);
+    }
+
+    private void submitRepair() {
+        submit(new TransactionId(id(1).repairName(), 1), 9);
+    }
+
     private void submit(int attempt, long fingerprint) {
-        Header header = new Header(id(attempt), fingerprint, 1, 10_000);
+        submit(id(attempt), fingerprint);
+    }
+
+    private void submit(TransactionId id, long fingerprint) {
+        Header header = new Header(id, fingerprint, 1, 10_000);
         rig.receive(new ToLedger.Submit(header, List.of(A, B), List.of(new byte[1], new byte[1]), 5_000, 15_000));
     }
 

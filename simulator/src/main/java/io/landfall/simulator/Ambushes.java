@@ -71,6 +71,19 @@ final class Ambushes {
         after(world.random().nextInt(200, 1200), anotherFault);
     }
 
+    /// Keeps a repair that is about to start open, until its coordinator has a successor.
+    void outliveCoordinator() {
+        stallEverywhere(Step.COMMIT, "");
+        after(
+                150,
+                () -> cluster.running().forEach(host -> {
+                    if (world.chance(0.7)) {
+                        host.front().stepDown();
+                    }
+                }));
+        after(600, () -> cluster.running().forEach(each -> each.front().setFaults(Faults.getDefaultInstance())));
+    }
+
     private void stallEverywhere(Step step, String collection) {
         Faults faults = Faults.newBuilder()
                 .addStalls(Faults.Stall.newBuilder().setStep(step).setCollection(collection))

@@ -49,6 +49,13 @@ final class Nemesis {
         world.after(world.random().nextLong(plan.faultGap().toNanos()), this::start);
     }
 
+    /// A repair is over too soon for chance to hit it often.
+    void beforeRepair() {
+        if (!healed && plan.faults().contains(Fault.STRAND) && world.chance(0.2)) {
+            ambushes.outliveCoordinator();
+        }
+    }
+
     /// Ends every fault, except that a dead node stays dead and clocks stay wrong.
     void heal() {
         healed = true;

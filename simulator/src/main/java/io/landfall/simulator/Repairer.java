@@ -16,10 +16,12 @@ final class Repairer {
     private final World world;
     private final Calls calls;
     private final Workload workload;
+    private final Nemesis nemesis;
     private String cursor = "";
     private int acknowledgements;
 
-    Repairer(World world, Calls calls, Workload workload) {
+    Repairer(World world, Calls calls, Workload workload, Nemesis nemesis) {
+        this.nemesis = nemesis;
         this.world = world;
         this.calls = calls;
         this.workload = workload;
@@ -52,6 +54,7 @@ final class Repairer {
             return;
         }
         if (world.chance(0.8)) {
+            nemesis.beforeRepair();
             soon(() -> workload.repair(partial.getRepairName()));
         }
         if (world.chance(0.3)) {

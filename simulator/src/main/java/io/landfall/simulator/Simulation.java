@@ -100,7 +100,7 @@ public final class Simulation {
             retainer.start(workload);
         }
         for (int i = 0; i < REPAIRERS; i++) {
-            new Repairer(world, calls, workload).start();
+            new Repairer(world, calls, workload, nemesis).start();
         }
         world.after(
                 world.random().nextLong(plan.length().toNanos() / 2),
