@@ -55,3 +55,40 @@ number for each shard that has had a partial. One order over all shards would ne
 would stop with it. As it is, a shard without a majority delays only its own partials.
 
 The feed keeps closed partials, marked as closed. Otherwise one application's acknowledgement would be a gap in another's stream.
+
+## Under faults
+
+Every simulated seed has two workers that follow the feed, fall back to old cursors, and repair and acknowledge the same
+partials at once. The fault `STRAND` makes partials on purpose, and hands open repairs to successors. `closed-once` and
+`partials-feed` judge what they were told. Seeds 0 to 1,499 kept every promise, with 2,598 partials, 991 closed by a repair and 850 acknowledged.
+An acknowledgement met an open repair 1,587 times, and a repair came too late 1,082 times.
+
+Five mistakes were planted (`experiments/planted-bugs/repair-*`). **Seeds 0 to 299 missed two at first.**
+
+| Mistake | Seeds that failed | Since |
+| --- | --- | --- |
+| Acknowledging while a repair is open | 14 | |
+| Repairing after an acknowledgement | 43 | |
+| A full page moves the cursor too far | 6 | |
+| A successor ignores the repair that it inherited | 0 | 8, with the hand-over above, and a scripted test |
+| A closure is reported before the log has it | 0 | still 0; a scripted test catches it |
+
+The three rules are not in a Spin model.
+
+On five processes on one machine, 22 readers followed 20 collections for 85 s under 1,500 bookings a second, while four nodes were killed
+and restarted in turn. One reader stopped reading for 40 s. They got 102,416 changes, with no gap or repeat. The machine was
+busy with other work, so what a follower costs was not measured. Each page with news makes the leader save its rows early.
+
+## Wrong guesses
+
+- The error for a reused ID was to carry the first outcome without its closure, and the checker allowed that. The audit
+  showed that it then advises a repair which would be refused. See [bugs.md](bugs.md).
+- A repair cannot simply be `transact` under another name. That treats "sold out" as the name's last word, which would
+  rule out a credit note after a failed rebooking. So the clients skip a repair's earlier losses.
+- `landfall partials --cluster X acknowledge ID` gave the option to the list, and acknowledged on the default cluster. It is now refused.
+
+## The Node.js client
+
+It uses `@grpc/grpc-js`, with types from `protoc-gen-es`; the current Connect needs Node 22. Each call is a session of one
+call, because only a session's answer names a later attempt beside a loss. Without that, `transact` could report a loss
+for a name that has landed.
