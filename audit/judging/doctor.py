@@ -3,6 +3,7 @@
 from judging.partials import hold_of, undisturbed
 from judging.record import end_of, is_up_to_date_read, name_of, revision_of
 from judging.recovery import calls_without_majority, is_new_work
+from judging.retention import expired_at, is_pruned
 
 LIES = {}
 
@@ -119,8 +120,8 @@ def no_partial_by_default(record):
 @lie
 def partials_listed(record):
     """The feed leaves a partial out."""
-    events = next(line["answer"]["events"] for line in record.answered("feed")
-                  if any(record.is_ours(event["partial"]) for event in line["answer"].get("events", [])))
+    events = next(line["answer"]["events"] for line in record.answered("feed") if line.get("final")
+                  and any(record.is_ours(event["partial"]) for event in line["answer"].get("events", [])))
     events.remove(next(event for event in events if record.is_ours(event["partial"])))
 
 
@@ -181,13 +182,44 @@ def needs_a_majority(record):
 def old_disks_do_not_count(record):
     """A majority that needs a forgetful node answers a read."""
     next(line for _, line in calls_without_majority(record, "forgetful")
-         if line["call"] == "read" and "turn" not in line["request"]).update(status=200, answer={})
+         if line["call"] in ("read", "changes") and not {"turn", "local"} & set(line["request"])).update(status=200, answer={})
 
 
 @lie
 def finishes(record):
     """A transaction stays pending."""
     last_lookup(record, "COMMITTED")["answer"]["outcome"] = "PENDING"
+
+
+@lie
+def five_voters_again(record):
+    """A group still counts on a node that was said to be safe to remove."""
+    note = record.notes("voters")[0]
+    note["voters"]["directory/0"][0] = note["gone"]
+
+
+@lie
+def shown_only_to_readers(record):
+    """The error for a reused ID carries an outcome that its token may not read."""
+    line = next(line for line in record.calls["submit"] if line.get("token") == "clerk" and line["status"] == 403
+                and any(part["collection"].endswith("-6")
+                        for part in record.transactions[line["request"]["id"]].outcome.get("parts", [])))
+    line.update(status=409, answer={"code": 6, "first": record.transactions[line["request"]["id"]].outcome})
+
+
+@lie
+def written_only_by_writers(record):
+    """A token that may only read resolves an ID."""
+    line = next(line for line in record.notes("forbidden") if (line["call"], line["token"]) == ("resolve", "viewer"))
+    line.update(status=200, answer={"id": line["request"]["id"], "outcome": "LOST"})
+
+
+@lie
+def invalid_tokens_refused(record):
+    """The revoked token works again, after the last fault."""
+    line = [line for line in record.notes("token") if line["token"] == "revoked"][-1]
+    end = record.notes("fault")[-1]["end"]
+    line.update(status=200, answer={}, call="overview", start=end + 1, end=end + 2)
 
 
 @lie
@@ -200,3 +232,39 @@ def stays_up(record):
 def honest_errors(record):
     """A created collection is not found."""
     next(nonempty_reads(record)).update(status=404, answer={"code": 5, "message": "no such collection"})
+
+
+@lie
+def expired_never_runs(record):
+    """A committed transaction runs again, after its outcome is pruned."""
+    next(entry for line in record.answered("scan") for entry in line["answer"].get("entries", [])
+         if any(map(is_pruned, record.transactions[entry["transaction"]].submits)))["int"] = "2"
+
+
+@lie
+def expired_for_good(record):
+    """An expired ID is later unknown, as if it were new."""
+    next(line for tx in record.transactions.values() for line in tx.questions
+         if line["start"] > expired_at(tx)).update(status=404, answer={"code": 5})
+
+
+@lie
+def kept_long_enough(record):
+    """A partial that nobody has closed expires."""
+    closed = {line["request"]["id"] for line in record.calls["acknowledge"]}
+    next(tx for tx in record.ended("PARTIAL") if tx.id not in closed).questions[-1].update(
+        status=400, answer={"code": 11})
+
+
+@lie
+def reader_behind_is_told(record):
+    """A reader that is behind is given the first change that is kept."""
+    line = next(filter(is_pruned, record.calls["changes"]))
+    first = str(int(line["answer"]["prunedThrough"]) + 1)
+    line.update(status=200, answer={"revision": first, "changes": [{"revision": first, "transaction": "?"}]})
+
+
+@lie
+def finishes_while_pruning(record):
+    """A transaction stays pending."""
+    last_lookup(record, "COMMITTED")["answer"]["outcome"] = "PENDING"

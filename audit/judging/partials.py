@@ -7,7 +7,7 @@ from judging.record import end_of, name_of, outcomes_in
 
 DEFAULT_HOLD_SECONDS = 10
 # Faults that leave every group a majority that can talk.
-MERE_CRASHES = ("kill", "restart", "lose_disks")
+MERE_CRASHES = ("kill", "restart", "lose_disks", "join_and_drain", "replace", "replace_automatically", "revoke_token")
 
 
 def hold_of(tx):

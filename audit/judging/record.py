@@ -156,6 +156,8 @@ class Record:
         self.transactions, self.collections = {}, {}
         self.calls = defaultdict(list)
         for line in lines:
+            if line.get("forbidden"):
+                continue
             if "call" in line:
                 self.calls[line["call"]].append(line)
                 self.index_call(line)
@@ -170,7 +172,7 @@ class Record:
 
     def is_ours(self, outcome):
         """Other programs may use the cluster meanwhile, though not the audit's collections."""
-        return outcome["id"].startswith(self.about["prefix"])
+        return outcome["id"].startswith(self.about["prefix"]) or bool(self.about.get("retention"))
 
     def notes(self, kind):
         return [line for line in self.lines if kind in line]

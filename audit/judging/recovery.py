@@ -17,7 +17,7 @@ def calls_without_majority(record, why):
 
 def is_new_work(record, window, line):
     """A submit whose ID no node with a majority can have heard of."""
-    if line["call"] != "submit" or line.get("invalid"):
+    if line["call"] != "submit" or line.get("invalid") or line.get("forbidden"):
         return False
     tx = record.transactions[line["request"]["id"]]
     return all(other["start"] > window["start"] and other["node"] in window["no_majority"]
@@ -70,6 +70,17 @@ def finishes(record):
 
 
 @promise
+def five_voters_again(record):
+    """Draining and replacing finish under load, by command or by themselves, and no group then counts on that node."""
+    for note in record.notes("command"):
+        yield expect(note["code"] == 0, "an operator's command failed", note)
+    for note in record.notes("voters"):
+        for group, voters in note["voters"].items():
+            yield expect(len(set(voters)) == 5 and note["gone"] not in voters,
+                         f"{group} has the voters {voters} at {note['at']:.1f} s, when node {note['gone']} is gone")
+
+
+@promise
 def stays_up(record):
     """A node stops only when it is told to."""
     for note in record.notes("stopped_by_themselves"):
@@ -89,5 +100,6 @@ def honest_errors(record):
         else:
             fits = status == 200 or (line["call"], status, code) in expected
         fits = fits or (status, code) in ((429, 8), (503, 14))
+        fits = fits or "token" in line and (status, code) in ((401, 16), (403, 7))
         yield expect(fits and "unreadable" not in line["answer"] and (status == 200 or line["answer"].get("message")),
                      f"{line['call']} was answered {status}", line)

@@ -4,7 +4,7 @@ import json
 import multiprocessing
 from collections import Counter
 
-from judging import outcomes, partials, reads, recovery  # noqa: F401 (they register the promises)
+from judging import outcomes, partials, reads, recovery, retention, tokens  # noqa: F401 (they register the promises)
 from judging.doctor import LIES
 from judging.promise import PROMISES
 from judging.record import FINAL, Record, load, load_notes
@@ -38,13 +38,16 @@ def judge(path, notes=()):
           + ", ".join(f"{ended[kind]:,} {kind.lower()}" for kind in FINAL) + ".")
     print(f"{sum(faults.values())} faults, of {len(faults)} kinds." if faults else "Any faults came from outside.")
 
+    about_retention = [name for name, check in PROMISES.items() if check.__module__ == retention.__name__]
+    names = (about_retention + retention.ALSO if record.about.get("retention")
+             else [name for name in PROMISES if name not in about_retention])
     with multiprocessing.get_context("fork").Pool(4, maxtasksperchild=1) as pool:
-        results = dict(zip(PROMISES, pool.map(examine, PROMISES, chunksize=1)))
+        results = dict(zip(names, pool.map(examine, names, chunksize=1)))
     problems = [f"The record holds no {kind.lower()} outcome." for kind in FINAL if not ended[kind]]
-    print(f"\n{'Promise':24}{'Cases':>10}  {'Verdict':16}Doctored record")
+    print(f"\n{'Promise':26}{'Cases':>10}  {'Verdict':16}Doctored record")
     for name, (cases, broken, examples, doctored) in results.items():
         verdict = f"BROKEN {broken} times" if broken else "kept" if cases else "not exercised"
-        print(f"{name:24}{cases:>10,}  {verdict:16}{doctored or ''}")
+        print(f"{name:26}{cases:>10,}  {verdict:16}{doctored or ''}")
         for complaint, evidence in examples:
             problems.append("\n    ".join([f"{name}: {complaint}", *(json.dumps(item)[:2000] for item in evidence)]))
         if doctored == "ACCEPTED":

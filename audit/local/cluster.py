@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import random
 import secrets
@@ -27,6 +28,9 @@ class Cluster:
         self.network = Network(self.host, self.proxy_host, PEER_PORT)
         self.addresses = [f"{self.host}:{API_PORT + node}" for node in range(MOST_NODES)]
         self.processes = {}
+        self.started = FOUNDERS
+        self.authority, self.token_ids = None, {}
+        self.environment = {"LANDFALL_NODE_JAVA_OPTS": SMALL_JVM, **os.environ}
         self.stopped_by_themselves = []
 
     def data(self, node):
@@ -37,12 +41,29 @@ class Cluster:
 
     async def command(self, *arguments):
         with open(self.folder / "commands.log", "a") as log:
-            process = await asyncio.create_subprocess_exec(self.landfall, *arguments, stdout=log, stderr=log)
+            process = await asyncio.create_subprocess_exec(self.landfall, *arguments, stdout=log, stderr=log,
+                                                           env=self.environment)
             try:
                 return await process.wait()
             finally:
                 if process.returncode is None:
                     process.kill()
+
+    async def secure(self, tokens):
+        """Makes the keys and these tokens, and returns each token's text by its name, with some that are invalid."""
+        keys, other_keys = self.folder / "keys", self.folder / "other-keys"
+        await asyncio.gather(*(self.command("certs", "--authority", authority, f"{self.host},{self.proxy_host}")
+                               for authority in (keys, other_keys)))
+        self.authority = str(keys / "ca.crt")
+        self.environment.update(LANDFALL_CA=self.authority, LANDFALL_TOKEN_FILE=str(keys / "admin.token"))
+        self.node_options = [*self.node_options, "--security", keys / "nodes" / self.host]
+        options = {name: [*token["grants"], *(["--ids", token["ids"]] if "ids" in token else [])]
+                   for name, token in tokens.items()} | {"expired": ["admin", "--life", "1s"]}
+        self.token_ids = {name: json.loads(subprocess.check_output(
+            [self.landfall, "token", "create", name, *words, "--authority", keys, "--out", keys / f"{name}.token",
+             "--json"]))["id"] for name, words in options.items()}
+        return {"missing": None, "forged": (other_keys / "admin.token").read_text().strip(),
+                **{name: (keys / f"{name}.token").read_text().strip() for name in ("admin", *options)}}
 
     async def form(self):
         self.start(*range(FOUNDERS))
@@ -56,8 +77,13 @@ class Cluster:
                        "--machine", f"m{node}", "--cluster-id", self.id, "--test-faults", *self.node_options, *options]
             with open(self.folder / f"node-{node}.log", "a") as log:
                 self.processes[node] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                                        env={"LANDFALL_NODE_JAVA_OPTS": SMALL_JVM, **os.environ})
+                                                        env=self.environment)
             self.network.pids[node] = self.processes[node].pid
+
+    def start_another(self, options):
+        self.start(self.started, options=options)
+        self.started += 1
+        return self.started - 1
 
     def send(self, number, *nodes):
         for node in nodes:

@@ -56,8 +56,21 @@ class Faults:
         yield
         self.recorder.write(no_majority=list(nodes), why=why, start=start, end=self.recorder.now())
 
+    async def operate(self, *command):
+        """Runs an operator's command, and notes whether it succeeded in time."""
+        start, nodes = self.recorder.now(), ",".join(self.cluster.addresses[node] for node in self.client.in_use)
+        try:
+            code = await asyncio.wait_for(self.cluster.command(*command, "--cluster", nodes), PATIENCE_SECONDS)
+        except asyncio.TimeoutError:
+            code = None
+        self.recorder.write(command=command, code=code, start=start, end=self.recorder.now())
+
     def heal(self):
         self.network.heal(drop=self.random.random() < 0.4)
+
+    async def revoke_token(self):
+        await self.operate("token", "revoke", self.cluster.token_ids["revoked"])
+        return []
 
     # Processes
 

@@ -7,7 +7,7 @@ import socket
 import threading
 import time
 
-MOST_NODES = 12
+MOST_NODES = 32
 
 
 class Network:

@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+from recording.followers import Followers
 from recording.load import scan_pages
 
 # How long recovery may take, and then the census. Past this, what is missing breaks `finishes`.
@@ -29,14 +30,20 @@ async def statuses(client, nodes, record=False):
 
 
 class Census:
-    def __init__(self, client, load, followers):
-        self.client, self.load, self.followers = client, load, followers
+    followed = 3  # So many collections' streams are followed from the start.
+
+    def __init__(self, load):
+        self.client, self.load = load.client, load
+        self.followers = Followers(load.client, load.busy_collections[:self.followed])
         self.partials = set()
         self.revisions = {}
 
     async def take(self):
         await self.wait_for_rest()
         self.end = time.monotonic() + PATIENCE_SECONDS
+        await self.record_everything()
+
+    async def record_everything(self):
         ids = list(self.load.sent)
         await asyncio.gather(*(self.ask_outcomes(ids) for _ in range(48)))
         await asyncio.gather(*(self.copy_collection(collection) for collection in self.load.collections))

@@ -27,6 +27,9 @@ CALLS = {
     "partials": ("GET", "/v1/partials", False),
     "feed": ("GET", "/v1/partials/feed", False),
     "follow-partials": ("GET", "/v1/partials/follow", False),
+    "overview": ("GET", "/v1/overview", False),
+    "revoke": ("POST", "/v1/admin/revoke", True),
+    "retention": ("POST", "/v1/admin/retention", True),
     "status": ("GET", "/v1/status", False),
     "faults": ("POST", "/v1/admin/faults", True),
 }
@@ -75,8 +78,9 @@ class Reply:
 
 
 class Client:
-    def __init__(self, addresses, recorder, token=None, authority=None):
-        self.addresses, self.recorder, self.token = list(addresses), recorder, token
+    def __init__(self, addresses, recorder, tokens=None, authority=None):
+        """`tokens` has their texts by name. A call presents "admin", unless its context names another `token`."""
+        self.addresses, self.recorder, self.tokens = list(addresses), recorder, tokens or {}
         self.tls = ssl.create_default_context(cafile=authority) if authority else None
         self.in_use = list(range(len(addresses)))
         self.idle = {}
@@ -88,8 +92,9 @@ class Client:
         """Makes one call. `context` goes into the record, for the checker."""
         node = self.any_node() if node is None else node
         start = self.recorder.now()
+        message = self._encode(call, request, deadline, context.get("token", "admin"))
         try:
-            reply = await asyncio.wait_for(self._exchange(node, self._encode(call, request, deadline)), deadline + 1)
+            reply = await asyncio.wait_for(self._exchange(node, message), deadline + 1)
         except NO_ANSWER:
             reply = Reply()
         if record:
@@ -112,7 +117,7 @@ class Client:
                         if "data" in fields and "event" not in fields:
                             yield fields.get("id"), json.loads(fields["data"])
 
-    def _encode(self, call, request, deadline):
+    def _encode(self, call, request, deadline, token="admin"):
         method, path, has_body = CALLS[call]
         rest = dict(request)
         for name in ("collection", "id"):
@@ -126,8 +131,8 @@ class Client:
             head += "Content-Type: application/json\r\n"
         if deadline:
             head += f"Grpc-Timeout: {int(deadline * 1000)}m\r\n"
-        if self.token:
-            head += f"Authorization: Bearer {self.token}\r\n"
+        if self.tokens.get(token):
+            head += f"Authorization: Bearer {self.tokens[token]}\r\n"
         return head.encode() + b"\r\n" + body
 
     async def _connect(self, node):

@@ -102,14 +102,14 @@ class Load:
 
     # Sending
 
-    async def submit(self, tx, after=0.0):
+    async def submit(self, tx, after=0.0, **context):
         await asyncio.sleep(after)
         if tx["id"] not in self.sent:
             self.ids.append(tx["id"])
         contents = self.sent.setdefault(tx["id"], [])
         if tx not in contents:
             contents.append(tx)
-        reply = await self.client.call("submit", tx, deadline=random.choice([6, 6, 6, 6, 1, 0.02]))
+        reply = await self.client.call("submit", tx, deadline=random.choice([6, 6, 6, 6, 1, 0.02]), **context)
         self.outcomes_seen.add(reply.outcome)
         if reply.outcome == "PARTIAL" and chance(0.6) and not self.stopping:
             self.spawn(self.close_partial(reply.body))

@@ -1,30 +1,27 @@
 """One recording: load while something breaks the cluster, and then the census."""
 
 import asyncio
-import secrets
 import time
 
 from recording.census import PATIENCE_SECONDS, Census, wait_until
-from recording.followers import Followers
-from recording.load import Load
 
 
-async def record(client, rate, disturb, **about):
-    """`disturb(load)` is awaited while the load runs, and returns when the faults are over."""
-    load = Load(client, "audit-" + secrets.token_hex(3))
+async def record(load, rate, faults, new_census=Census, **about):
+    """`faults` is awaited while the load runs, and returns when they are over."""
+    client = load.client
     client.recorder.write(about={"prefix": load.prefix, "rate": rate, **about,
                                  "unix_time_at_zero": time.time() - client.recorder.now()})
-    followers = None
+    census = None
     try:
         await load.prepare()
-        followers = Followers(client, load.busy_collections[:3])
+        census = new_census(load)
         running = asyncio.ensure_future(load.run(rate))
-        await disturb(load)
+        await faults
         await wait_until(load.has_met_every_case, PATIENCE_SECONDS)  # A slow machine gets less done in the time.
         load.stopping = True
         await running
-        await Census(client, load, followers).take()
+        await census.take()
     finally:
-        if followers:
-            followers.stop()
+        if census:
+            census.followers.stop()
         client.recorder.file.close()
