@@ -62,3 +62,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node's slowest fsyncs take over 50 ms.
+      - alert: LandfallCertificateExpiring
+        expr: (landfall_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A node's certificate expires within 30 days. Renew it, and restart the node.

@@ -73,5 +73,5 @@ agreed with the stored data.
 
 ## Not done
 
-No revocation of one node's certificate, no reloading of keys without a restart, no metric for their expiry, no quotas. A
+No revocation of one node's certificate, no reloading of keys without a restart, no quotas. A
 change of authority is tested in its parts, not on a running cluster.

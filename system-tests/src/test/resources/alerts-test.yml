@@ -114,3 +114,15 @@ tests:
           - exp_labels: {job: "landfall", instance: "a", severity: "warning"}
             exp_annotations:
               summary: A node's slowest fsyncs take over 50 ms.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_certificate_expiry_timestamp_seconds{job="landfall",instance="a"}', values: 2593000x30}
+      - {series: 'landfall_certificate_expiry_timestamp_seconds{job="landfall",instance="unsecured"}', values: 0x30}
+    alert_rule_test:
+      - {alertname: LandfallCertificateExpiring, eval_time: 10m}
+      - alertname: LandfallCertificateExpiring
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: "landfall", instance: "a", severity: "warning"}
+            exp_annotations:
+              summary: A node's certificate expires within 30 days. Renew it, and restart the node.

@@ -9,9 +9,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParseResult;
 
-/// `--ca` and `--token-file`, for every command that takes `--cluster` or `--join`.
-/// No option takes the token itself, because
-/// other users can read a process's arguments.
+/// `--ca` and `--token-file`, for every command that takes `--cluster` or `--join`. No option takes the token
+/// itself, because other users can read a process's arguments.
 final class CredentialOptions {
     private CredentialOptions() {}
 

@@ -1,11 +1,14 @@
 package io.landfall.system;
 
+import static io.landfall.api.Faults.Stall.Step.COMMIT;
+import static io.landfall.api.PartOutcome.State.STAGED;
 import static io.landfall.system.Command.landfall;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
+import io.landfall.api.Faults;
 import io.landfall.client.Credentials;
 import io.landfall.client.Draft;
 import io.landfall.client.Landfall;
@@ -22,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,7 +49,17 @@ class SecureClusterTest {
         dir = temp.resolve("cluster");
         authority = LocalCluster.authorityIn(dir);
         Command.Result up = landfall(
-                "cluster", "up", "--secure", "--dir", dir, "--base-port", FreePorts.base(), "--", "--loops", 2);
+                "cluster",
+                "up",
+                "--secure",
+                "--test-faults",
+                "--dir",
+                dir,
+                "--base-port",
+                FreePorts.base(),
+                "--",
+                "--loops",
+                2);
         nodes = LocalCluster.open(dir);
         up.succeeded();
         try (Landfall admin = client(authority.resolve("admin.token"), nodes.addresses())) {
@@ -88,6 +102,47 @@ class SecureClusterTest {
             assertThat(admin.read("payroll", "ann").getInt()).isEqualTo(9);
             assertThat(admin.lookup("raise")).isEmpty();
         }
+    }
+
+    @Test
+    void aPartialIsSeenAndClosedOnlyWithAllItsCollections() {
+        try (Landfall admin = client(authority.resolve("admin.token"), nodes.addresses());
+                Landfall half = client(token("half", "write:orders-").file, nodes.addresses());
+                Landfall whole = client(token("whole", "write:orders-", "write:payroll").file, nodes.addresses())) {
+            Outcome.Partial partial = secondAttemptEndsPartial(admin, TestCluster.unique("advance"));
+
+            assertThat(half.partials()).isEmpty();
+            assertRefused(Status.Code.PERMISSION_DENIED, () -> half.acknowledge(partial.id(), "mine"));
+            assertRefused(
+                    Status.Code.PERMISSION_DENIED, () -> half.repair(partial, tx -> tx.put("orders-1", "note", 1)));
+            assertThat(whole.partials()).containsExactly(partial);
+            assertThat(whole.repair(partial, tx -> tx.put("orders-1", "note", 2)))
+                    .isInstanceOf(Outcome.Committed.class);
+            assertThat(whole.partials()).isEmpty();
+        }
+    }
+
+    private static Outcome.Partial secondAttemptEndsPartial(Landfall admin, String name) {
+        admin.resolve(name);
+        nodes.members().forEach(node -> nodes.setFaults(node, TestCluster.stall("payroll", COMMIT)));
+        Draft both = new Draft().put("orders-1", name, 1).insert("payroll", name, 1);
+        var victim = admin.async()
+                .submit(both.toBuilder(name + "~2")
+                        .setHold(TestCluster.seconds(1))
+                        .build());
+        Await.until("half has landed", () -> admin.read("orders-1", name).getRevision() > 0);
+        var rival = admin.async()
+                .submit(new Draft()
+                        .put("payroll", name, 2).toBuilder("rival")
+                                .setTimeout(TestCluster.seconds(60))
+                                .build());
+        Await.until(
+                "the rival has the key",
+                () -> admin.lookup("rival").stream()
+                        .anyMatch(outcome -> outcome.parts().stream().anyMatch(part -> part.getState() == STAGED)));
+        nodes.members().forEach(node -> nodes.setFaults(node, Faults.getDefaultInstance()));
+        assertThat(rival.join()).isInstanceOf(Outcome.Committed.class);
+        return (Outcome.Partial) victim.join();
     }
 
     @Test
@@ -212,10 +267,11 @@ class SecureClusterTest {
                         e -> assertThat(e.code()).as(e.getMessage()).isEqualTo(code));
     }
 
-    private static Issued token(String name, String grant) {
+    private static Issued token(String name, String... grants) {
         Path file = temp.resolve(name + ".token");
+        Stream<Object> words = Stream.of("token", "create", "--authority", authority, "--out", file, "--json", name);
         Command.Result created =
-                landfall("token", "create", name, grant, "--authority", authority, "--out", file, "--json");
+                landfall(Stream.concat(words, Stream.of(grants)).toArray());
         return new Issued(created.succeeded().json().get("id").asText(), file);
     }
 

@@ -58,7 +58,13 @@ final class Inbound extends ByteToMessageDecoder {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         Channel connection = context.channel();
-        eviction = context.executor().schedule((Runnable) connection::close, HELLO_SECONDS, TimeUnit.SECONDS);
+        eviction = context.executor()
+                .schedule(
+                        () -> {
+                            var _ = connection.close();
+                        },
+                        HELLO_SECONDS,
+                        TimeUnit.SECONDS);
     }
 
     @Override

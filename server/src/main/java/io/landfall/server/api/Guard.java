@@ -93,7 +93,12 @@ final class Guard implements DecoratingHttpServiceFunction {
     private void evictUnlessAdmitted(Channel connection) {
         Future<?> eviction = connection
                 .eventLoop()
-                .schedule((Runnable) connection::close, exposure.patience().toNanos(), TimeUnit.NANOSECONDS);
+                .schedule(
+                        () -> {
+                            var _ = connection.close();
+                        },
+                        exposure.patience().toNanos(),
+                        TimeUnit.NANOSECONDS);
         connection.attr(EVICTION).set(eviction);
         connection.closeFuture().addListener(_ -> eviction.cancel(false));
     }

@@ -103,6 +103,10 @@ final class Metrics {
         gauges("state", "1 for the state that this node is in.", "state", states);
         gauge("collections", "Collections in the cluster.", status.getCollections());
         gauge("ledger_shards", "Ledger shards in the cluster.", status.getLedgerShards());
+        gauge(
+                "certificate_expiry_timestamp_seconds",
+                "When its certificate expires, or 0.",
+                status.getCertificateExpires());
         counter("cpu_seconds", "CPU time of the process.", (double) status.getCpuMillis() / 1000);
         events(
                 "events",

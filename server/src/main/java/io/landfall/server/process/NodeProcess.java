@@ -288,6 +288,7 @@ final class NodeProcess implements Host {
                 ? node.thenCompose(front -> front.status(withGroups))
                 : CompletableFuture.completedFuture(
                         NodeStatus.newBuilder().setState(NodeStatus.State.EMPTY).build());
+        NodeKeys keys = options.exposure().keys();
         long cpuMillis = ProcessHandle.current()
                 .info()
                 .totalCpuDuration()
@@ -299,6 +300,7 @@ final class NodeProcess implements Host {
                         .setRetired(found.getSelf().getRetired()))
                 .setState(stopping && node.isDone() ? NodeStatus.State.STOPPING : found.getState())
                 .setCpuMillis(cpuMillis)
+                .setCertificateExpires(keys == null ? 0 : keys.expires().getEpochSecond())
                 .putAllCounters(network.counters())
                 .build());
     }
