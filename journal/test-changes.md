@@ -44,3 +44,9 @@ lenient from their first commit, and still are:
 - The simulator has two repair workers and the fault `STRAND`, which changes what every seed does. No seed had failed.
 - `StreamsTest`'s test of partials failed on its first run, before it was committed. After killing two nodes it called
   a helper that throws if any node is stopped. It now waits until the other three serve. Its faults and assertions are the same.
+
+## With security
+
+`SecureClusterTest`'s test of who may close a partial failed on its first run, before it was committed. It named its
+transaction `bonus`, which an earlier test on the same cluster commits, so its attempt could never land. It now takes a
+unique name. Its fault, limits and assertions are the same. **Not yet judged by another.**
