@@ -44,6 +44,12 @@ own authority signs for others too. That check is in the trust manager, so it fa
 
 Netty's message for a client that does not speak TLS can quote what the client sent, which could be a token. We log our own.
 
+A connection that presents no good token is closed after 10 s. At first any accepted request ended that wait, so a
+health check bought a stranger a lasting connection, and gRPC health would have read a message of 16 MiB from it.
+
+The test for that showed a wrong guess. We thought that a decorator runs on the headers. For a unary gRPC call Armeria
+first reads the whole body, so a stranger could have parked 20 MiB on every stream. Those calls are now declared as streaming.
+
 The API port understands plain HTTP only to say that it needs TLS. A bare reset looks like a dead node.
 
 `SECURE=1 tools/measure.sh` runs the benchmark with all of this on. The cost belongs in [the performance page](../docs/performance.md).

@@ -46,17 +46,19 @@ final class GrpcApi {
     }
 
     void addTo(ServerBuilder server, BindableService health) {
-        server.service(GrpcService.builder()
-                .addService(methodsOf(LandfallGrpc.getServiceDescriptor())
-                        .addMethod(LandfallGrpc.getSessionMethod(), (stream, _) -> startSession(stream))
-                        .build())
-                .addService(methodsOf(AdminGrpc.getServiceDescriptor()).build())
-                .addService(health)
-                .addService(ProtoReflectionServiceV1.newInstance())
-                .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
-                .maxRequestMessageLength(ApiServer.MOST_SESSION_MESSAGE_BYTES)
-                .exceptionHandler(GrpcApi::explainBadInput)
-                .build());
+        server.service(
+                GrpcService.builder()
+                        .addService(methodsOf(LandfallGrpc.getServiceDescriptor())
+                                .addMethod(LandfallGrpc.getSessionMethod(), (stream, _) -> startSession(stream))
+                                .build())
+                        .addService(methodsOf(AdminGrpc.getServiceDescriptor()).build())
+                        .addService(health)
+                        .addService(ProtoReflectionServiceV1.newInstance())
+                        .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+                        .maxRequestMessageLength(ApiServer.MOST_SESSION_MESSAGE_BYTES)
+                        .exceptionHandler(GrpcApi::explainBadInput)
+                        .build(),
+                Guard.HeadersFirst::new);
         server.decorator("/" + LandfallGrpc.getSessionMethod().getFullMethodName(), (service, context, request) -> {
             // These would limit the whole stream.
             context.setMaxRequestLength(0);

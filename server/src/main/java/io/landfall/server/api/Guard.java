@@ -1,5 +1,6 @@
 package io.landfall.server.api;
 
+import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -10,8 +11,10 @@ import com.linecorp.armeria.common.SessionProtocol;
 import com.linecorp.armeria.common.TlsKeyPair;
 import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.RoutingContext;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
@@ -45,6 +48,24 @@ final class Guard implements DecoratingHttpServiceFunction {
         ADMIN_EVERYWHERE
     }
 
+    /// Armeria would read the whole body of a unary gRPC call before it ran any decorator, this guard included.
+    static final class HeadersFirst extends SimpleDecoratingHttpService {
+        HeadersFirst(HttpService service) {
+            super(service);
+        }
+
+        @Override
+        public ExchangeType exchangeType(RoutingContext routing) {
+            return ExchangeType.BIDI_STREAMING;
+        }
+
+        @Override
+        public HttpResponse serve(ServiceRequestContext context, HttpRequest request) throws Exception {
+            return unwrap().serve(context, request);
+        }
+    }
+
+    private static final int MOST_PUBLIC_REQUEST_BYTES = 4096;
     private static final AttributeKey<Future<?>> EVICTION = AttributeKey.valueOf(Guard.class, "eviction");
 
     /// They hold no data, and the page asks for a token.
@@ -76,6 +97,8 @@ final class Guard implements DecoratingHttpServiceFunction {
     /// Call last, so that it wraps everything else.
     void addTo(ServerBuilder server, InetSocketAddress address) {
         server.decorator(this)
+                // Stands in for the Host header, which some load balancers' checks leave out.
+                .defaultHostname("localhost")
                 .requestTimeout(exposure.patience().multipliedBy(6))
                 .setHeader(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
                 .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff");
@@ -134,7 +157,13 @@ final class Guard implements DecoratingHttpServiceFunction {
         }
         var route = context.config().route();
         switch (route.isFallback() ? Need.A_TOKEN : needOf(route.patternString())) {
-            case NOTHING -> {}
+            case NOTHING -> {
+                // Or a health check would buy a stranger a lasting connection, and room for a large body.
+                context.setMaxRequestLength(MOST_PUBLIC_REQUEST_BYTES);
+                if (!hasGoodToken(headers)) {
+                    return;
+                }
+            }
             case A_TOKEN -> access.identify(headers);
             case READ_EVERYWHERE -> requireEverywhere(access.identify(headers), Grant.Level.READ);
             case ADMIN_EVERYWHERE -> requireEverywhere(access.identify(headers), Grant.Level.ADMIN);
@@ -142,6 +171,15 @@ final class Guard implements DecoratingHttpServiceFunction {
         Channel connection = context.log().partial().channel();
         if (connection != null) {
             connection.attr(EVICTION).get().cancel(false);
+        }
+    }
+
+    private boolean hasGoodToken(RequestHeaders headers) {
+        try {
+            access.identify(headers);
+            return true;
+        } catch (Refusal _) {
+            return false;
         }
     }
 

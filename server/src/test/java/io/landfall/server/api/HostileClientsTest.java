@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.linecorp.armeria.common.HttpMethod;
 import io.grpc.Status;
+import io.grpc.health.v1.HealthCheckRequest;
 import io.landfall.api.Transaction;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
@@ -61,6 +64,9 @@ class HostileClientsTest {
                         .isEqualTo(403);
             }
             assertThat(node.calls).isEmpty();
+            assertThat(statusOf(node, "GET /healthz HTTP/1.1\r\n", "Accept: */*"))
+                    .as("with no Host")
+                    .isEqualTo(200);
             for (String name : List.of("localhost", "[::1]", "Node.Example")) {
                 assertThat(statusOf(node, SUBMIT, "Host: " + name + ":" + node.port()))
                         .isEqualTo(200);
@@ -83,6 +89,12 @@ class HostileClientsTest {
                                     Transaction.newBuilder().setId(huge).build())
                             .code())
                     .isEqualTo(Status.Code.INVALID_ARGUMENT);
+            HealthCheckRequest padded = HealthCheckRequest.newBuilder()
+                    .setService("x".repeat(5_000))
+                    .build();
+            assertThat(secured.grpc("https", "/grpc.health.v1.Health/Check", "", padded)
+                            .code())
+                    .isEqualTo(Status.Code.INVALID_ARGUMENT);
             String head = SUBMIT + "Host: localhost\r\n";
             try (Socket stranger = tls(secured, head + "Content-Length: 4000000\r\n\r\n");
                     Socket endless =
@@ -91,6 +103,13 @@ class HostileClientsTest {
                 assertThat(statusOf(stranger)).isEqualTo(401);
                 assertThat(statusOf(endless)).isEqualTo(400);
                 assertThat(statusOf(wordy)).isEqualTo(431);
+            }
+            String grpc = "POST /landfall.v1.Landfall/Submit HTTP/1.1\r\nContent-Type: application/grpc\r\n";
+            try (Socket stranger = tls(secured, grpc + "Content-Length: 4000000\r\n\r\n")) {
+                assertThat(new BufferedReader(new InputStreamReader(stranger.getInputStream(), UTF_8))
+                                .lines()
+                                .takeWhile(line -> !line.isEmpty()))
+                        .contains("grpc-status: 16");
             }
             assertThat(secured.node.calls).isEmpty();
         }
@@ -108,6 +127,7 @@ class HostileClientsTest {
             Socket honest = tls(secured, head + "Authorization: " + admin + "\r\n\r\n");
             assertThat(statusOf(honest)).isEqualTo(200);
             strangers.add(tls(secured, head));
+            strangers.add(tls(secured, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"));
             strangers.add(tls(secured, head + "\r\n"));
             Socket slowBody = tls(
                     secured, SUBMIT + "Host: localhost\r\nAuthorization: " + admin + "\r\nContent-Length: 9\r\n\r\n{");

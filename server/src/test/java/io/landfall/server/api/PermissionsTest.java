@@ -67,7 +67,7 @@ class PermissionsTest {
     }
 
     @Test
-    void whatNamesEveryCollectionNeedsAReaderOfAll() throws Exception {
+    void metricsAndTheListOfGroupsNeedAReaderOfAll() throws Exception {
         for (String path : List.of("/metrics", "/v1/status?groups=true")) {
             assertThat(get(path, secured.bearer("", "admin:orders-")).code()).isEqualTo(PERMISSION_DENIED);
             assertThat(get(path, secured.bearer("", "read")).code()).isEqualTo(OK);
