@@ -216,3 +216,17 @@ Each was found by a test, a fuzzer, a model or a simulation.
   was ahead of the state, which is taken for a sign of a mixed-up disk.
 - **Fix:** the state is dropped only once that record is durable.
 - **Test:** `SimulationTest`, where seed 197 found it.
+
+## A node that had just joined was taken for a third empty disk
+
+- **Symptom:** simulator seed 208340. A new collection waited for an operator, although only two disks had been wiped.
+- **Cause:** its third blank member had joined and held nothing yet. After a power cut, its empty log looked wiped.
+- **Fix:** a node that is vouched for while it holds nothing logs that, and it is given no group before it is vouched for.
+- **Test:** `GroupsTest.aNodeThatHasHeldNothingIsNotTakenForAThirdEmptyDisk`.
+
+## A node that a cold start went on without could return with a forked disk
+
+- **Symptom:** known, and left to the operator by a sentence in the manual.
+- **Cause:** the others could reuse the terms and indexes of entries that only it held.
+- **Fix:** they leap ahead in term and remember it, and it sets its data aside. See [old disks](old-disks.md).
+- **Test:** `GroupsTest.aNodeThatWasLeftBehindCannotReturnWithItsDisk`, and `ColdStartTest`.

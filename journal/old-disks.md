@@ -51,3 +51,23 @@ changes of membership.
 - A member that is not a founder never starts as new.
 
 What is left is a voter that has been slow since the start, which Raft allows.
+
+## A node that was left behind
+
+After `proceed-without`, the named node may hold committed entries that the others lost and replaced. The manual told
+the operator to wipe it. Now the node does that itself.
+
+| Option | Why not |
+| --- | --- |
+| Retire it in the directory | The directory is among the groups that wait, and the node can return before it hears. |
+| Refuse its connections | Needs a record for each node outside the log, and the simulator has no hello. |
+| Compare logs when it returns | Its state can be ahead of its log, and the entries to compare may be trimmed. |
+| **Leap 131,072 terms, and name it** | Chosen. No message from beyond a leap is taken until its sender has said who was left. |
+
+The whole node starts empty, not only that member, because its cached catalog may have forked too.
+
+A first version let a minority's order stand. Three nodes were named, one came back, and the group then went on and
+threw away the other two, which were a moment behind. Now an order that leaves no majority is void.
+
+Not covered: the Spin model and the random simulation have no `proceed-without`; two scripted simulations and one test on
+processes do. If the directory itself loses entries, nodes that were never named keep a catalog that is ahead of it.

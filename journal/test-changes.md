@@ -21,6 +21,8 @@ commit (marked \*), so only the result could be judged.
 | `SlowRoundsTest`\*: the limit of 435 ms moved from p99 to the median | Partly. The 35 ms of allowance was a guess, and p99 is 438 ms. No promise names either figure. | **No:** nothing held the tail. Now the slowest of all must also stay under 480 ms, the cost of a third round. That is still looser at p99 than the first limit. |
 | `aLateAnswerToAnEarlierQuestionSaysNothingAboutTheHold` was removed (df42dec) | No. It passes. | Restored. |
 | `closed-once`: a submit that is answered *pending* with every part unknown need not carry the closure | Its author thinks so. In two seeds a resend with a deadline of about 100 ms ran out at its node, which then answers *pending* by design, and only a partial has a closure. **Not yet judged by another.** | A pending lookup, and a pending submit that shows any part's state, still break it. `CheckerTest` has all three. |
+| The simulator waits for groups to stop moving before its census | Its author thinks so. In seed 204312 a group moved between the census's list of members and its question to one of them, which rightly had no copy any more. **Not yet judged by another.** | The census is unchanged, and the moves must now also end within the usual 60 s. Only clusters of more than five wait. |
+| The simulator's cluster is whole only once the directory has given up on every dead node | Its author thinks so. Beside a dead node only one other may be unconfirmed, since a cold start waits for all five by design. In seed 200252 that limit was lifted early, because the dead node held nothing yet; it was then made a founder. **Not yet judged by another.** | The final check gains a condition. The existing limit on faults lasts a little longer. |
 
 **The run on two cores also had 182 partials and 144 IDs without an outcome.** Both follow from the set-up. The test
 waited two minutes for 1,250 outcomes among only 1,428 transactions, and kept COMMITs stalled meanwhile, for longer than

@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 /// `landfall node`, with the one option that makes it a client of other nodes.
 @Command(name = "node")
 final class JoiningNodeCommand extends NodeCommand {
+    private static final int TRIES_BETWEEN_COMPLAINTS = 15;
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
     @Option(
@@ -33,7 +34,7 @@ final class JoiningNodeCommand extends NodeCommand {
         try (Admins admins = new Admins()) {
             for (int tries = 0; isEmpty.getAsBoolean(); tries++) {
                 boolean asked = new Resizing(admins, seeds).tryToJoin(self).isPresent();
-                if (Integer.bitCount(tries + (asked ? 0 : 1)) == 1 && isEmpty.getAsBoolean()) {
+                if (tries % TRIES_BETWEEN_COMPLAINTS == (asked ? TRIES_BETWEEN_COMPLAINTS - 1 : 0) && isEmpty.getAsBoolean()) {
                     System.err.println(
                             asked
                                     ? "landfall: this node has joined, but its peers have not reached it at "

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -104,10 +105,23 @@ public final class RaftGroups implements Groups {
 
     @Override
     public void vouch() {
-        onEveryLoop(Host::vouch, () -> {
+        AtomicBoolean holdsAny = new AtomicBoolean();
+        Runnable vouched = () -> {
             services.log().vouch();
             vouchedFor = true;
-        });
+        };
+        onEveryLoop(
+                (host, done) -> {
+                    holdsAny.compareAndSet(false, !host.holdsNothing());
+                    host.vouch(done);
+                },
+                () -> {
+                    if (holdsAny.get()) {
+                        vouched.run();
+                    } else {
+                        hosts.getFirst().loop().execute(() -> hosts.getFirst().noteHeldNothing(vouched));
+                    }
+                });
     }
 
     @Override

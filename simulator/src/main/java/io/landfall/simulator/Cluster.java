@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -79,9 +80,14 @@ final class Cluster {
                         .map(Host::status)
                         .allMatch(status -> status.getState() == NodeStatus.State.SERVING
                                 && status.getGroupsCatchingUp() == 0
-                                && status.getGroupsMoving() == 0
+                                && status.getGroupsMoving() == 0 && status.getNodesList().stream().allMatch(this::isMemberOrGivenUp)
                                 && !status.getSelf().getAbsent()
                                 && status.getGroupsList().stream().allMatch(this::hasFiveMembers));
+    }
+
+    /// A dead node that the directory still counts on may yet be made the founder of a group.
+    private boolean isMemberOrGivenUp(NodeInfo node) {
+        return node.getRetired() || node.getAbsent() || members.contains(everyHost.get(node.getId()));
     }
 
     private boolean hasFiveMembers(GroupStatus group) {
@@ -95,6 +101,13 @@ final class Cluster {
                 && members.stream()
                         .map(Host::status)
                         .allMatch(status -> status.getOpenTransactions() == 0 && status.getOpenParts() == 0);
+    }
+
+    /// Which node holds which group.
+    Set<String> holdings() {
+        return members.stream()
+                .flatMap(host -> host.status().getGroupsList().stream().map(group -> host.id() + " " + group.getName()))
+                .collect(Collectors.toSet());
     }
 
     void switchOff() {

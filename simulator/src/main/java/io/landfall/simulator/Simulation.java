@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -119,10 +120,25 @@ public final class Simulation {
         await("everything finishes by itself", cluster::isQuiet);
         commitEverywhere();
 
+        awaitEndOfMoves();
         diary.history.healed(world.nowNanos());
         takeCensus();
         archive.asOperations(world.nowNanos()).forEach(diary.history::add);
         judge();
+    }
+
+    /// The census asks each listed member for its copy, so a group must not be about to leave one. The directory
+    /// may let a period pass before it starts to even out.
+    private void awaitEndOfMoves() {
+        if (cluster.members().size() == 5) {
+            return;
+        }
+        Duration stillness = Duration.ofNanos(3 * plan.settings().balancing().periodNanos());
+        await("groups stop moving", () -> {
+            Set<String> before = cluster.holdings();
+            world.runFor(stillness);
+            return cluster.isWhole() && cluster.holdings().equals(before);
+        });
     }
 
     /// A check of the whole collection conflicts with any reservation that has been left behind.

@@ -132,6 +132,17 @@ public final class Host {
         writer.whenDurable(durable);
     }
 
+    public boolean holdsNothing() {
+        return members.isEmpty() && halfForgotten.isEmpty();
+    }
+
+    /// Lets a later start tell a node that has joined and not yet been given a group from one that has been wiped.
+    public void noteHeldNothing(Runnable durable) {
+        var _ = writer.begin();
+        var _ = RecordKind.HELD_NOTHING.begin(writer.bytes(), 0);
+        writer.whenDurable(durable);
+    }
+
     public void excuse(Set<Integer> nodes) {
         members.forEach(member -> member.admission().excuse(nodes));
         if (!vouched) {

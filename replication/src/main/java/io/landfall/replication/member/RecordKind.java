@@ -12,7 +12,9 @@ enum RecordKind {
     /// A [Point] in the log that the durable state has reached, so that a restart needs no entry up to it.
     BASE,
     /// Like `BASE`, but the point replaces the whole log.
-    RESET;
+    RESET,
+    /// Of no group: the node was vouched for while it held nothing, so it has forgotten nothing.
+    HELD_NOTHING;
 
     private static final List<RecordKind> ALL = List.of(values());
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// Reads the shared log at start, and sorts its records by group.
 public final class Replay implements SharedLog.BlockReader {
     private final Map<Integer, Found> groups = new TreeMap<>();
+    private boolean heldNothing;
 
     /// One group's records. The log is trimmed wherever a file ends, so they can begin with any kind.
     static final class Found {
@@ -78,7 +79,12 @@ public final class Replay implements SharedLog.BlockReader {
         int start = in.readerIndex();
         while (in.isReadable()) {
             RecordKind kind = RecordKind.read(in);
-            Found found = groups.computeIfAbsent(Wire.readInt(in), _ -> new Found());
+            int group = Wire.readInt(in);
+            if (kind == RecordKind.HELD_NOTHING) {
+                heldNothing = true;
+                continue;
+            }
+            Found found = groups.computeIfAbsent(group, _ -> new Found());
             switch (kind) {
                 case ENTRY -> {
                     long index = Wire.readLong(in);
@@ -88,6 +94,7 @@ public final class Replay implements SharedLog.BlockReader {
                 }
                 case STANDING -> found.standing = Standing.read(in);
                 case BASE, RESET -> found.base(Wire.readPoint(in), kind == RecordKind.RESET, position);
+                case HELD_NOTHING -> {}
             }
         }
     }
@@ -101,9 +108,10 @@ public final class Replay implements SharedLog.BlockReader {
                 .orElse(0);
     }
 
-    /// Whether no member has ever been confirmed on this disk.
+    /// Whether no member has ever been confirmed on this disk, although the node may have held some.
     boolean isBlank() {
-        return groups.values().stream().allMatch(found -> found.standing == null || found.standing.isBlank());
+        return !heldNothing
+                && groups.values().stream().allMatch(found -> found.standing == null || found.standing.isBlank());
     }
 
     Map<Integer, Found> groups() {

@@ -310,6 +310,26 @@ class GroupsTest {
         cluster.awaitConvergence();
     }
 
+    /// Node 4 holds nothing yet, like one that has just joined, and is off while the group is made.
+    @Test
+    void aNodeThatHasHeldNothingIsNotTakenForAThirdEmptyDisk() {
+        Cluster cluster = new Cluster(1, 0, RaftSettings.defaults()).bootAll();
+        Groups.Placement placement = new Groups.Placement(Cluster.FOUNDERS, Cluster.FOUNDERS, 0);
+        cluster.world.runFor(A_WHILE);
+        cluster.machine(4).losePower();
+        List.of(0, 1, 2, 3).forEach(node -> cluster.node(node).place(0, placement));
+        cluster.world.runFor(A_WHILE);
+        for (int node : List.of(0, 1)) {
+            cluster.machine(node).losePower();
+            cluster.machine(node).wipeDisk();
+        }
+        for (int node : List.of(0, 1, 4)) {
+            cluster.boot(node);
+            cluster.node(node).place(0, placement);
+        }
+        cluster.await("a leader", A_WHILE, () -> cluster.status(4).stream().anyMatch(member -> member.leader() >= 0));
+    }
+
     @Test
     void threeEmptyDisksWaitForTheOperator() {
         Cluster cluster = settled(4, RaftSettings.tiny());
