@@ -34,7 +34,8 @@ final class JoiningNodeCommand extends NodeCommand {
         try (Admins admins = new Admins()) {
             for (int tries = 0; isEmpty.getAsBoolean(); tries++) {
                 boolean asked = new Resizing(admins, seeds).tryToJoin(self).isPresent();
-                if (tries % TRIES_BETWEEN_COMPLAINTS == (asked ? TRIES_BETWEEN_COMPLAINTS - 1 : 0) && isEmpty.getAsBoolean()) {
+                if (tries % TRIES_BETWEEN_COMPLAINTS == (asked ? TRIES_BETWEEN_COMPLAINTS - 1 : 0)
+                        && isEmpty.getAsBoolean()) {
                     System.err.println(
                             asked
                                     ? "landfall: this node has joined, but its peers have not reached it at "

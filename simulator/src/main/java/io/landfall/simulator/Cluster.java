@@ -80,7 +80,8 @@ final class Cluster {
                         .map(Host::status)
                         .allMatch(status -> status.getState() == NodeStatus.State.SERVING
                                 && status.getGroupsCatchingUp() == 0
-                                && status.getGroupsMoving() == 0 && status.getNodesList().stream().allMatch(this::isMemberOrGivenUp)
+                                && status.getGroupsMoving() == 0
+                                && status.getNodesList().stream().allMatch(this::isMemberOrGivenUp)
                                 && !status.getSelf().getAbsent()
                                 && status.getGroupsList().stream().allMatch(this::hasFiveMembers));
     }
