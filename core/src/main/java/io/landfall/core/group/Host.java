@@ -42,6 +42,11 @@ public interface Host {
         mark(mark);
     }
 
+    /// How long this group's thread gathers work between turns when it is busy.
+    default long beatNanos() {
+        return 0;
+    }
+
     /// How long to wait for an answer that usually comes well within this time. Longer where each hop is.
     default long patienceNanos(long usualNanos) {
         return usualNanos;

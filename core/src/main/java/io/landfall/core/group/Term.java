@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 public final class Term {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
     private static final long TICK_NANOS_PER_ITEM = 10_000;
+    private static final int BEATS_PER_TICK = 6;
 
     private final Host host;
     private final Replica replica;
@@ -30,8 +31,8 @@ public final class Term {
     }
 
     /// The time between passes over open work. It grows with the work, so that a backlog cannot take all the CPU.
-    public static long tickNanos(int items) {
-        return Math.clamp(items * TICK_NANOS_PER_ITEM, TICK_NANOS, 10 * TICK_NANOS);
+    public static long tickNanos(int items, long beatNanos) {
+        return Math.max(BEATS_PER_TICK * beatNanos, Math.clamp(items * TICK_NANOS_PER_ITEM, TICK_NANOS, 10 * TICK_NANOS));
     }
 
     public void receive(Address from, Message message) {
@@ -66,7 +67,7 @@ public final class Term {
     private void keepTicking() {
         if (!ticking) {
             ticking = true;
-            host.schedule(tickNanos(leader.open()), this::tick);
+            host.schedule(tickNanos(leader.open(), host.beatNanos()), this::tick);
         }
     }
 

@@ -19,6 +19,7 @@ final class Gate {
     private static final int FEWEST_SAMPLES = 8;
 
     private final long[] samples = new long[128];
+    private final int leastLimit;
     private int sampled;
     private int limit = Limits.CALLS_IN_FLIGHT;
     /// The lowest typical wait, which is the distance between nodes. It creeps up, in case that grows.
@@ -27,6 +28,12 @@ final class Gate {
     private long reviewedNanos;
 
     Gate(long nowNanos) {
+        this(nowNanos, 1);
+    }
+
+    /// @param slowness how many times slower than usual this node is meant to be, because it shares its cores
+    Gate(long nowNanos, long slowness) {
+        leastLimit = (int) (LEAST_LIMIT / slowness);
         reviewedNanos = nowNanos;
     }
 
@@ -45,7 +52,7 @@ final class Gate {
 
     private void review(int inFlight) {
         if (sampled >= FEWEST_SAMPLES && isSlow()) {
-            limit = Math.max(LEAST_LIMIT, Math.min(limit, inFlight) * 7 / 10);
+            limit = Math.max(leastLimit, Math.min(limit, inFlight) * 7 / 10);
         } else {
             limit = Math.min(Limits.CALLS_IN_FLIGHT, limit + limit / 8);
         }

@@ -69,7 +69,7 @@ public final class Gateway {
         this.post = post;
         inbox = post.loop().index() - post.loops();
         nextCall = firstCall;
-        gate = new Gate(post.loop().nanoTime());
+        gate = new Gate(post.loop().nanoTime(), post.loop().patienceNanos(ASK_AGAIN_NANOS) / ASK_AGAIN_NANOS);
     }
 
     public Post post() {
@@ -121,7 +121,7 @@ public final class Gateway {
 
     private void awaitAnswers(List<Long> calls, CompletableFuture<Void> done) {
         if (calls.stream().anyMatch(pending::containsKey)) {
-            loop().schedule(Term.tickNanos(calls.size()), () -> awaitAnswers(calls, done));
+            loop().schedule(Term.tickNanos(calls.size(), loop().beatNanos()), () -> awaitAnswers(calls, done));
         } else {
             done.complete(null);
         }
@@ -144,7 +144,7 @@ public final class Gateway {
     private void keepTicking() {
         if (!ticking && !pending.isEmpty()) {
             ticking = true;
-            loop().schedule(Term.tickNanos(pending.size()), this::tick);
+            loop().schedule(Term.tickNanos(pending.size(), loop().beatNanos()), this::tick);
         }
     }
 

@@ -59,6 +59,11 @@ final class LoopHost implements Host {
     }
 
     @Override
+    public long beatNanos() {
+        return post.loop().beatNanos();
+    }
+
+    @Override
     public void soon(Runnable task) {
         post.loop().afterTurn(task);
     }
