@@ -12,7 +12,7 @@ import java.util.List;
 public record NodeJvm(int machineCores, long machineMiB, int jvms) {
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_HEAP_MIB = 4096;
-    private static final int BEAT_MILLIS_PER_SHARER = 5;
+    private static final int BEAT_MILLIS_PER_SHARER = 7;
     private static final int MAX_BEAT_MILLIS = 40;
 
     public static NodeJvm onThisMachine(int jvms) {
@@ -78,6 +78,8 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
         if (isCrowded()) {
             // With less than a core each, the optimising compilers would starve the nodes.
             flags.add("-XX:TieredStopAtLevel=1");
+            // With Netty's usual allocator each half-read frame can pin 4 MiB, which a small node cannot afford.
+            flags.addAll(List.of("-Dio.netty.allocator.type=pooled", "-Dio.netty.allocator.maxOrder=7"));
         }
         String extra = System.getenv("LANDFALL_NODE_JAVA_OPTS");
         if (extra != null && !extra.isBlank()) {
