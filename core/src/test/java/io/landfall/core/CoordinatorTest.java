@@ -16,7 +16,9 @@ import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.Watermark;
 import io.landfall.core.wire.Bytes;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -146,6 +148,26 @@ class CoordinatorTest {
         assertThat(verbs(A)).containsExactly(Verb.DISCARD);
         rig.receive(new ToLedger.Lookup(id(1), false, 0));
         assertThat(outcome().kind()).isEqualTo(Outcome.Kind.LOST);
+    }
+
+    @Test
+    void watermarksThatTravelAloneAreFewAtATimeButReachEveryCollection() {
+        List<Integer> collections = IntStream.range(A, A + 64).boxed().toList();
+        rig.receive(new ToLedger.Submit(
+                new Header(id(1), 7, 1, 10_000), collections, Collections.nCopies(64, new byte[1]), 5_000, 15_000));
+        collections.forEach(collection -> answer(collection, Standing.staged()));
+        collections.forEach(collection -> answer(collection, new Standing.Committed(1)));
+
+        rig.pass(1_000);
+        assertThat(rig.sent)
+                .filteredOn(sent -> sent.message() instanceof ToCollection.Forget)
+                .hasSizeLessThan(64);
+        rig.pass(10_000);
+        assertThat(rig.sent.stream()
+                        .filter(sent -> sent.message() instanceof ToCollection.Forget(var watermark)
+                                && watermark.covers(TICKET))
+                        .map(sent -> sent.group()))
+                .containsAll(collections);
     }
 
     @Test

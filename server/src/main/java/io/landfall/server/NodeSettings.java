@@ -32,4 +32,8 @@ public record NodeSettings(
         return new NodeSettings(
                 Settings.defaults(), RaftSettings.defaults(), Duration.ofMinutes(1), Duration.ofMinutes(1));
     }
+
+    public NodeSettings withRelayAbove(int nodes) {
+        return new NodeSettings(protocol, raft, maxTimeout, maxHold, balancing, nodes);
+    }
 }

@@ -79,6 +79,23 @@ record Plan(
                                 Duration.ofSeconds(world.pick(List.of(1, 2, 4))), world.pick(List.of(1, 8)), 1));
     }
 
+    /// The same, with messages relayed as in a large cluster.
+    Plan relayed() {
+        return new Plan(
+                nodes,
+                ledgerShards,
+                collections,
+                keys,
+                clients,
+                shortHolds,
+                faults,
+                faultGap,
+                length,
+                segmentBytes,
+                settings.withRelayAbove(0),
+                retention);
+    }
+
     @Override
     public String toString() {
         return "%d nodes, %d shards, %d collections, %d clients, %d s of %s"

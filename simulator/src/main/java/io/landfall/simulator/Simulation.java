@@ -57,7 +57,7 @@ public final class Simulation {
 
     private Simulation(long seed, @Nullable PrintStream narration) {
         world = new World(seed);
-        plan = Plan.draw(world);
+        plan = seed < 0 ? Plan.draw(world).relayed() : Plan.draw(world);
         boolean skewed = plan.faults().contains(Fault.CLOCK_SKEW);
         Conditions conditions = skewed ? Conditions.ANY_FAULTS_AND_SKEWED_CLOCKS : Conditions.ANY_FAULTS;
         diary = new Diary(world, History.builder(conditions.withRetention(plan.retention())), narration);
@@ -70,6 +70,7 @@ public final class Simulation {
         }
     }
 
+    /// @param seed a negative one relays messages, as a large cluster does
     /// @param narration where to tell of every call and fault, if anywhere
     public static Result run(long seed, @Nullable PrintStream narration) {
         Simulation simulation = new Simulation(seed, narration);

@@ -48,6 +48,14 @@ class SimulationTest {
     }
 
     @Test
+    void everyPromiseIsKeptWhenMessagesAreRelayed() {
+        Campaign campaign = new Campaign(System.err);
+        campaign.run(-40, 40, Math.min(8, Runtime.getRuntime().availableProcessors()));
+
+        assertThat(campaign.failedSeeds()).isEmpty();
+    }
+
+    @Test
     void aSeedRunsTheSameWayEachTime() {
         for (long seed = 0; seed < 12; seed++) {
             Simulation.Result first = Simulation.run(seed, null);

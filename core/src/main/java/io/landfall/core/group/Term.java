@@ -32,7 +32,8 @@ public final class Term {
 
     /// The time between passes over open work. It grows with the work, so that a backlog cannot take all the CPU.
     public static long tickNanos(int items, long beatNanos) {
-        return Math.max(BEATS_PER_TICK * beatNanos, Math.clamp(items * TICK_NANOS_PER_ITEM, TICK_NANOS, 10 * TICK_NANOS));
+        return Math.max(
+                BEATS_PER_TICK * beatNanos, Math.clamp(items * TICK_NANOS_PER_ITEM, TICK_NANOS, 10 * TICK_NANOS));
     }
 
     public void receive(Address from, Message message) {

@@ -51,6 +51,11 @@ final class SimulatedNetwork implements Network {
     }
 
     @Override
+    public boolean isAnswering(Loop from, int node) {
+        return wires.join(self, node);
+    }
+
+    @Override
     public void listen(Channel channel, Receiver receiver) {
         receivers.put(channel, receiver);
     }

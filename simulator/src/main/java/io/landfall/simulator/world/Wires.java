@@ -80,6 +80,11 @@ public final class Wires {
         });
     }
 
+    boolean join(int one, int other) {
+        Machine machine = machines.get(other);
+        return machine != null && machine.isUp() && !link(one, other).cut && !link(other, one).cut;
+    }
+
     void connect(Machine machine) {
         machines.put(machine.node(), machine);
     }
