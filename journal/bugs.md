@@ -202,13 +202,23 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause and fix:** see [a handover that loses nothing](console.md#a-handover-that-loses-nothing).
 - **Test:** `RollingRestartTest`.
 
-## Open: a group stays without a leader while one of its voters never starts it
+## A group stayed without a leader while one of its voters never started it
 
-- **Symptom:** simulator seed 519 at `74b2544`, the one failure among 3,000. Collection `c0` has voters 0 to 4. Node 1 was
-  abandoned and node 0 lost its disk. Node 2 is up and `SERVING`, but holds no member of `c0`, so 3 and 4 have no majority.
-- **Likely cause, not confirmed:** node 2 was down when `c0` was made, and the directory no longer wanted it there by the
-  time it came back. `Host.place` starts a founder that is not wanted only on a disk that has not been vouched for.
-- The seed passes after `fcd63ae`. That changed the cold start, but also what the seed does, so it does not show a fix.
+- **Symptom:** simulator seed 519 at `74b2544`. Collection `c0` had voters 0 to 4. Node 1 was abandoned and node 0 lost its
+  disk. Node 2 was up and `SERVING`, but held no member of `c0`, so 3 and 4 had no majority.
+- **Cause:** node 2 was down when `c0` was made, and the directory no longer wanted it there when it came back. Only a
+  leader can take its vote away, but a founder that was not wanted started only on a disk that had not been vouched for.
+- **Fix:** every founder starts. One that finds itself removed retires, as any member does.
+- **Test:** `GroupsTest.aFounderThatIsNoLongerWantedStillVotesUntilItHasBeenRemoved`.
+
+## An old `proceed-without` could cost a healthy node its disk
+
+- **Symptom:** found by review. Long after the order, a group moved back to a node that it had left. The node that the order
+  had named was slow to answer, was passed over, and set all its data aside.
+- **Cause:** an order ends when a member sees a leader. A retired member took it too, and never sees one.
+- **Fix:** a member that starts again after retiring forgets any order.
+- **Test:** `GroupsTest.anOldOrderToGoOnWithoutANodeDoesNotCostItItsDiskLater`.
+
 ## A retired member dropped its state before its log
 
 - **Symptom:** in the simulator, "a node discarded a log although its disk was never bad". No answer was wrong.

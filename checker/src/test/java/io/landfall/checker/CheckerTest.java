@@ -170,6 +170,10 @@ class CheckerTest {
                         s -> s.acknowledge().change("acknowledged", "closure:{acknowledged:'ok'}, ", "")),
                 new Lie(
                         "closed-once",
+                        "open to a reused ID",
+                        s -> s.acknowledge().reuseThePartialsId()),
+                new Lie(
+                        "closed-once",
                         "a partial denied",
                         s -> s.acknowledge().answer("acknowledge", "{failure:{code:9, message:'no'}}")),
                 new Lie(

@@ -180,6 +180,15 @@ final class Story {
         return this;
     }
 
+    /// Adds a last submit of the partial's ID with other content, which is shown the partial as open.
+    Story reuseThePartialsId() {
+        add(
+                "last reuse",
+                "{submit:{id:'half', parts:[" + TAKE_SEAT + "]}}",
+                "{failure:{code:6, message:'reused', first:" + HALF + "}}");
+        return this;
+    }
+
     private static String closedBy(String closure) {
         return "{outcome:{closure:{" + closure + "}, " + HALF.substring(1) + "}";
     }

@@ -61,9 +61,7 @@ final class ClosedOnce extends Promise {
                                 && call.startNanos() <= closed.by().endNanos());
         findings.require(isPartial(dossier) && wasSo, "nothing closed %s", closed.outcome());
         for (Dossier.Told told : dossier.told()) {
-            boolean mustKnow = told.by().startNanos() > closed.by().endNanos()
-                    && !told.by().heard().hasFailure()
-                    && !isSilence(told);
+            boolean mustKnow = told.by().startNanos() > closed.by().endNanos() && !isSilence(told);
             if (mustKnow || told.outcome().hasClosure()) {
                 findings.require(
                         told.outcome().getClosure().equals(closure),

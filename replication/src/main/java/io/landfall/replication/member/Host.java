@@ -101,10 +101,9 @@ public final class Host {
         Member member = byGroup.get(group);
         if (member != null) {
             member.place(placement);
-        } else if (placement.members().contains(self())
-                || (!vouched && placement.founders().contains(self()))) {
-            // A founder that may have forgotten the group needs a record even if it has left, lest it come back as new.
-            // So a founder with no record on a vouched disk never took part, even if the group has moved since.
+        } else if (placement.members().contains(self()) || placement.founders().contains(self())) {
+            // A founder that is no longer wanted starts too: it has a vote until the group's own log removes it.
+            // So every founder keeps a record, and one with none on a vouched disk never took part.
             boolean isNew = vouched
                     && !halfForgotten.contains(group)
                     && placement.founders().contains(self());

@@ -88,6 +88,8 @@ final class Member {
         }
         if (isRetired()) {
             if (placement != null && placement.members().contains(host.self())) {
+                // An order to go on without someone was about the group as it stood then.
+                admission.endExcuses();
                 log.write(log.standing().inDoubt());
                 start(List.of());
             }

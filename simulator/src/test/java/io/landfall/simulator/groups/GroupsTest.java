@@ -367,6 +367,23 @@ class GroupsTest {
         assertThat(cluster.status(3).getFirst().waitingFor()).contains(4);
     }
 
+    /// 2 has left its groups when the order is given. Long after, the groups come back just as 4 is cut off.
+    @Test
+    void anOldOrderToGoOnWithoutANodeDoesNotCostItItsDiskLater() {
+        Cluster cluster = settled(5, RaftSettings.tiny());
+        cluster.replace(2, 5);
+        cluster.boot(5);
+        cluster.awaitConvergence();
+        cluster.await("2 has stopped", A_WHILE, () -> cluster.status(2).isEmpty());
+        cluster.node(2).proceedWithout(Set.of(4));
+        cluster.world.runFor(A_WHILE);
+        cluster.world.wires().isolate(4);
+        cluster.replace(5, 2);
+        cluster.world.runFor(A_WHILE);
+        cluster.world.wires().heal();
+        cluster.awaitConvergence();
+    }
+
     /// 2 leaves, loses its disk, and is placed again before its removal was committed.
     @Test
     void aFounderThatLeftAndLostItsDiskDoesNotComeBackAsNew() {
@@ -393,6 +410,32 @@ class GroupsTest {
         List.of(0, 1, 2).forEach(node -> cluster.node(node).place(1, moved));
         cluster.world.runFor(A_WHILE);
         assertThat(cluster.status(0).get(1).leader()).isZero();
+    }
+
+    /// Founder 2 first hears of group 1 when it is to leave it. With 0 and 1 dead, nobody can lead without its vote.
+    @Test
+    void aFounderThatIsNoLongerWantedStillVotesUntilItHasBeenRemoved() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        List.of(0, 1).forEach(node -> cluster.machine(node).losePower());
+        var moved = new Groups.Placement(Cluster.FOUNDERS, List.of(0, 1, 5, 3, 4), 3);
+        List.of(2, 3, 4).forEach(node -> cluster.node(node).place(1, moved));
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(3).get(1).leader()).isNotNegative();
+    }
+
+    @Test
+    void aFounderThatFirstHearsOfAGroupAfterItsRemovalStopsAgain() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.boot(5);
+        var moved = new Groups.Placement(Cluster.FOUNDERS, List.of(0, 1, 5, 3, 4), 3);
+        cluster.world.runFor(A_WHILE);
+        moved.members().forEach(node -> cluster.node(node).place(1, moved));
+        cluster.world.runFor(A_WHILE);
+        int term = cluster.status(3).get(1).term();
+        cluster.node(2).place(1, moved);
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(2)).hasSize(1);
+        assertThat(cluster.status(3).get(1).term()).isEqualTo(term);
     }
 
     @Test
