@@ -78,6 +78,10 @@ final class Layout {
         return shares.get(kind.ordinal());
     }
 
+    int allHomes(Node node) {
+return shares(Kind.SHARD).homes(node) + shares(Kind.COLLECTION).homes(node);
+}
+
     Node node(int id) {
         return catalog.nodes().get(id);
     }

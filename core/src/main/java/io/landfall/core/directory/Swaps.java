@@ -133,16 +133,17 @@ final class Swaps {
                 .findFirst();
     }
 
-    /// The home changes too if it must, or if another member is home to clearly fewer.
+    /// The home changes too if it must, or if another member is home to clearly fewer, of this kind or in all.
     private void make(Group group, Swap swap) {
         Shares shares = layout.shares(layout.kindOf(group));
         Group next = group.swap(swap.out.id(), swap.in.id());
         Node home = layout.node(group.home());
         Node neediest = layout.membersOf(next).stream()
                 .filter(node -> layout.belongs(node, next) && layout.presence.isHeard(node))
-                .min(comparingInt(shares::homes))
+                .min(comparingInt(shares::homes).thenComparingInt(layout::allHomes))
                 .orElse(swap.in);
-        boolean stays = !home.equals(swap.out) && shares.homes(home) - shares.homes(neediest) <= 1;
+        int surplus = shares.homes(home) - shares.homes(neediest);
+boolean stays = !home.equals(swap.out) && (surplus < 1 || (surplus == 1 && layout.allHomes(home) - layout.allHomes(neediest) <= 1));
         layout.set(stays ? next : next.homedAt(neediest.id()));
         layout.sightings.membersChanged(group.id(), Integer.MAX_VALUE);
         arriving.merge(swap.in.id(), 1, Integer::sum);

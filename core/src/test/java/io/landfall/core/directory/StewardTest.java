@@ -46,6 +46,16 @@ class StewardTest {
     }
 
     @Test
+    void newNodesLeadSomethingEvenIfThereAreFewerGroupsOfEachKindThanNodes() {
+        Fleet fleet = new Fleet(found(5, id -> node(id, "", "m"), 4, 6));
+        fleet.join("", "m");
+        fleet.join("", "m");
+        fleet.runMinutes(2);
+
+        assertThat(fleet.catalog().groups()).extracting(Group::home).contains(0, 1, 2, 3, 4, 5, 6);
+    }
+
+    @Test
     void growingFromFiveToTwentyFiveEndsInFiveSets() {
         Fleet fleet = fleet(5, 300);
         IntStream.range(5, 25).forEach(id -> fleet.join("z" + id % 3, "m" + id));
