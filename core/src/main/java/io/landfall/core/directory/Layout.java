@@ -79,8 +79,8 @@ final class Layout {
     }
 
     int allHomes(Node node) {
-return shares(Kind.SHARD).homes(node) + shares(Kind.COLLECTION).homes(node);
-}
+        return shares(Kind.SHARD).homes(node) + shares(Kind.COLLECTION).homes(node);
+    }
 
     Node node(int id) {
         return catalog.nodes().get(id);

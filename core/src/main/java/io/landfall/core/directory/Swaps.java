@@ -143,7 +143,8 @@ final class Swaps {
                 .min(comparingInt(shares::homes).thenComparingInt(layout::allHomes))
                 .orElse(swap.in);
         int surplus = shares.homes(home) - shares.homes(neediest);
-boolean stays = !home.equals(swap.out) && (surplus < 1 || (surplus == 1 && layout.allHomes(home) - layout.allHomes(neediest) <= 1));
+        boolean stays = !home.equals(swap.out)
+                && (surplus < 1 || (surplus == 1 && layout.allHomes(home) - layout.allHomes(neediest) <= 1));
         layout.set(stays ? next : next.homedAt(neediest.id()));
         layout.sightings.membersChanged(group.id(), Integer.MAX_VALUE);
         arriving.merge(swap.in.id(), 1, Integer::sum);
