@@ -63,6 +63,9 @@ final class TrafficOptions {
     @Option(names = "--collections", paramLabel = "N", description = "For Tidewell: a multiple of 5 (default: 300).")
     int collections = 300;
 
+    @Option(names = "--timed-ids", description = "Uses UUIDv7s of the present as IDs, which a retention can prune.")
+    boolean timedIds;
+
     @Option(names = "--uniform", description = "For tidewell: no hot collections, and no popular lanes.")
     boolean uniform;
 
@@ -98,7 +101,7 @@ final class TrafficOptions {
         if (trace != null) {
             return new Trace(trace);
         }
-        Arrivals arrivals = new Arrivals(rate() / generators, ramp, seed + generator * SEED_STRIDE);
+        Arrivals arrivals = new Arrivals(rate() / generators, ramp, seed + generator * SEED_STRIDE).withTimedIds(timedIds);
         Op.Kind reservation = add ? Op.Kind.ADD : Op.Kind.RMW;
         return switch (workload) {
             case "tidewell" ->

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.WriteBatch;
 
@@ -83,6 +84,10 @@ final class Batch implements Store.Writer {
                 encode(Table.KEYS, keys.get(i));
             }
         }
+    }
+
+    void forEachKey(Consumer<byte[]> visitor) {
+        keys.forEach(row -> visitor.accept(row.key));
     }
 
     void write() {

@@ -22,19 +22,24 @@ public final class RocksStore implements Store {
     static final byte[] FORMAT_KEY = "format".getBytes(UTF_8);
     private static final byte[] FORMAT = {1};
 
+    private static final int HEAP_PER_FILTER_BYTE = 8;
+
     private final Database database;
     private final Generations generations;
+    private final Absences absences;
     /// A group always writes in the same lane, which keeps its writes in order.
     private final List<Lane> lanes = List.of(new Lane(), new Lane(), new Lane(), new Lane());
 
     private final ExecutorService lookups = threads("lookup", 2);
     private final ExecutorService slowReads = threads("read", 2);
     private final ExecutorService flushes = threads("flush", 1);
-    private final ExecutorService upkeep = threads("upkeep", 2);
+    private final ExecutorService upkeep = threads("upkeep", 3);
 
-    private RocksStore(Database database, Generations generations) {
+    private RocksStore(Database database, Generations generations, long filterBytes) {
         this.database = database;
         this.generations = generations;
+        absences = new Absences(database, generations, group -> laneOf(group).thread, filterBytes);
+        upkeep.execute(absences);
         upkeep.execute(new Scrubber(database));
         upkeep.execute(database.reclaimer());
     }
@@ -44,12 +49,16 @@ public final class RocksStore implements Store {
     /// @param stop hears, on any thread, of a failure of the open store, and should end the process
     /// @throws StoreFailure if it cannot be opened
     public static RocksStore open(Path folder, Consumer<StoreFailure> stop) {
+        return open(folder, stop, Long.getLong("filters", Runtime.getRuntime().maxMemory() / HEAP_PER_FILTER_BYTE));
+    }
+
+    static RocksStore open(Path folder, Consumer<StoreFailure> stop, long filterBytes) {
         Database database = new Database(folder);
         try {
             checkFormat(database, folder);
             Generations generations = new Generations(database);
             database.onFailure(stop);
-            return new RocksStore(database, generations);
+            return new RocksStore(database, generations, filterBytes);
         } catch (StoreFailure e) {
             database.close();
             throw e;
@@ -79,12 +88,17 @@ public final class RocksStore implements Store {
     public CompletableFuture<Void> write(int group, Consumer<Writer> writes) {
         Lane lane = laneOf(group);
         return run(lane.thread, () -> {
-            Batch batch = new Batch(database, generations.live().of(group), lane.scratch);
+            Prefix prefix = generations.live().of(group);
+            Batch batch = new Batch(database, prefix, lane.scratch);
             try {
                 writes.accept(batch);
             } catch (RuntimeException | Error e) {
                 throw database.fail(
                         new StoreFailure(StoreFailure.Kind.OTHER, "group " + group + " failed to save: " + e, e));
+            }
+            Absences.Known known = absences.toTell(prefix);
+            if (known != null) {
+                batch.forEachKey(known::add);
             }
             batch.write();
         });
@@ -93,7 +107,12 @@ public final class RocksStore implements Store {
     @Override
     public Glimpse glimpse(int group, byte[] key) {
         Generations.Live live = generations.live();
-        Glimpse found = database.glimpse(live.of(group), key);
+        Prefix prefix = live.of(group);
+        Absences.Known known = absences.of(prefix);
+        Glimpse found = known.rulesOut(key) ? Glimpse.ABSENT : database.glimpse(prefix, key);
+        if (found.row() == null) {
+            known.missed();
+        }
         return generations.isCurrent(live) ? found : Glimpse.UNKNOWN;
     }
 
@@ -157,6 +176,11 @@ public final class RocksStore implements Store {
     /// Does now what is otherwise done about twice a minute.
     void reclaim() {
         database.reclaimer().reclaim();
+    }
+
+    /// Whether the key is known to be absent without asking RocksDB.
+    boolean rulesOut(int group, byte[] key) {
+        return absences.of(generations.live().of(group)).rulesOut(key);
     }
 
     private Lane laneOf(int group) {

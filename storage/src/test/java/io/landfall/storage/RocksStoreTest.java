@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,6 +137,59 @@ class RocksStoreTest {
             assertThat(files.mapToLong(file -> file.toFile().length()).sum()).isLessThan(27_000_000);
         }
         assertThat(rows(2).equals(kept)).isTrue();
+    }
+
+    @Test
+    @Timeout(60)
+    void noKeyIsTakenForAbsentWhileItsFilterIsFilledOutgrownOrReplaced() {
+        store.close();
+        store = RocksStore.open(folder, stopped::complete, 100_000);
+        int written = putKeys(1, 0, 20_000);
+        glimpseNewKeys(1);
+        while (!store.rulesOut(1, bytes("never"))) {
+            written = putKeys(1, written, 10);
+            assertNoneAbsent(1, written - 10, written);
+        }
+        written = putKeys(1, written, 10);
+        assertNoneAbsent(1, 0, written);
+
+        putKeys(2, 1_000_000, 100);
+        try (Store.Export export = store.export(2).join()) {
+            Store.Import copy = store.startImport(1);
+            pour(export, copy);
+            copy.finish().join();
+        }
+        assertNoneAbsent(1, 1_000_000, 1_000_100);
+        glimpseNewKeys(1);
+        while (!store.rulesOut(1, bytes("never"))) {
+            Thread.onSpinWait();
+        }
+        assertNoneAbsent(1, 0, putKeys(1, 0, 100_000));
+        assertThat(store.rulesOut(1, bytes("never"))).as("past its budget").isFalse();
+    }
+
+    /// In no order, so that they fall on both sides of a filter's filling. Returns the next number.
+    private int putKeys(int group, int from, int count) {
+        store.write(
+                        group,
+                        rows -> IntStream.range(from, from + count)
+                                .forEach(i -> rows.put(Table.KEYS, scattered(i), bytes("v"))))
+                .join();
+        return from + count;
+    }
+
+    private static byte[] scattered(int number) {
+        return bytes("key " + Integer.reverse(number));
+    }
+
+    private void glimpseNewKeys(int group) {
+        IntStream.range(0, Absences.WORTH_A_FILTER).forEach(i -> store.glimpse(group, bytes("new " + i)));
+    }
+
+    private void assertNoneAbsent(int group, int from, int to) {
+        assertThat(IntStream.range(from, to)
+                        .filter(i -> store.glimpse(group, scattered(i)).equals(Store.Glimpse.ABSENT)))
+                .isEmpty();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.landfall.bench.traffic;
 
+import java.util.UUID;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
 
@@ -9,6 +10,7 @@ public final class Arrivals {
     private final double rate;
     private final double rampSeconds;
     private double at;
+    private boolean timedIds;
 
     public Arrivals(double rate, long seed) {
         this(rate, 0, seed);
@@ -26,7 +28,17 @@ public final class Arrivals {
         return at < rampSeconds / 2 ? Math.sqrt(2 * at * rampSeconds) : at + rampSeconds / 2;
     }
 
+    /// Makes the IDs UUIDv7s of the present, which a retention can prune.
+    public Arrivals withTimedIds(boolean timed) {
+        timedIds = timed;
+        return this;
+    }
+
     String nextId() {
+        if (timedIds) {
+            long time = (System.currentTimeMillis() << 16) | 0x7000 | random.nextInt(0x1000);
+            return new UUID(time, Long.MIN_VALUE | (random.nextLong() >>> 2)).toString();
+        }
         return HexFormat.of().toHexDigits(random.nextLong()) + HexFormat.of().toHexDigits(random.nextLong());
     }
 }

@@ -1,0 +1,58 @@
+package io.landfall.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Status;
+import io.landfall.client.LandfallException;
+import io.landfall.client.Outcome;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class RetentionTest {
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster(5);
+
+    @Test
+    void whatIsPastItsRetentionIsRefusedAlsoAfterACrashAndNoValueIsLost() {
+        String collection = cluster.newCollection("orders");
+        String timed = new UUID(System.currentTimeMillis() << 16 | 0x7000, Long.MIN_VALUE).toString();
+        String text = "2 pallets ".repeat(100);
+        assertThat(cluster.client().transact(timed, tx -> tx.put(collection, "order", text)))
+                .isInstanceOf(Outcome.Committed.class);
+        assertThat(cluster.client().transact("plain", tx -> tx.add(collection, "n", 1)))
+                .isInstanceOf(Outcome.Committed.class);
+
+        Http http = cluster.http(0);
+        http.post("/v1/admin/retention", "{\"outcomes\": \"0.5s\"}").refused(400);
+        http.post("/v1/admin/retention", "{\"outcomes\": \"1s\"}").ok();
+        assertThat(http.post("/v1/admin/retention", "{\"changes\": \"2s\"}")
+                        .ok()
+                        .at("/retention/outcomes")
+                        .asText())
+                .isEqualTo("1s");
+        String changes = "/v1/collections/" + collection + "/changes?after=";
+        Await.until(
+                "both are pruned",
+                () -> http.get("/v1/transactions/" + timed).code() == 400
+                        && http.get(changes + 1).code() == 400);
+        http.post("/v1/admin/retention", "{\"outcomes\": \"0s\", \"changes\": \"0s\"}")
+                .ok();
+        cluster.nodes().killAll();
+        cluster.nodes().up();
+
+        assertThatThrownBy(() -> cluster.client().transact(timed, tx -> tx.add(collection, "n", 1)))
+                .isInstanceOfSatisfying(
+                        LandfallException.class, e -> assertThat(e.code()).isEqualTo(Status.Code.OUT_OF_RANGE));
+        assertThat(cluster.client().lookup("plain")).containsInstanceOf(Outcome.Committed.class);
+        assertThat(cluster.client().read(collection, "n").getInt()).isOne();
+        assertThat(cluster.client().read(collection, "order").getText()).isEqualTo(text);
+        assertThat(cluster.client().read(collection, "order").getTransaction()).isEqualTo(timed);
+        assertThat(Http.json(cluster.http(1).get(changes + 0).body())
+                        .path("prunedThrough")
+                        .asText())
+                .isEqualTo("2");
+        assertThat(cluster.client().changes(collection, 2)).isEmpty();
+    }
+}
