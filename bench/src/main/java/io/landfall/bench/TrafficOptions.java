@@ -101,7 +101,8 @@ final class TrafficOptions {
         if (trace != null) {
             return new Trace(trace);
         }
-        Arrivals arrivals = new Arrivals(rate() / generators, ramp, seed + generator * SEED_STRIDE).withTimedIds(timedIds);
+        Arrivals arrivals =
+                new Arrivals(rate() / generators, ramp, seed + generator * SEED_STRIDE).withTimedIds(timedIds);
         Op.Kind reservation = add ? Op.Kind.ADD : Op.Kind.RMW;
         return switch (workload) {
             case "tidewell" ->

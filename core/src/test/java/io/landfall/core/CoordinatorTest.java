@@ -54,6 +54,23 @@ class CoordinatorTest {
     }
 
     @Test
+    void onlyACommitThatIsStoredIsLookedUpWithoutAMajority() {
+        submit(1, 7);
+        answerBoth(Standing.staged());
+        rig.majority(false);
+        answerBoth(new Standing.Committed(1));
+        rig.answers.clear();
+        rig.receive(new ToLedger.Lookup(id(1), false, 0));
+        assertThat(rig.answers).isEmpty();
+        rig.majority(true);
+        rig.pass(1_000);
+        rig.majority(false);
+        rig.answers.clear();
+        rig.receive(new ToLedger.Lookup(id(1), false, 0));
+        assertThat(outcome().kind()).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    @Test
     void aSuccessorNeverGivesUp() {
         submit(1, 7);
         rig.elect();

@@ -1,8 +1,8 @@
 package io.landfall.bench.traffic;
 
-import java.util.UUID;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
+import java.util.UUID;
 
 /// The times and IDs of bookings that arrive independently of one another.
 public final class Arrivals {

@@ -134,6 +134,11 @@ public final class Coordinator implements Leader {
     }
 
     private void lookUp(Address from, ToLedger.Lookup lookup, Entry entry) {
+        if (entry.isCommittedForGood()) {
+            // Even a deposed leader is right about this, so it needs no round.
+            host.reply(from, new ToGateway.Verdict(requireNonNull(entry.outcome()), false));
+            return;
+        }
         Run open = runs.ofId(lookup.id());
         if (open != null) {
             open.callers().add(from, lookup.waitMillis());

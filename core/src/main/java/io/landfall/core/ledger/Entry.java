@@ -28,6 +28,15 @@ public final class Entry {
         return own.outcome;
     }
 
+    /// Whether no later entry of the log can change what is said of this ID. A loss may yet name a later attempt, a
+    /// partial may be closed, and a timed name may expire.
+    public boolean isCommittedForGood() {
+        return own.wasStored
+                && own.outcome != null
+                && own.outcome.kind() == Outcome.Kind.COMMITTED
+                && IdKeys.millis(own.key) == IdKeys.UNTIMED;
+    }
+
     /// The term in which the outcome was recorded.
     public int term() {
         return own.term;

@@ -24,6 +24,9 @@ final class IdRow extends CachedRow {
     /// The term in which the outcome was recorded.
     int term;
 
+    /// Whether the outcome came from the rows, which hold only what the log has committed.
+    boolean wasStored;
+
     /// Null unless an attempt of this name is partial.
     @Nullable
     Closure closure;
@@ -44,6 +47,7 @@ final class IdRow extends CachedRow {
                 sinceMicros = in.number();
                 term = in.integer();
                 outcome = Outcome.read(in);
+                wasStored = true;
             }
         }
     }
