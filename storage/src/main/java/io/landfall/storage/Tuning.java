@@ -43,7 +43,8 @@ final class Tuning implements AutoCloseable {
                 // With no log, this alone keeps the tables at one moment after a crash.
                 .setAtomicFlush(true)
                 .setAvoidFlushDuringShutdown(true)
-                .setMaxBackgroundJobs(3)
+                // With only two compactions at once, two long ones let small files pile up until writes stalled.
+                .setMaxBackgroundJobs(6)
                 // Keeps little in the disk's queue, since the Raft log's fsync waits behind it.
                 .setBytesPerSync(MIB)
                 .setStrictBytesPerSync(true)
