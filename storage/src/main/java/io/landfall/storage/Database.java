@@ -105,6 +105,10 @@ final class Database implements AutoCloseable {
         return families.get(table.ordinal() + 1);
     }
 
+    void countImports(int more) {
+        run(_ -> tuning.countImports(more));
+    }
+
     Reclaimer reclaimer() {
         return reclaimer;
     }

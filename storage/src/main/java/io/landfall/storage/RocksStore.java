@@ -260,7 +260,10 @@ public final class RocksStore implements Store {
         RocksImport(Prefix prefix) {
             this.prefix = prefix;
             this.lane = laneOf(prefix.group());
-            var _ = step(() -> generations.markSpare(prefix));
+            var _ = step(() -> {
+ database.countImports(1);
+ generations.markSpare(prefix);
+});
         }
 
         @Override
@@ -280,7 +283,7 @@ public final class RocksStore implements Store {
         @Override
         public CompletableFuture<Void> finish() {
             return step(() -> {
-                        ended = true;
+                        end();
                         generations.makeLive(prefix);
                     })
                     .thenCompose(_ -> flush());
@@ -292,8 +295,13 @@ public final class RocksStore implements Store {
         }
 
         private void discard() {
-            ended = true;
+            end();
             generations.delete(prefix);
+        }
+
+        private void end() {
+            ended = true;
+            database.countImports(-1);
         }
 
         private CompletableFuture<Void> step(Runnable step) {

@@ -29,10 +29,21 @@ final class Tuning implements AutoCloseable {
     private static final long CACHE_BYTES = 448 * SCALED_MIB;
     private static final long LARGE_BUFFER_BYTES = 128 * SCALED_MIB;
     private static final long BACKGROUND_BYTES_PER_SECOND = 96 * MIB;
+    private static final int FASTER_WHILE_IMPORTING = 4;
     private static final long SMALL_BUFFER_BYTES = 32 * SCALED_MIB;
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
     private final Cache cache = own(new HyperClockCache(CACHE_BYTES, 0, -1, false));
+
+    private final RateLimiter background = own(new RateLimiter(BACKGROUND_BYTES_PER_SECOND, 10_000));
+    private int imports;
+
+    /// A copy's flushes would leave little for compaction. A long compaction needs much spare space, since RocksDB
+    /// deletes no file that was made after it began.
+    synchronized void countImports(int more) {
+        imports += more;
+        background.setBytesPerSecond(BACKGROUND_BYTES_PER_SECOND * (imports > 0 ? FASTER_WHILE_IMPORTING : 1));
+    }
 
     DBOptions database() {
         // Compactions can wait. Flushes cannot, because writes and log trimming wait for them.
@@ -49,7 +60,7 @@ final class Tuning implements AutoCloseable {
                 .setBytesPerSync(MIB)
                 .setStrictBytesPerSync(true)
                 // Flushing at the disk's full speed took p99 from 45 ms to over 100.
-                .setRateLimiter(own(new RateLimiter(BACKGROUND_BYTES_PER_SECOND, 10_000)))
+                .setRateLimiter(background)
                 .setAllowFAllocate(false)
                 .setEnableWriteThreadAdaptiveYield(false)
                 .setAvoidUnnecessaryBlockingIO(true)
