@@ -49,7 +49,7 @@ public final class RocksStore implements Store {
     /// @param stop hears, on any thread, of a failure of the open store, and should end the process
     /// @throws StoreFailure if it cannot be opened
     public static RocksStore open(Path folder, Consumer<StoreFailure> stop) {
-        return open(folder, stop, Long.getLong("filters", Runtime.getRuntime().maxMemory() / HEAP_PER_FILTER_BYTE));
+        return open(folder, stop, Runtime.getRuntime().maxMemory() / HEAP_PER_FILTER_BYTE);
     }
 
     static RocksStore open(Path folder, Consumer<StoreFailure> stop, long filterBytes) {
@@ -261,9 +261,9 @@ public final class RocksStore implements Store {
             this.prefix = prefix;
             this.lane = laneOf(prefix.group());
             var _ = step(() -> {
- database.countImports(1);
- generations.markSpare(prefix);
-});
+                database.countImports(1);
+                generations.markSpare(prefix);
+            });
         }
 
         @Override
