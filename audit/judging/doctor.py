@@ -3,7 +3,7 @@
 from judging.partials import hold_of, undisturbed
 from judging.record import end_of, is_up_to_date_read, name_of, revision_of
 from judging.recovery import calls_without_majority, is_new_work
-from judging.retention import expired_at, is_pruned
+from judging.retention import closing_times, expired_at, is_pruned
 
 LIES = {}
 
@@ -251,8 +251,8 @@ def expired_for_good(record):
 @lie
 def kept_long_enough(record):
     """A partial that nobody has closed expires."""
-    closed = {line["request"]["id"] for line in record.calls["acknowledge"]}
-    next(tx for tx in record.ended("PARTIAL") if tx.id not in closed).questions[-1].update(
+    closed = closing_times(record)
+    next(tx for tx in record.ended("PARTIAL") if name_of(tx.id) not in closed).questions[-1].update(
         status=400, answer={"code": 11})
 
 

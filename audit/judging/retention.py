@@ -39,6 +39,18 @@ def writers(record):
             for part in tx.outcome["parts"] if part["state"] == "LANDED"}
 
 
+def repaired_by(id):
+    return name_of(id).removesuffix("~repair") if name_of(id).endswith("~repair") else None
+
+
+def closing_times(record):
+    """By name: the earliest time at which its partial can have been closed."""
+    closers = [(name_of(line["request"]["id"]), line["start"]) for line in record.calls["acknowledge"]]
+    landed = {entry["transaction"] for line in record.answered("scan") for entry in line["answer"].get("entries", [])}
+    closers += [(repaired_by(id), record.transactions[id].sent) for id in landed]
+    return defaultdict(lambda: math.inf, sorted(closers, key=lambda closer: -closer[1]))
+
+
 @promise
 def expired_never_runs(record):
     """A name runs at most once however late it is sent again, exactly where it was reported, and never once expired."""
@@ -73,15 +85,16 @@ def expired_for_good(record):
 
 @promise
 def kept_long_enough(record):
-    """Nothing is pruned before its time, nor a name that has no time, nor a partial that is open."""
+    """Nothing is pruned before its time, nor a name that has no time, nor an open partial or its repair."""
     seconds, wrote = record.about["retention"], writers(record)
-    closing = defaultdict(lambda: math.inf)
-    for line in record.calls["acknowledge"]:
-        closing[line["request"]["id"]] = min(line["start"], closing[line["request"]["id"]])
+    closing = closing_times(record)
+    partials = {name_of(tx.id) for tx in record.ended("PARTIAL")}
     for tx in record.transactions.values():
+        needed_by = [name for name in [name_of(tx.id)] * (tx.kind == "PARTIAL") + [repaired_by(tx.id)]
+                     if name in partials]
         for line in expiries(tx):
             yield expect(time_in(record, tx.id) + seconds <= line["end"]
-                         and (tx.kind != "PARTIAL" or closing[tx.id] < line["end"]),
+                         and all(closing[name] < line["end"] for name in needed_by),
                          f"{tx.id} expired too soon", line, tx.outcome)
     for line in filter(is_pruned, record.calls["changes"]):
         if tx := wrote.get((line["request"]["collection"], int(line["answer"].get("prunedThrough", 0)))):

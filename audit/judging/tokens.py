@@ -6,7 +6,7 @@ from recording.tokens import INVALID, REVOKED, collections_of, may
 
 # After these a node may lack the revocation, until it has heard from the directory.
 NEW_OR_OLD_DISKS = ("lose_disks", "kill_while_catching_up", "forgetful_majority", "power_cut", "join_and_drain",
-                    "replace", "replace_automatically")
+                    "drain_amid_faults", "replace", "replace_automatically")
 NOT_NOW = (None, 429, 503)
 
 
@@ -39,6 +39,11 @@ def shown_only_to_readers(record):
         elif "collection" in line["request"] and not line.get("forbidden"):
             due = 200 if may(token, "read", line["request"]["collection"]) else 403
             yield expect(line["status"] == due, f"{line['token']} should have got {due}", line)
+    for note in record.notes("overheard"):
+        token = record.about["tokens"].get(note["by"], {"grants": []})
+        for id in note["overheard"]:
+            shown = [note["collection"]] if note["collection"] else collections_of(record.transactions[id].outcome)
+            yield expect(may(token, "read", *shown), f"{id} was streamed to {note['by']}", note)
 
 
 @promise
@@ -53,11 +58,20 @@ def written_only_by_writers(record):
 
 @promise
 def invalid_tokens_refused(record):
-    """A missing, forged or expired token gets 401. So does a revoked one at every node, also after a restart."""
+    """A missing, forged or expired token gets 401. So does a revoked one at every node, also after a restart, and its
+    streams end."""
     revocations = [note for note in record.notes("command") if "revoke" in note["command"] and note["code"] == 0]
     excused = [fault for fault in record.notes("fault") if fault["fault"] in NEW_OR_OLD_DISKS]
+
+    def is_revoked(start, end):
+        return any(note["end"] < start for note in revocations) and not any(
+            fault["start"] < end and start < fault["end"] for fault in excused)
+
+    for note in record.notes("overheard"):
+        for id in note["overheard"] if note["by"] == REVOKED else []:
+            yield expect(not is_revoked(record.transactions[id].sent, note["at"]),
+                         f"{id} was streamed to the revoked token", note)
     for line in record.notes("token"):
-        revoked = line["token"] == REVOKED and any(note["end"] < line["start"] for note in revocations) and not any(
-            fault["start"] < line["end"] and line["start"] < fault["end"] for fault in excused)
+        revoked = line["token"] == REVOKED and is_revoked(line["start"], line["end"])
         if (revoked or line["token"] in INVALID) and line["status"] not in NOT_NOW:
             yield expect(line["status"] == 401, f"the {line['token']} token was not refused", line)

@@ -33,6 +33,8 @@ def judge(path, notes=()):
     record = Record(lines + [note for file in notes for note in load_notes(file, lines)])
     ended = Counter(tx.kind for tx in record.ended())
     faults = Counter(note["fault"] for note in record.notes("fault"))
+    if record.about.get("commit"):
+        print(f"\nCommit {record.about['commit']}, seed {record.about['seed']}.", end="")
     print(f"\n{sum(map(len, record.calls.values())):,} calls, of which "
           f"{sum(not line['status'] for calls in record.calls.values() for line in calls):,} got no answer. "
           + ", ".join(f"{ended[kind]:,} {kind.lower()}" for kind in FINAL) + ".")

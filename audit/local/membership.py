@@ -5,7 +5,7 @@ import asyncio
 from local.faults import Faults
 from recording.census import PATIENCE_SECONDS, wait_until
 
-ALL = ["join_and_drain", "replace", "replace_automatically"]
+ALL = ["join_and_drain", "drain_amid_faults", "replace", "replace_automatically"]
 REPLACE_AFTER_SECONDS = 15
 
 
@@ -25,6 +25,31 @@ class FaultsAndMoves(Faults):
         await asyncio.sleep(2)  # Clients still call it.
         await self.remove(leaver)
         return {"joined": newcomer, "drained": leaver, "killed": victim}
+
+    async def drain_amid_faults(self):
+        """While groups move from one node to a new one: ragged cuts, then lost disks, then a cold start."""
+        (leaver,) = self.pick(1)
+        id, newcomer = await self.id_of(leaver), await self.join()
+        forgetful = self.pick(1, 2)
+        await self.copy_disks(forgetful)
+
+        async def drain_begun():
+            return (await self.client.call("drain", {"node": id}, record=False)).ok
+
+        await wait_until(drain_begun, PATIENCE_SECONDS)
+        await self.cut_raggedly()
+        await self.cluster.kill(*forgetful)
+        detail = await self.swap_disks(forgetful)
+        self.cluster.start(*forgetful)
+        await asyncio.sleep(self.random.uniform(0, 5))
+        await self.cluster.kill(*self.client.in_use)
+        self.cluster.forget_memory(*self.client.in_use)
+        self.cluster.start(*self.client.in_use)
+        await self.until_listening(*self.client.in_use)
+        await self.operate("drain", str(id))
+        await self.note_voters(id)
+        await self.remove(leaver)
+        return {"joined": newcomer, "drained": leaver, **detail}
 
     async def replace(self):
         (dead,) = self.pick(1)

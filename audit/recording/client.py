@@ -28,6 +28,7 @@ CALLS = {
     "feed": ("GET", "/v1/partials/feed", False),
     "follow-partials": ("GET", "/v1/partials/follow", False),
     "overview": ("GET", "/v1/overview", False),
+    "drain": ("POST", "/v1/admin/drain", True),
     "revoke": ("POST", "/v1/admin/revoke", True),
     "retention": ("POST", "/v1/admin/retention", True),
     "status": ("GET", "/v1/status", False),
@@ -102,12 +103,12 @@ class Client:
                                 status=reply.status, answer=reply.body, **context)
         return reply
 
-    async def follow(self, call, request, patience=4.0):
+    async def follow(self, call, request, patience=4.0, token="admin"):
         """Yields (ID, data) for each server-sent event, until the stream breaks or falls silent."""
         with contextlib.suppress(*NO_ANSWER):
             reader, writer = await asyncio.wait_for(self._connect(self.any_node()), patience)
             with contextlib.closing(writer):
-                writer.write(self._encode(call, request, None))
+                writer.write(self._encode(call, request, None, token))
                 status, headers = await asyncio.wait_for(read_head(reader), patience)
                 unread = b""
                 while status == 200 and (chunk := await asyncio.wait_for(read_chunk(reader), patience)):

@@ -8,6 +8,7 @@ import random
 import time
 import uuid
 
+from judging.record import name_of
 from recording.census import Census
 from recording.load import LANES, Load, add, attempt_id, chance, scan_pages, transaction
 
@@ -23,7 +24,7 @@ class AgeingLoad(Load):
     def __init__(self, client, prefix, seconds):
         super().__init__(client, prefix)
         self.seconds = seconds
-        self.committed, self.pruned = set(), set()
+        self.committed, self.pruned, self.closed = set(), set(), []
         self.revisions = dict.fromkeys(self.collections, 0)
         self.behaviours = {self.book: 30, self.race_resolve: 3, self.race_attempts: 3, self.ask_again: 40,
                            self.list_changes: 8, self.follow_changes: 1}
@@ -44,7 +45,7 @@ class AgeingLoad(Load):
         return uuid7(time.time() - (random.uniform(0, 4 * self.seconds) if chance(0.3) else 0))
 
     def booking(self, id):
-        parts = [{"collection": collection, "actions": [add("runs/" + id.partition("~")[0], 1)]}
+        parts = [{"collection": collection, "actions": [add(f"runs/{name_of(id)}", 1)]}
                  for collection in self.some_collections(random.randint(2, 3))]
         parts[-1]["actions"].append(add(LANES[0], random.choice([-2, 2]), min=0, max=4))
         return transaction(id, parts)
@@ -60,17 +61,23 @@ class AgeingLoad(Load):
         return reply
 
     async def close_partial(self, partial):
+        """Often only when the partial would have expired, had it not been open."""
+        await asyncio.sleep(random.uniform(0, 3 * self.seconds))
         if chance(0.3):
             await self.client.call("acknowledge", {"id": partial["id"], "note": "seen"})
+        elif chance(0.7):
+            await self.race([self.booking(attempt_id(partial["repairName"], attempt)) for attempt in (1, 2)])
+            self.closed.append(partial["repairName"])
+        self.closed.append(partial["id"])
 
     async def ask_again(self):
         if self.ids:
-            id = random.choice(self.ids[-3000:] if chance(0.6) else self.ids)
+            id = random.choice(random.choice([self.ids[-3000:]] * 6 + [self.ids] * 3 + [self.closed or self.ids]))
             way = random.choice(["submit", "submit", "lookup", "resolve", "retry"])
             if way in ("lookup", "resolve"):
                 await self.client.call(way, {"id": id})
             else:
-                retry = attempt_id(id.partition("~")[0], random.randint(4, 9))
+                retry = attempt_id(name_of(id), random.randint(4, 9))
                 await self.submit({**self.sent[id][0], **({"id": retry} if way == "retry" and retry not in self.sent
                                                           else {})})
 

@@ -1,5 +1,7 @@
 """Clients whose tokens allow only some of what they try, or nothing."""
 
+import asyncio
+import contextlib
 import random
 
 from recording.load import Load, add, chance, put
@@ -37,7 +39,8 @@ class LoadWithTokens(Load):
         super().__init__(client, prefix)
         self.tokens = grants_for(prefix)
         self.behaviours.update({self.look: 6, self.ask_about_outcome: 8, self.list_outcomes: 0.5, self.try_booking: 4,
-                                self.try_reused_id: 2, self.try_resolve: 2, self.try_admin: 0.5})
+                                self.try_reused_id: 2, self.try_resolve: 2, self.try_admin: 0.5,
+                                self.overhear: 0.2})
 
     def some_token(self):
         return random.choice(INVALID if chance(0.15) else list(self.tokens))
@@ -63,6 +66,30 @@ class LoadWithTokens(Load):
 
     async def list_outcomes(self):
         await self.client.call(random.choice(["partials", "feed", "overview"]), {}, token=self.some_token())
+
+    async def overhear(self):
+        """Stays on a stream for a few seconds, which may be while its token is revoked."""
+        (collection,), token = self.some_collections(1), self.some_token()
+        await self.stay_on_stream(collection if chance(0.5) else None, token, seconds=3)
+
+    async def stay_on_stream(self, collection, token, seconds):
+        call, request, heard = "follow-partials", {}, []
+        if collection:
+            after = (await self.read_keys(collection, ["owed"], None)).body.get("revision", 0)
+            call, request = "follow-changes", {"collection": collection, "after": after}
+
+        async def listen():
+            async for _, event in self.client.follow(call, request, token=token):
+                heard.append(event.get("transaction") or event["id"])
+
+        with contextlib.suppress(asyncio.TimeoutError):
+            await asyncio.wait_for(listen(), seconds)
+        self.client.recorder.write(overheard=heard, by=token, collection=collection, at=self.client.recorder.now())
+
+    async def prepare(self):
+        await super().prepare()
+        for collection in self.busy_collections:
+            self.spawn(self.stay_on_stream(collection, REVOKED, seconds=20))
 
     async def try_booking(self):
         token = self.some_token()
