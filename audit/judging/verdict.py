@@ -45,6 +45,8 @@ def judge(path, notes=()):
              else [name for name in PROMISES if name not in about_retention])
     with multiprocessing.get_context("fork").Pool(4, maxtasksperchild=1) as pool:
         results = dict(zip(names, pool.map(examine, names, chunksize=1)))
+        pool.close()
+        pool.join()
     problems = [f"The record holds no {kind.lower()} outcome." for kind in FINAL if not ended[kind]]
     print(f"\n{'Promise':26}{'Cases':>10}  {'Verdict':16}Doctored record")
     for name, (cases, broken, examples, doctored) in results.items():
