@@ -240,3 +240,21 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** the others could reuse the terms and indexes of entries that only it held.
 - **Fix:** they leap ahead in term and remember it, and it sets its data aside. See [old disks](old-disks.md).
 - **Test:** `GroupsTest.aNodeThatWasLeftBehindCannotReturnWithItsDisk`, and `ColdStartTest`.
+
+## A leader that could not hear the directory pruned by an old retention
+
+- **Symptom:** found by review. The operator raised the retention of changes from 2 s to an hour, and was told that it was
+  done. A leader that was cut off from the directory's leader alone went on dropping changes after 2 s. A node that had
+  been down meanwhile could do the same to days of history at once.
+- **Cause:** leaders pruned by their node's copy of the catalog, however old.
+- **Fix:** a node prunes only if the directory has confirmed its copy within 10 s. So nothing expires while the
+  directory has no majority, and a longer retention holds everywhere 10 s after it is set.
+- **Test:** `StaleRetentionTest`.
+
+## A repair that had landed was told that it had expired
+
+- **Symptom:** found by review. With a token for some collections only, sending a landed repair again gave `OUT_OF_RANGE`
+  and not its outcome, if the partial was older than the retention.
+- **Cause:** the token is checked against the partial, which expires the moment that it is closed.
+- **Fix:** a repair that the ledger already knows goes through, and its answer is checked as any other.
+- **Test:** `PermissionsTest.aRepairIsToldItsOutcomeAgainOnceItsPartialHasExpiredButNoNewOneGetsThrough`.

@@ -20,7 +20,7 @@ commit (marked \*), so only the result could be judged.
 | `GrpcApiTest`: its client's limits on response size raised (4a728bd) | Yes. They were the test client's limits, not the node's. | Yes. |
 | `SlowRoundsTest`\*: the limit of 435 ms moved from p99 to the median | Partly. The 35 ms of allowance was a guess, and p99 is 438 ms. No promise names either figure. | **No:** nothing held the tail. Now the slowest of all must also stay under 480 ms, the cost of a third round. That is still looser at p99 than the first limit. |
 | `aLateAnswerToAnEarlierQuestionSaysNothingAboutTheHold` was removed (df42dec) | No. It passes. | Restored. |
-| `closed-once`: a submit that is answered *pending* with every part unknown need not carry the closure | Its author thinks so. In two seeds a resend with a deadline of about 100 ms ran out at its node, which then answers *pending* by design, and only a partial has a closure. **Not yet judged by another.** | A pending lookup, and a pending submit that shows any part's state, still break it. `CheckerTest` has all three. |
+| `closed-once`: a submit that is answered *pending* with every part unknown need not carry the closure | Yes. In two seeds a resend with a deadline of about 100 ms ran out at its node, which then answers *pending* by design, and only a partial has a closure. A second reader agrees: that answer is the node's own, and claims nothing. | A pending lookup, and a pending submit that shows any part's state, still break it. `CheckerTest` has all three. |
 | The simulator waits for groups to stop moving before its census | Its author thinks so. In seed 204312 a group moved between the census's list of members and its question to one of them, which rightly had no copy any more. **Not yet judged by another.** | The census is unchanged, and the moves must now also end within the usual 60 s. Only clusters of more than five wait. |
 | The simulator's cluster is whole only once the directory has given up on every dead node | Its author thinks so. Beside a dead node only one other may be unconfirmed, since a cold start waits for all five by design. In seed 200252 that limit was lifted early, because the dead node held nothing yet; it was then made a founder. **Not yet judged by another.** | The final check gains a condition. The existing limit on faults lasts a little longer. |
 
@@ -52,3 +52,20 @@ lenient from their first commit, and still are:
 `SecureClusterTest`'s test of who may close a partial failed on its first run, before it was committed. It named its
 transaction `bonus`, which an earlier test on the same cluster commits, so its attempt could never land. It now takes a
 unique name. Its fault, limits and assertions are the same. **Not yet judged by another.**
+
+## A second reading, of all that changed after `1c78d2c`
+
+| Test and change | Was it wrong? | As strict now? |
+| --- | --- | --- |
+| `one-outcome` and `partials-listed` excuse closures | Yes. A partial may now be closed. | **Not quite.** `closed-once` did not ask for the closure in the first outcome of a 409, so no check in the checker saw [that bug](bugs.md#a-reused-id-showed-a-closed-partial-as-open). Now it does, and `CheckerTest` has the lie. |
+| `StreamsTest` waits until three nodes serve | Yes, by its author's account: it failed before its first commit. | Yes. Two nodes are killed, and every reader must get every partial once. |
+| `CollectionTest` expects `contended` in three answers | Yes. The field is new, and each of those reads waited for its turn. | Yes. Whole answers are compared, so the flag is checked too. |
+| `finishes`, `well-formed` and the census accept `OUT_OF_RANGE` | Yes. IDs and changes may now expire. | Yes. `expiry` fails on any such answer in a run without a retention, and the simulator on an early one. |
+| The simulator's `isWhole` no longer counts nodes | Yes. Nodes now join and leave. | Yes. Every change must have ended, and every group must have five members as voters. |
+| `aLateAnswerToAnEarlierQuestionSaysNothingAboutTheHold`, restored | | Yes. It is the same, line for line. |
+| `SlowRoundsTest`, the median and 480 ms | Yes. p99 is 437 to 439 ms in each of eight seeds, so 435 never held. | **No:** p99 could have grown by 40 ms. It must now be under 450 ms, which is two paces and two of the slowest writes more than the hops. |
+
+`aLeaderCountsADiskThatIsNeverIdle` failed on main, with a median of 204 ms against its limit of 200. Nothing had become
+slower. Of 24 seeds, 5 were over the limit at `1c78d2c` (129 to 234 ms) and 4 afterwards (117 to 212 ms), so any change drew
+lots again. It now takes the median of twelve runs, the failing one among them, against the same limit. With the defect that
+it is for put back, that is 314 ms. **The reader made this change and the 450 ms, so neither has been judged by another.**

@@ -88,7 +88,7 @@ public final class Node implements Front {
                         members,
                         settings.balancing().periodNanos())
                 .start();
-        retentions = new Retentions(catalog::get, members, platform.wallMicros());
+        retentions = new Retentions(catalog, members, platform.wallMicros());
         posts.getFirst()
                 .loop()
                 .execute(() -> retentions.keepTicking(posts.getFirst().loop()));

@@ -4,33 +4,33 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.Duration;
 import com.google.protobuf.util.Durations;
-import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.model.Retention;
 import io.landfall.replication.loop.Loop;
+import io.landfall.server.gateway.CatalogCache;
 import io.landfall.server.member.Members;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /// Carries the operator's retention from the API to the directory, and from the catalog to the groups' leaders.
 final class Retentions {
     private static final long TICK_NANOS = SECONDS.toNanos(1);
     private static final long LONGEST_SECONDS = 100 * 366 * 86_400L;
 
-    private final Supplier<Catalog> catalog;
+    private final CatalogCache catalog;
     private final Members members;
     private final LongSupplier wallMicros;
 
-    Retentions(Supplier<Catalog> catalog, Members members, LongSupplier wallMicros) {
+    Retentions(CatalogCache catalog, Members members, LongSupplier wallMicros) {
         this.catalog = catalog;
         this.members = members;
         this.wallMicros = wallMicros;
     }
 
-    /// Call once, on the loop.
+    /// Call once, on the catalog's loop. Pruning cannot be undone, so a node that may have missed a longer retention
+    /// does none.
     void keepTicking(Loop loop) {
         Retention retention = catalog.get().retention();
-        if (retention.prunes()) {
+        if (retention.prunes() && catalog.isFresh(loop.nanoTime())) {
             members.age(retention, wallMicros.getAsLong() / 1000);
         }
         loop.schedule(TICK_NANOS, () -> keepTicking(loop));

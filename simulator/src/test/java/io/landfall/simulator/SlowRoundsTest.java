@@ -28,11 +28,14 @@ class SlowRoundsTest {
     private static final int WORST_PLACEMENT_MILLIS = 400;
     /// For the pace, the disks and the network's jitter.
     private static final int ALLOWANCE_MILLIS = 35;
+    /// Each of the two rounds waits a whole pace of 5 ms, and for the slowest write that a disk makes, 20 ms.
+    private static final int TAIL_ALLOWANCE_MILLIS = 50;
 
     @Test
     void underLoadATransactionCostsTwoRoundsAndTheHops() {
-        List<Long> millis = insertMillis(DEPTH, FAR, _ -> {});
+        List<Long> millis = insertMillis(1, DEPTH, FAR, _ -> {});
         assertThat(percentile(50, millis)).isLessThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
+        assertThat(percentile(99, millis)).isLessThan(WORST_PLACEMENT_MILLIS + TAIL_ALLOWANCE_MILLIS);
         assertThat(millis.getLast())
                 .as("not even the slowest pays for a third round")
                 .isLessThan(WORST_PLACEMENT_MILLIS + 2 * FAR.toMillis());
@@ -40,17 +43,22 @@ class SlowRoundsTest {
 
     @Test
     void withOneRoundInFlightItCostsMore() {
-        assertThat(percentile(50, insertMillis(1, FAR, _ -> {})))
+        assertThat(percentile(50, insertMillis(1, 1, FAR, _ -> {})))
                 .isGreaterThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
     }
 
     /// With two nodes down, every commit needs the leader's own disk, and here that always has a write outstanding.
+    /// One run's median is anywhere from 100 to 235 ms, as its few long writes happen to fall, so runs are pooled.
     @Test
     void aLeaderCountsADiskThatIsNeverIdle() {
-        List<Long> millis = insertMillis(DEPTH, Duration.ZERO, cluster -> {
-            cluster.members().subList(3, 5).forEach(host -> host.machine.crash());
-            cluster.members().forEach(host -> host.machine.slowDisk(10));
-        });
+        List<Long> millis = new ArrayList<>();
+        for (int seed = 1; seed <= 12; seed++) {
+            millis.addAll(insertMillis(seed, DEPTH, Duration.ZERO, cluster -> {
+                cluster.members().subList(3, 5).forEach(host -> host.machine.crash());
+                cluster.members().forEach(host -> host.machine.slowDisk(10));
+            }));
+        }
+        Collections.sort(millis);
         assertThat(percentile(50, millis)).isLessThan(200);
     }
 
@@ -58,8 +66,8 @@ class SlowRoundsTest {
         return sorted.get(sorted.size() * percent / 100);
     }
 
-    private static List<Long> insertMillis(int depth, Duration oneWay, Consumer<Cluster> trouble) {
-        World world = new World(1);
+    private static List<Long> insertMillis(long seed, int depth, Duration oneWay, Consumer<Cluster> trouble) {
+        World world = new World(seed);
         Plan plan = plan(depth);
         Cluster cluster = new Cluster(world, plan);
         Calls calls = new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));

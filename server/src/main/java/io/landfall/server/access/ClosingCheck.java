@@ -46,14 +46,26 @@ final class ClosingCheck {
     }
 
     private void lookUp(String id, int count) {
-        Call lookup = call.toBuilder()
-                .setLookup(OutcomeRequest.newBuilder().setId(id))
-                .build();
-        front.call(List.of(lookup), found -> {
+        front.call(List.of(lookupOf(id)), found -> {
             try {
                 consider(found, count);
             } catch (Refusal refusal) {
                 answers.accept(Permissions.refuse(call.getTag(), refusal));
+            }
+        });
+    }
+
+    private Call lookupOf(String id) {
+        return call.toBuilder().setLookup(OutcomeRequest.newBuilder().setId(id)).build();
+    }
+
+    /// A repair's outcome outlives its partial. Sending one again that the ledger knows can close nothing more.
+    private void passIfKnown(Answer expired) {
+        front.call(List.of(lookupOf(idOf(call))), own -> {
+            if (own.hasOutcome()) {
+                front.call(List.of(call), answers);
+            } else {
+                answers.accept(own.getFailure().getCode() == Status.Code.NOT_FOUND.value() ? expired : own);
             }
         });
     }
@@ -63,7 +75,9 @@ final class ClosingCheck {
         Outcome outcome = found.getOutcome();
         String next = found.getOtherAttempt().isEmpty() ? outcome.getOtherAttempt() : found.getOtherAttempt();
         boolean unknown = found.getFailure().getCode() == Status.Code.NOT_FOUND.value();
-        if (found.hasFailure() && (call.hasAcknowledge() || !unknown)) {
+        if (found.getFailure().getCode() == Status.Code.OUT_OF_RANGE.value() && !call.hasAcknowledge()) {
+            passIfKnown(found);
+        } else if (found.hasFailure() && (call.hasAcknowledge() || !unknown)) {
             answers.accept(found);
         } else if (!next.isEmpty() && !call.hasAcknowledge() && count < MOST_LOOKUPS) {
             lookUp(next, count + 1);

@@ -16,6 +16,7 @@ import io.landfall.server.NodeInfos;
 import io.landfall.server.Platform;
 import io.landfall.server.member.StoredRows;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ public final class CatalogCache {
     private static final int ROWS = Integer.MAX_VALUE;
 
     private static final long POLL_NANOS = SECONDS.toNanos(5);
+    private static final long FRESH_NANOS = 2 * POLL_NANOS;
     private static final long FETCH_NANOS = SECONDS.toNanos(2);
     private static final long FLUSH_AFTER_NANOS = MILLISECONDS.toNanos(200);
 
@@ -40,7 +42,9 @@ public final class CatalogCache {
     private volatile Consumer<Catalog.Group> groupMoved = _ -> {};
     private final Set<Integer> arriving = ConcurrentHashMap.newKeySet();
     private boolean unflushed;
-    /// These two belong to the gateway's loop.
+    /// These belong to the gateway's loop.
+    private OptionalLong confirmedNanos = OptionalLong.empty();
+
     private boolean fetching;
 
     private boolean fetchAgain;
@@ -61,6 +65,11 @@ public final class CatalogCache {
 
     public Catalog get() {
         return catalog;
+    }
+
+    /// Whether the directory has lately confirmed this copy. Call on the gateway's loop.
+    public boolean isFresh(long nowNanos) {
+        return confirmedNanos.isPresent() && nowNanos - confirmedNanos.getAsLong() < FRESH_NANOS;
     }
 
     public void whenGroupMoves(Consumer<Catalog.Group> listener) {
@@ -116,7 +125,12 @@ public final class CatalogCache {
         fetchAgain = fetching;
         if (!fetching) {
             fetching = true;
-            refresh(own, own.loop().nanoTime() + FETCH_NANOS, _ -> fetched(own, fetchAgain), () -> fetched(own, true));
+            long askedNanos = own.loop().nanoTime();
+            Consumer<Catalog> confirmed = _ -> {
+                confirmedNanos = OptionalLong.of(askedNanos);
+                fetched(own, fetchAgain);
+            };
+            refresh(own, askedNanos + FETCH_NANOS, confirmed, () -> fetched(own, true));
         }
     }
 

@@ -136,6 +136,21 @@ class PermissionsTest {
         assertThat(secured.node.calls).anyMatch(Call::hasSubmit).anyMatch(Call::hasAcknowledge);
     }
 
+    /// A partial that is older than the retention expires the moment that its repair lands.
+    @Test
+    void aRepairIsToldItsOutcomeAgainOnceItsPartialHasExpiredButNoNewOneGetsThrough() throws Exception {
+        secured.node.script = call -> switch (call.getLookup().getId()) {
+            case "a" -> failure(Status.Code.OUT_OF_RANGE);
+            case "a~repair~2" -> failure(Status.Code.NOT_FOUND);
+            default -> outcome(Outcome.Kind.COMMITTED, "orders-1");
+        };
+        String writer = secured.bearer("", "write:orders-");
+        assertThat(submit("a~repair~2", writer)).isNotEqualTo(OK);
+        assertThat(secured.node.calls).allMatch(Call::hasLookup);
+        assertThat(submit("a~repair", writer)).isEqualTo(OK);
+        assertThat(post("/v1/transactions/a~repair/resolve", writer, "")).isEqualTo(OK);
+    }
+
     @Test
     void aStreamShowsNothingThatCameAfterItsTokenWasRevoked() throws Exception {
         Authority.Issued reader = secured.authority.issue("reader", List.of(Grant.parse("read")), "", SecuredNode.DAY);
@@ -161,6 +176,12 @@ class PermissionsTest {
             outcome.addPartsBuilder().setCollection(collection);
         }
         return Answer.newBuilder().setOutcome(outcome).build();
+    }
+
+    private static Answer failure(Status.Code code) {
+        Answer.Builder answer = Answer.newBuilder();
+        answer.getFailureBuilder().setCode(code.value()).setMessage("no");
+        return answer.build();
     }
 
     private static String transaction(String id) {

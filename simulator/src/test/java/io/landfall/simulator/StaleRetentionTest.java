@@ -1,0 +1,97 @@
+package io.landfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Durations;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.ChangesRequest;
+import io.landfall.api.Put;
+import io.landfall.api.Retention;
+import io.landfall.api.Transaction;
+import io.landfall.checker.Conditions;
+import io.landfall.checker.History;
+import io.landfall.server.NodeSettings;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// All times are simulated.
+class StaleRetentionTest {
+    private static final Duration A_WHILE = Duration.ofSeconds(20);
+    private static final List<String> COLLECTIONS = List.of("a", "b");
+
+    private final World world = new World(1);
+    private final Plan plan = new Plan(
+            5,
+            5,
+            COLLECTIONS,
+            0,
+            0,
+            0,
+            List.of(),
+            Duration.ZERO,
+            Duration.ZERO,
+            1 << 20,
+            NodeSettings.defaults(),
+            true);
+    private final Cluster cluster = new Cluster(world, plan);
+    private final Calls calls =
+            new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));
+
+    @Test
+    void aLeaderThatCannotHearTheDirectoryDoesNotPruneByTheRetentionThatItLastHeard() {
+        cluster.members().forEach(Host::start);
+        COLLECTIONS.forEach(new Workload(world, plan, calls)::create);
+        world.runFor(A_WHILE);
+        Host directory = leaderOf("directory/0");
+        String collection = leaderOf("a").equals(directory) ? "b" : "a";
+        Host leader = leaderOf(collection);
+        keepChanges(directory, 2);
+
+        world.wires().cutBothWays(directory.id(), leader.id());
+        keepChanges(directory, 3600);
+        // Some of these have a coordinator that the leader can reach.
+        Transaction.Builder write = Transaction.newBuilder();
+        write.addPartsBuilder()
+                .setCollection(collection)
+                .addActionsBuilder()
+                .setPut(Put.newBuilder().setKey("k").setText("v"));
+        for (int name = 0; name < 5; name++) {
+            ask(leader, Call.newBuilder().setSubmit(write.setId("t" + name)));
+        }
+        world.runFor(A_WHILE);
+
+        assertThat(leaderOf(collection)).isEqualTo(leader);
+        Answer kept = ask(
+                leader, Call.newBuilder().setChanges(ChangesRequest.newBuilder().setCollection(collection)));
+        assertThat(kept.getChanges().getChangesList()).as("%s", kept).isNotEmpty();
+    }
+
+    private void keepChanges(Host via, int seconds) {
+        var set = via.front()
+                .retain(Retention.newBuilder()
+                        .setChanges(Durations.fromSeconds(seconds))
+                        .build());
+        world.runFor(A_WHILE);
+        assertThat(set).isCompleted();
+    }
+
+    private Host leaderOf(String group) {
+        return cluster.members().stream()
+                .filter(host -> host.status().getGroupsList().stream()
+                        .anyMatch(held ->
+                                held.getName().equals(group) && held.hasLeader() && held.getLeader() == host.id()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Answer ask(Host host, Call.Builder call) {
+        List<Answer> answers = new ArrayList<>();
+        calls.send(host, call.setDeadlineMillis(5_000), result -> answers.add(result.heard()));
+        world.runUntil(() -> !answers.isEmpty(), A_WHILE);
+        return answers.getFirst();
+    }
+}
