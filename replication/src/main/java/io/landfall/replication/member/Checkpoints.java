@@ -55,13 +55,24 @@ public final class Checkpoints {
                     this::save, () -> first.await(first.store().flush(), _ -> onEveryLoop(this::rebase, this::trim)));
         }
 
+        /// Saving a busy loop's members all at once would stop it for tens of milliseconds.
         private void save(Host host, Countdown saving) {
-            for (Member member : host.members()) {
-                if (member.machine().isOpen()) {
-                    MemberLog own = member.log();
-                    saved.put(member.group(), new Saved(own.index().pointAt(own.committed()), own.resets()));
-                    member.machine().save(saving.add());
-                }
+            List<Member> members = host.members();
+            long gapNanos = Math.min(host.tickNanos() / 10, 2 * host.heartbeatNanos() / Math.max(1, members.size()));
+            for (int i = 0; i < members.size(); i++) {
+                Member member = members.get(i);
+                Runnable done = saving.add();
+                host.loop().schedule(i * gapNanos, () -> save(member, done));
+            }
+        }
+
+        private void save(Member member, Runnable done) {
+            if (member.machine().isOpen()) {
+                MemberLog own = member.log();
+                saved.put(member.group(), new Saved(own.index().pointAt(own.committed()), own.resets()));
+                member.machine().save(done);
+            } else {
+                done.run();
             }
         }
 
