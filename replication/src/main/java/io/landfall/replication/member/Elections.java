@@ -164,7 +164,8 @@ final class Elections {
         List<Integer> rivals = member.log().latestMembers().voters().stream()
                 .filter(voter -> voter != lastLeader || voter == host.self())
                 .toList();
-        int rank = Math.floorMod(rivals.indexOf(host.self()) + member.group(), Math.max(1, rivals.size()));
+        int count = Math.max(1, rivals.size());
+        int rank = Math.floorMod(rivals.indexOf(host.self()) + Scatter.choose(member.group(), count), count);
         return TICKS_BETWEEN_RANKS * (member.isHome() ? 0 : rank);
     }
 }

@@ -174,6 +174,7 @@ final class Feeder {
         } else if (index.covers(held)) {
             feed.sentThrough = held + reads.size();
             feed.sentAt = host.now();
+            host.feeding(feed.follower.node());
             send(
                     feed.follower,
                     Network.Channel.CATCH_UP,

@@ -18,6 +18,7 @@ final class Followers {
     private final Map<Integer, Integer> goodBeats = new TreeMap<>();
 
     private long committedAtLastBeat;
+    private long committedInLastBeat;
 
     Followers(LeaderState state, RaftClock clock, long firstIndexOfTerm) {
         this.state = state;
@@ -58,7 +59,12 @@ final class Followers {
             boolean good = answeredWithin(peer, 2 * Ticks.HEARTBEAT) && holds(peer, committedAtLastBeat);
             goodBeats.put(peer.node(), good ? goodBeats(peer.node()) + 1 : 0);
         }
-        committedAtLastBeat = Math.max(committedAtLastBeat, committed);
+        committedInLastBeat = Math.max(0, committed - committedAtLastBeat);
+        committedAtLastBeat += committedInLastBeat;
+    }
+
+    long committedInLastBeat() {
+        return committedInLastBeat;
     }
 
     void forEachLag(long committed, BiConsumer<Integer, Long> viewer) {
@@ -71,12 +77,12 @@ final class Followers {
         return goodBeats.getOrDefault(node, 0);
     }
 
-    /// One of the nodes that is answering and keeping up. Different seeds spread the choice.
-    Optional<Integer> fittest(List<Integer> nodes, int seed) {
+    /// One of the nodes that is answering and keeping up. Different groups choose differently.
+    Optional<Integer> fittest(List<Integer> nodes, int group) {
         List<Integer> fit = nodes.stream()
                 .filter(node -> answeredWithin(new Peer(node), 2 * Ticks.HEARTBEAT))
                 .filter(node -> goodBeats(node) > 0 || holds(new Peer(node), committedAtLastBeat))
                 .toList();
-        return fit.isEmpty() ? Optional.empty() : Optional.of(fit.get(Math.floorMod(seed, fit.size())));
+        return fit.isEmpty() ? Optional.empty() : Optional.of(fit.get(Scatter.choose(group, fit.size())));
     }
 }

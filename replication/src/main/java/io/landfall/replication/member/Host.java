@@ -12,8 +12,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -46,6 +48,9 @@ public final class Host {
 
     /// For the groups that are yet to be placed before this disk is vouched for.
     private final Set<Integer> excused = new HashSet<>();
+
+    /// When each node was last sent old entries.
+    private final Map<Integer, Long> fedAt = new HashMap<>();
 
     private final Slots feedSlots = new Slots(8);
     private final Slots copySlots = new Slots(4);
@@ -313,6 +318,15 @@ public final class Host {
 
     LogWriter writer() {
         return writer;
+    }
+
+    void feeding(int node) {
+        fedAt.put(node, now);
+    }
+
+    long ticksSinceFeeding(int node) {
+        Long at = fedAt.get(node);
+        return at == null ? Long.MAX_VALUE : now - at;
     }
 
     Slots feedSlots() {

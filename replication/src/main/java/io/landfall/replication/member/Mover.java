@@ -13,6 +13,8 @@ import java.util.Optional;
 final class Mover {
     private static final int BEATS_BEFORE_PROMOTION = 2;
     private static final int BEATS_BEFORE_GOING_HOME = 12;
+    private static final int BEATS_OF_WARMING_UP = 120;
+    private static final int BUSY_ENTRIES_PER_BEAT = 20;
 
     private final Member member;
     private final Host host;
@@ -74,6 +76,17 @@ final class Mover {
                 .map(members::withLearner);
     }
 
+    /// A node that has just come back is busy catching up, and its code is not yet compiled. So busy groups wait until
+    /// it has caught up in the others too, and then go home over half a minute, a few at first and then ever more.
+    private boolean isReadyToLead(int node) {
+        if (followers.committedInLastBeat() < BUSY_ENTRIES_PER_BEAT) {
+            return followers.goodBeats(node) >= BEATS_BEFORE_GOING_HOME;
+        }
+
+        long beats = Math.min(followers.goodBeats(node), host.ticksSinceFeeding(node) / Ticks.HEARTBEAT);
+        return beats >= BEATS_BEFORE_GOING_HOME + BEATS_OF_WARMING_UP * Math.sqrt(Scatter.place(member.group()));
+    }
+
     private boolean couldCommit(Members next) {
         return followers.haveMajority(next, 2 * Ticks.HEARTBEAT);
     }
@@ -84,7 +97,7 @@ final class Mover {
         }
         int home = placement.home();
         Optional<Integer> successor = Optional.empty();
-        if (members.voters().contains(home) && followers.goodBeats(home) >= BEATS_BEFORE_GOING_HOME) {
+        if (members.voters().contains(home) && isReadyToLead(home)) {
             successor = Optional.of(home);
         } else if (!placement.members().contains(host.self())
                 && members.voters().size() > placement.members().size()) {

@@ -38,6 +38,17 @@ class GroupsTest {
     }
 
     @Test
+    void theGroupsOfALostLoopSpreadOverAllSurvivors() {
+        Cluster cluster = settled(200, RaftSettings.defaults());
+        cluster.machine(0).crash();
+        cluster.await("new leaders", A_WHILE, () -> cluster.all(1, member -> member.leader() > 0));
+        assertThat(cluster.status(1).stream()
+                        .filter(member -> cluster.home(member.group()) == 0 && member.group() % 4 == 0)
+                        .map(member -> member.leader()))
+                .contains(1, 2, 3, 4);
+    }
+
+    @Test
     void aSilentLeaderIsReplacedWithinTwoSeconds() {
         Cluster cluster = settled(40, RaftSettings.defaults());
         cluster.world.wires().isolate(0);
