@@ -96,6 +96,7 @@ final class Run {
             advance();
         });
         if (header.urgent()) {
+            host.mark(Mark.URGENT);
             ledger.rounds().hurry();
         }
     }

@@ -15,6 +15,11 @@ public interface Host {
     /// A monotonic clock. It decides when to act, never what is true.
     long nanoTime();
 
+    /// How busy the group's thread is, from 0 to 1.
+    default double strain() {
+        return 1;
+    }
+
     void schedule(long delayNanos, Runnable task);
 
     /// Runs the task once the messages that have already arrived are handled.

@@ -25,6 +25,12 @@ public final class Rounds {
     private static final int MAX_SEALED = 32;
     private static final int MAX_HELD = 100_000;
 
+    /// A thread with time to spare takes up to this much off the pace, and nothing once it is fully strained.
+    private static final long MOST_HASTE_NANOS = 4_000_000;
+
+    private static final double EASY_STRAIN = 0.33;
+    private static final double FULL_STRAIN = 0.65;
+
     private record Round(byte[] entry, List<Runnable> held) {}
 
     private final Host host;
@@ -156,7 +162,7 @@ public final class Rounds {
         if (ended || !hasRoom() || (demand == 0 && sealed.isEmpty())) {
             return;
         }
-        long early = lastStartNanos + paceNanos - host.nanoTime();
+        long early = lastStartNanos + currentPaceNanos() - host.nanoTime();
         if (early <= 0 || skipsThePace() || isFull()) {
             start();
         } else if (!timerSet) {
@@ -166,6 +172,11 @@ public final class Rounds {
                 startSoon();
             });
         }
+    }
+
+    private long currentPaceNanos() {
+        double ease = Math.clamp((FULL_STRAIN - host.strain()) / (FULL_STRAIN - EASY_STRAIN), 0, 1);
+        return paceNanos - (long) (ease * MOST_HASTE_NANOS);
     }
 
     private void start() {

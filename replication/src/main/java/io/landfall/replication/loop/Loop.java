@@ -6,9 +6,9 @@ import java.util.concurrent.Executor;
 ///
 /// A *turn* runs the tasks that are ready, and then those that asked to run after it. Work is batched by turn.
 public interface Loop extends Executor {
-    /// This loop's position among the node's loops.
     long LONGEST_UNSTRETCHED_BEAT_NANOS = 7_000_000;
 
+    /// This loop's position among the node's loops.
     int index();
 
     /// Runs the task later, in order. The only method that other threads may call.
@@ -26,6 +26,11 @@ public interface Loop extends Executor {
     /// How long this loop gathers work between turns when it is busy.
     default long beatNanos() {
         return 0;
+    }
+
+    /// The share of its time for which this loop has lately wanted a core, from 0 to 1.
+    default double strain() {
+        return 1;
     }
 
     /// Stretches a timeout with the beat. Asking again for what is merely slow would add load to a crowded machine.

@@ -20,6 +20,11 @@ public final class NettyLoop implements Loop {
     /// read.
     private static final long TURN_NANOS = 2_000_000;
 
+    /// A loop with time to spare takes up to this much off its beat, and nothing once it is fully strained.
+    private static final long MOST_HASTE_NANOS = 500_000;
+
+    private static final double EASY_STRAIN = 0.55;
+    private static final double FULL_STRAIN = 0.8;
     private static final int TASKS_PER_CLOCK_READ = 16;
 
     private record Timer(long dueNanos, long sequence, Runnable task) implements Comparable<Timer> {
@@ -35,6 +40,7 @@ public final class NettyLoop implements Loop {
     private final long beatNanos;
     private final EventLoop thread;
     private final Runnable turn = this::turn;
+    private final Strain strain = new Strain(System.nanoTime());
 
     private final Queue<Runnable> fromOtherThreads = new ConcurrentLinkedQueue<>();
     /// Set while a turn is running or on its way, so that most tasks need not wake the thread.
@@ -104,6 +110,11 @@ public final class NettyLoop implements Loop {
         return beatNanos;
     }
 
+    @Override
+    public double strain() {
+        return strain.share();
+    }
+
     private void requireOwnThread() {
         if (!thread.inEventLoop()) {
             throw new IllegalStateException("called from " + Thread.currentThread() + ", not from loop " + index);
@@ -146,8 +157,11 @@ public final class NettyLoop implements Loop {
     /// far more than a message does, so the next turn should have many.
     private void linger(long startNanos) {
         long now = nanoTime();
-        boolean busy = startNanos - lastTurnEndNanos < beatNanos;
-        long rest = lastTurnEndNanos + beatNanos - now;
+        strain.update(now);
+        double ease = Math.clamp((FULL_STRAIN - strain.share()) / (FULL_STRAIN - EASY_STRAIN), 0, 1);
+        long beat = beatNanos - (long) (ease * MOST_HASTE_NANOS);
+        boolean busy = startNanos - lastTurnEndNanos < beat;
+        long rest = lastTurnEndNanos + beat - now;
         if (busy && rest > 0 && ready.isEmpty() && after.isEmpty()) {
             LockSupport.parkNanos(rest);
         }

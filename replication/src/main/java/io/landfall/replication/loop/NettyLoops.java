@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 
 /// A node's loops, on epoll where there is one.
 public final class NettyLoops implements AutoCloseable {
-    public static final Duration USUAL_BEAT = Duration.ofNanos(Long.getLong("beat", 700) * 1000);
+    public static final Duration USUAL_BEAT = Duration.ofNanos(700_000);
 
     private final EventLoopGroup threads;
     private final List<NettyLoop> loops = new ArrayList<>();

@@ -49,6 +49,11 @@ final class LoopHost implements Host {
     }
 
     @Override
+    public double strain() {
+        return post.loop().strain();
+    }
+
+    @Override
     public void schedule(long delayNanos, Runnable task) {
         post.loop().schedule(delayNanos, task);
     }
