@@ -179,7 +179,7 @@ class CoordinatorTest {
         assertThat(rig.sent)
                 .filteredOn(sent -> sent.message() instanceof ToCollection.Forget)
                 .hasSizeLessThan(64);
-        rig.pass(10_000);
+        rig.pass(20_000);
         assertThat(rig.sent.stream()
                         .filter(sent -> sent.message() instanceof ToCollection.Forget(var watermark)
                                 && watermark.covers(TICKET))

@@ -24,7 +24,7 @@ final class Contacts {
     private static final long WATERMARK_PERIOD_NANOS = MILLISECONDS.toNanos(500);
     /// The floor lags by a period and a closing takes a moment to apply, so it takes more than one to cover a ticket.
     private static final int WATERMARKS_OWED = 3;
-    private static final int LONE_WATERMARKS_PER_PERIOD = 16;
+    private static final int LONE_WATERMARKS_PER_PERIOD = 2;
 
     final class Contact {
         final int collection;
@@ -32,6 +32,7 @@ final class Contacts {
         private boolean quiet;
         private int watermarksOwed;
         private long toldInPeriod;
+        private long touchedInPeriod;
         private boolean inLine;
 
         private Contact(int collection) {
@@ -46,7 +47,8 @@ final class Contacts {
         private void sendWatermarkIfOwed() {
             if (watermarksOwed > 0 && toldInPeriod < period) {
                 toldInPeriod = period;
-                watermarksOwed--;
+                // One that is this late covers all that it is owed for.
+                watermarksOwed = period - touchedInPeriod > WATERMARKS_OWED ? 0 : watermarksOwed - 1;
                 Set<Ticket> open = toldOpen.getOrDefault(collection, Set.of());
                 host.send(collection, new ToCollection.Forget(new Watermark(toldFloor, open)));
             }
@@ -73,6 +75,7 @@ final class Contacts {
                 inLine = owed.add(this);
             }
             toldInPeriod = watermarksOwed == 0 ? period : toldInPeriod;
+            touchedInPeriod = period;
             watermarksOwed = WATERMARKS_OWED;
         }
     }
@@ -117,8 +120,9 @@ final class Contacts {
             toldFloor = floor;
             toldOpen = openBelowFloor();
             floor = ledger.floor();
-            for (int left = Math.min(owed.size(), LONE_WATERMARKS_PER_PERIOD); left > 0; left--) {
+            for (int left = Math.min(owed.size(), LONE_WATERMARKS_PER_PERIOD); left > 0 && !owed.isEmpty(); ) {
                 Contact contact = owed.remove();
+                left -= contact.watermarksOwed > 0 ? 1 : 0;
                 contact.sendWatermarkIfOwed();
                 contact.inLine = contact.watermarksOwed > 0 && owed.add(contact);
             }

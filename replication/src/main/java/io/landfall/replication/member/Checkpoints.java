@@ -40,7 +40,7 @@ public final class Checkpoints {
         if (log.end() - lastStart >= dueAfterBytes) {
             new Checkpoint().begin();
         } else {
-            first.loop().schedule(first.tickNanos(), this::watch);
+            first.loop().schedule(first.loop().patienceNanos(first.tickNanos()), this::watch);
         }
     }
 
