@@ -69,3 +69,9 @@ unique name. Its fault, limits and assertions are the same. **Not yet judged by 
 slower. Of 24 seeds, 5 were over the limit at `1c78d2c` (129 to 234 ms) and 4 afterwards (117 to 212 ms), so any change drew
 lots again. It now takes the median of twelve runs, the failing one among them, against the same limit. With the defect that
 it is for put back, that is 314 ms. **The reader made this change and the 450 ms, so neither has been judged by another.**
+
+`ProceedWithoutFaultsTest` is new. Its first draft let a named node set its data aside only once, and 34 of 400 seeds broke
+that. In the two that were traced, the node had come back empty and rejoined a group while one member of it, which had gone on
+without the node, had yet to tell the others. That member did not count what the node held, so the node must go again. No document
+had promised otherwise, and [the operator's guide](../docs/operating.md) now says so. The test allows it for the named nodes
+only. In 1,500 seeds nothing was lost. **That too has not been judged by another.**

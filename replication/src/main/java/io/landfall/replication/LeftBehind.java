@@ -5,7 +5,14 @@ package io.landfall.replication;
 public final class LeftBehind extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    public LeftBehind() {
+    private final int node;
+
+    public LeftBehind(int node) {
         super("the cluster was told to proceed without this node, so its data may have forked from theirs");
+        this.node = node;
+    }
+
+    public int node() {
+        return node;
     }
 }

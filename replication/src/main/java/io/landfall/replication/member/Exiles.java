@@ -63,7 +63,7 @@ final class Exiles {
         boolean keptSomething = standing.term() > 0 || member.machine().appliedIndex() > 0;
         if (keptSomething
                 && standing.term() < note.exiles().getOrDefault(member.host().self(), 0)) {
-            throw new LeftBehind();
+            throw new LeftBehind(member.host().self());
         }
         Map<Integer, Integer> exiles = new TreeMap<>(standing.exiles());
         note.exiles().forEach((node, term) -> exiles.merge(node, term, Math::max));
