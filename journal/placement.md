@@ -84,7 +84,6 @@ A drained node loses its power the moment that is said to be safe.
 | | 1 | A node that had held nothing was taken for a wiped one. See [bugs](bugs.md). |
 | | 1 | The census asked a member that had just left. See [changed tests](test-changes.md). |
 | 20,000 | 1 | The limit on faults beside a dead node was lifted early. See the same. |
-FINAL
 
 A test on processes found one more: homes were evened for each kind alone, so with few groups a new node led nothing.
 

@@ -22,7 +22,7 @@ commit (marked \*), so only the result could be judged.
 | `aLateAnswerToAnEarlierQuestionSaysNothingAboutTheHold` was removed (df42dec) | No. It passes. | Restored. |
 | `closed-once`: a submit that is answered *pending* with every part unknown need not carry the closure | Yes. In two seeds a resend with a deadline of about 100 ms ran out at its node, which then answers *pending* by design, and only a partial has a closure. A second reader agrees: that answer is the node's own, and claims nothing. | A pending lookup, and a pending submit that shows any part's state, still break it. `CheckerTest` has all three. |
 | The simulator waits for groups to stop moving before its census | Its author thinks so. In seed 204312 a group moved between the census's list of members and its question to one of them, which rightly had no copy any more. **Not yet judged by another.** | The census is unchanged, and the moves must now also end within the usual 60 s. Only clusters of more than five wait. |
-| The simulator's cluster is whole only once the directory has given up on every dead node | Its author thinks so. Beside a dead node only one other may be unconfirmed, since a cold start waits for all five by design. In seed 200252 that limit was lifted early, because the dead node held nothing yet; it was then made a founder. **Not yet judged by another.** | The final check gains a condition. The existing limit on faults lasts a little longer. |
+| The simulator's cluster is whole only once the directory has given up on every dead node | Its author thinks so. Beside a dead node only one other may be unconfirmed, since a cold start waits for all five by design. In seed 200252 that limit was lifted early, because the dead node held nothing yet; it was then made a founder, beside two bad disks. A first repair missed that a node which has just joined is also absent, and the seed failed again; now the limit also lasts at least `--replace-after`. **Not yet judged by another.** | The final check gains a condition. The existing limit on faults lasts a little longer. |
 
 **The run on two cores also had 182 partials and 144 IDs without an outcome.** Both follow from the set-up. The test
 waited two minutes for 1,250 outcomes among only 1,428 transactions, and kept COMMITs stalled meanwhile, for longer than

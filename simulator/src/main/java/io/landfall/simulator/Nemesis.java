@@ -98,7 +98,8 @@ final class Nemesis {
                 return outages.operator().drain(host);
             }
             case ABANDON -> {
-                return plan.settings().balancing().replaceAfter().compareTo(plan.length()) < 0 && outages.abandon(host);
+                Duration replaceAfter = plan.settings().balancing().replaceAfter();
+return replaceAfter.compareTo(plan.length()) < 0 && outages.abandon(host, replaceAfter);
             }
             case SLOW_DISK -> {
                 host.machine.slowDisk(world.pick(List.of(20, 200, 1000)));

@@ -118,13 +118,16 @@ final class Outages {
         return true;
     }
 
-    boolean abandon(Host dead) {
+    /// A node that has just joined is absent too, and its last report can still make it active. So being absent
+    /// shows that it has been given up on only after that time.
+    boolean abandon(Host dead, Duration replaceAfter) {
         if (!operator.canSpare(dead) || !mayLose(dead)) {
             return false;
         }
         replacing = true;
         dead.machine.losePower();
         cluster.retire(dead);
+        world.after(replaceAfter.toNanos(), cluster.beginChange());
         return true;
     }
 
