@@ -99,7 +99,7 @@ final class Nemesis {
             }
             case ABANDON -> {
                 Duration replaceAfter = plan.settings().balancing().replaceAfter();
-return replaceAfter.compareTo(plan.length()) < 0 && outages.abandon(host, replaceAfter);
+                return replaceAfter.compareTo(plan.length()) < 0 && outages.abandon(host, replaceAfter);
             }
             case SLOW_DISK -> {
                 host.machine.slowDisk(world.pick(List.of(20, 200, 1000)));
