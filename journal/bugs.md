@@ -258,3 +258,10 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** the token is checked against the partial, which expires the moment that it is closed.
 - **Fix:** a repair that the ledger already knows goes through, and its answer is checked as any other.
 - **Test:** `PermissionsTest.aRepairIsToldItsOutcomeAgainOnceItsPartialHasExpiredButNoNewOneGetsThrough`.
+
+## A page token named a partial that its caller may not see
+
+- **Symptom:** found by review. With `limit=1`, any token could list the IDs of all open partials, in every collection.
+- **Cause:** hidden partials were cut from the page, but its token is the ID of the last one before that cut.
+- **Fix:** such a page ends at a partial that the caller may see, or at the end of the list.
+- **Test:** `PermissionsTest.pagingThroughPartialsGivesEveryVisibleOneOnceAndNamesNoOther`.

@@ -134,6 +134,8 @@ final class Permissions implements Caller {
             // Resolving an ID that the ledger knows changes nothing, so its collections are checked in the answer.
             if (ClosingCheck.closesAPartial(call) && !may(WRITE, EVERYWHERE)) {
                 new ClosingCheck(front, call, partial -> requireInAll(WRITE, partial), showing(WRITE, answers)).start();
+            } else if (call.hasPartials() && !may(READ, EVERYWHERE)) {
+                new VisiblePartials(front, call, partial -> mayInAll(READ, partial), showing(READ, answers)).start();
             } else if (call.hasResolve()) {
                 front.call(List.of(call), showing(WRITE, answers));
             } else {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.Entry;
+import io.landfall.api.Outcome;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.ScanResponse;
 import io.landfall.api.Write;
@@ -37,6 +38,11 @@ public final class Responses {
                     entry(wrap(page.keys().get(i)), page.cells().cells().get(i)));
         }
         return response.build();
+    }
+
+    /// The page token that goes on after this partial.
+    public static String tokenAfter(Outcome partial) {
+        return Names.toToken(Bytes.of(partial.getId()));
     }
 
     public static ChangesResponse changes(ToGateway.Changes answer) {

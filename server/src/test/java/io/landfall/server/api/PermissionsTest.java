@@ -3,17 +3,22 @@ package io.landfall.server.api;
 import static io.grpc.Status.Code.OK;
 import static io.grpc.Status.Code.PERMISSION_DENIED;
 import static io.grpc.Status.Code.UNAUTHENTICATED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.util.JsonFormat;
 import com.linecorp.armeria.common.HttpMethod;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Outcome;
+import io.landfall.api.PartialsResponse;
 import io.landfall.security.Authority;
 import io.landfall.security.Grant;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -83,6 +88,51 @@ class PermissionsTest {
         SecuredNode.Reply hidden = get("/v1/transactions/a", secured.bearer("", "admin:orders-"));
         assertThat(hidden.code()).isEqualTo(PERMISSION_DENIED);
         assertThat(hidden.body()).doesNotContain("payroll", "PARTIAL");
+    }
+
+    /// A page token is the ID of a page's last partial.
+    @Test
+    void pagingThroughPartialsGivesEveryVisibleOneOnceAndNamesNoOther() throws Exception {
+        List<String> ids =
+                List.of("payroll-1", "payroll-2", "orders-3", "orders-4", "payroll-5", "orders-6", "payroll-7");
+        secured.node.script = call -> {
+            int from = ids.indexOf(idIn(call.getPartials().getPageToken())) + 1;
+            int to = Math.min(ids.size(), from + Math.min(3, call.getPartials().getLimit()));
+            PartialsResponse.Builder page = PartialsResponse.newBuilder();
+            ids.subList(from, to)
+                    .forEach(id -> page.addPartialsBuilder()
+                            .setId(id)
+                            .addPartsBuilder()
+                            .setCollection(id));
+            if (to < ids.size()) {
+                page.setNextPageToken(Base64.getUrlEncoder()
+                        .withoutPadding()
+                        .encodeToString(ids.get(to - 1).getBytes(UTF_8)));
+            }
+            return Answer.newBuilder().setPartials(page).build();
+        };
+        String reader = secured.bearer("", "read:orders-");
+        for (int limit = 1; limit <= 3; limit++) {
+            List<String> seen = new ArrayList<>();
+            String token = "";
+            do {
+                PartialsResponse.Builder page = PartialsResponse.newBuilder();
+                JsonFormat.parser()
+                        .merge(
+                                get("/v1/partials?limit=" + limit + "&pageToken=" + token, reader)
+                                        .body(),
+                                page);
+                assertThat(page.getPartialsCount()).isLessThanOrEqualTo(limit);
+                page.getPartialsList().forEach(partial -> seen.add(partial.getId()));
+                token = page.getNextPageToken();
+                assertThat(idIn(token)).doesNotContain("payroll");
+            } while (!token.isEmpty());
+            assertThat(seen).containsExactly("orders-3", "orders-4", "orders-6");
+        }
+    }
+
+    private static String idIn(String pageToken) {
+        return new String(Base64.getUrlDecoder().decode(pageToken), UTF_8);
     }
 
     @Test
