@@ -21,8 +21,8 @@ commit (marked \*), so only the result could be judged.
 | `SlowRoundsTest`\*: the limit of 435 ms moved from p99 to the median | Partly. The 35 ms of allowance was a guess, and p99 is 438 ms. No promise names either figure. | **No:** nothing held the tail. Now the slowest of all must also stay under 480 ms, the cost of a third round. That is still looser at p99 than the first limit. |
 | `aLateAnswerToAnEarlierQuestionSaysNothingAboutTheHold` was removed (df42dec) | No. It passes. | Restored. |
 | `closed-once`: a submit that is answered *pending* with every part unknown need not carry the closure | Yes. In two seeds a resend with a deadline of about 100 ms ran out at its node, which then answers *pending* by design, and only a partial has a closure. A second reader agrees: that answer is the node's own, and claims nothing. | A pending lookup, and a pending submit that shows any part's state, still break it. `CheckerTest` has all three. |
-| The simulator waits for groups to stop moving before its census | Its author thinks so. In seed 204312 a group moved between the census's list of members and its question to one of them, which rightly had no copy any more. **Not yet judged by another.** | The census is unchanged, and the moves must now also end within the usual 60 s. Only clusters of more than five wait. |
-| The simulator's cluster is whole only once the directory has given up on every dead node | Its author thinks so. Beside a dead node only one other may be unconfirmed, since a cold start waits for all five by design. In seed 200252 that limit was lifted early, because the dead node held nothing yet; it was then made a founder, beside two bad disks. A first repair missed that a node which has just joined is also absent, and the seed failed again; now the limit also lasts at least `--replace-after`. **Not yet judged by another.** | The final check gains a condition. The existing limit on faults lasts a little longer. |
+| The simulator waits for groups to stop moving before its census | Yes. In seed 204312 a group moved between the census's list of members and its question to one of them, which rightly had no copy any more. A second reader agrees. The wait comes after everything has had to finish, so it gives nothing else more time. | The census is unchanged, and the moves must now also end within the usual 60 s. Only clusters of more than five wait. |
+| The simulator's cluster is whole only once the directory has given up on every dead node | Yes. Beside a dead node only one other may be unconfirmed, since a cold start waits for all five by design. In seed 200252 that limit was lifted early, because the dead node held nothing yet; it was then made a founder, beside two bad disks. A first repair missed that a node which has just joined is also absent, and the seed failed again; now the limit also lasts at least `--replace-after`. A second reader agrees: a dead founder and two bad disks are three of five, which nothing promises to survive. | The final check gains a condition. The existing limit on faults lasts a little longer. |
 
 **The run on two cores also had 182 partials and 144 IDs without an outcome.** Both follow from the set-up. The test
 waited two minutes for 1,250 outcomes among only 1,428 transactions, and kept COMMITs stalled meanwhile, for longer than
@@ -51,7 +51,7 @@ lenient from their first commit, and still are:
 
 `SecureClusterTest`'s test of who may close a partial failed on its first run, before it was committed. It named its
 transaction `bonus`, which an earlier test on the same cluster commits, so its attempt could never land. It now takes a
-unique name. Its fault, limits and assertions are the same. **Not yet judged by another.**
+unique name. Its fault, limits and assertions are the same. A second reader agrees: a name lands once, so the test was wrong.
 
 ## A second reading, of all that changed after `1c78d2c`
 
@@ -63,6 +63,7 @@ unique name. Its fault, limits and assertions are the same. **Not yet judged by 
 | `finishes`, `well-formed` and the census accept `OUT_OF_RANGE` | Yes. IDs and changes may now expire. | Yes. `expiry` fails on any such answer in a run without a retention, and the simulator on an early one. |
 | The simulator's `isWhole` no longer counts nodes | Yes. Nodes now join and leave. | Yes. Every change must have ended, and every group must have five members as voters. |
 | `aLateAnswerToAnEarlierQuestionSaysNothingAboutTheHold`, restored | | Yes. It is the same, line for line. |
+| `watermarksThatTravelAloneAreFewAtATimeButReachEveryCollection` waits 20 s, not 10 (97fdddb) | It was right for the old rate. The same commit lowered that on purpose, from 32 to 4 a second, so 64 collections need 16 s. | Looser, by that design. Nothing promises a time, and a late watermark costs only memory. Every collection must still be reached. |
 | `SlowRoundsTest`, the median and 480 ms | Yes. p99 is 437 to 439 ms in each of eight seeds, so 435 never held. | **No:** p99 could have grown by 40 ms. It must now be under 450 ms, which is two paces and two of the slowest writes more than the hops. |
 
 `aLeaderCountsADiskThatIsNeverIdle` failed on main, with a median of 204 ms against its limit of 200. Nothing had become
