@@ -32,4 +32,5 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [The baseline](baseline.md) | The commit that later versions are measured against |
 | [Overload](overload.md) | The first version's collapse, and who now waits where |
 | [From 5,000 to 30,000](speed.md) | Each bottleneck in turn, what each gain cost, and what is in the way now |
+| [Past 30,000](ceiling.md) | Urgent transactions, a pace that follows the load, the busiest loop, and what did not help |
 | [The independent audit](audit.md) | A client, faults and a checker that share nothing with the system, and what they found |
