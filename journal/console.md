@@ -1,6 +1,6 @@
 # Watching a cluster
 
-[docs/monitoring.md](../docs/monitoring.md) says how things stand. The timings here are from one shared machine with a
+[docs/operating/monitoring.md](../docs/operating/monitoring.md) says how things stand. The timings here are from one shared machine with a
 load average of 40 to 80 on 32 cores, so they are rough.
 
 ## The overview

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Write the reference Tidewell booking trace to stdout (see docs/trace-format.md).
+"""Write the reference Tidewell booking trace to stdout (see docs/reference/trace-format.md).
 
 The same arguments give the same trace. Booking IDs are random, so traces with
 different seeds can be replayed one after another on the same cluster.

@@ -1,5 +1,5 @@
 # Each alert is silent on a healthy cluster, and fires once its trouble has begun.
-rule_files: [../../../../docs/alerts.yml]
+rule_files: [../../../../docs/operating/alerts.yml]
 tests:
   - interval: 1m
     input_series:

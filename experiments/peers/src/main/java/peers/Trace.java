@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.GZIPInputStream;
 
-/** A parsed trace (see docs/trace-format.md). */
+/** A parsed trace (see docs/reference/trace-format.md). */
 record Trace(List<String> collections, Map<Key, byte[]> loads, List<Request> requests) {
 
     record Key(String collection, String name) {

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         abbreviateSynopsis = true,
         description = "Replays a trace, or Tidewell's traffic, and checks every answer against the stored data.",
-        footer = "%nSee docs/benchmark.md.")
+        footer = "%nSee docs/reference/benchmark.md.")
 @SuppressWarnings("NullAway.Init")
 public final class BenchCommand implements Callable<Integer> {
     @Spec

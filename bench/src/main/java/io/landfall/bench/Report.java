@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/// The result of a run. docs/benchmark.md says what each figure means.
+/// The result of a run. docs/reference/benchmark.md says what each figure means.
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record Report(
         String workload,

@@ -24,7 +24,7 @@ final class TrafficOptions {
     @Option(
             names = "--trace",
             paramLabel = "FILE",
-            description = "Replays this trace (docs/trace-format.md), plain or .gz.")
+            description = "Replays this trace (docs/reference/trace-format.md), plain or .gz.")
     @Nullable
     Path trace;
 

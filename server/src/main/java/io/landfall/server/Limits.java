@@ -2,7 +2,7 @@ package io.landfall.server;
 
 import java.time.Duration;
 
-/// The sizes that a request may have. `docs/limits.md` explains them to users.
+/// The sizes that a request may have. `docs/reference/limits.md` explains them to users.
 public final class Limits {
     public static final int COLLECTION_NAME_CHARS = 128;
     public static final int ID_BYTES = 256;

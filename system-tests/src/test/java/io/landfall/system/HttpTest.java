@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/// HTTP/JSON as `docs/interface.md` gives it, and the answers to bad input.
+/// HTTP/JSON as `docs/reference/interface.md` gives it, and the answers to bad input.
 class HttpTest {
     @RegisterExtension
     static final TestCluster cluster = new TestCluster(5);

@@ -23,7 +23,7 @@ class MetricsTest {
     @RegisterExtension
     static final TestCluster cluster = new TestCluster(5);
 
-    private static final Path ALERTS = Command.ROOT.resolve("docs/alerts.yml");
+    private static final Path ALERTS = Command.ROOT.resolve("docs/operating/alerts.yml");
 
     private final Landfall landfall = cluster.client();
 
@@ -43,7 +43,7 @@ class MetricsTest {
     void theAlertsAndTheDocumentsNameOnlyMetricsThatExist() throws IOException {
         Await.until("node 0 leads something", () -> cluster.status(0).getGroupsLed() > 0);
         String scrape = scrape(0);
-        String text = Files.readString(ALERTS) + Files.readString(Command.ROOT.resolve("docs/monitoring.md"));
+        String text = Files.readString(ALERTS) + Files.readString(Command.ROOT.resolve("docs/operating/monitoring.md"));
 
         assertThat(Pattern.compile("landfall_\\w+").matcher(text).results().map(MatchResult::group))
                 .isNotEmpty()

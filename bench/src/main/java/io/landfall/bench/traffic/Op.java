@@ -1,6 +1,7 @@
 package io.landfall.bench.traffic;
 
-/// One operation of a booking, as docs/trace-format.md defines it. A bound that is not given is the extreme of `long`.
+/// One operation of a booking, as docs/reference/trace-format.md defines it. A bound that is not given is the extreme
+/// of `long`.
 public record Op(Kind kind, String key, int bytes, long delta, long min, long max) {
     public enum Kind {
         PUT,

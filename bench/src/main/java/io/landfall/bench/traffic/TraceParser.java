@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// Reads the lines of docs/trace-format.md token by token, without building a tree for each.
+/// Reads the lines of docs/reference/trace-format.md token by token, without building a tree for each.
 final class TraceParser implements Closeable {
     /// Whichever fields a line has.
     static final class Fields {
@@ -179,8 +179,8 @@ final class TraceParser implements Closeable {
     }
 
     IllegalArgumentException malformed(String why) {
-        return new IllegalArgumentException(
-                source + ", line " + json.currentLocation().getLineNr() + ": " + why + " (see docs/trace-format.md)");
+        return new IllegalArgumentException(source + ", line "
+                + json.currentLocation().getLineNr() + ": " + why + " (see docs/reference/trace-format.md)");
     }
 
     @Override

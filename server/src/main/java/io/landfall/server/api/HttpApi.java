@@ -130,7 +130,7 @@ final class HttpApi implements ServerErrorHandler {
         String detail = Objects.requireNonNullElse(description, status.reasonPhrase());
         Refusal refusal;
         if (status.equals(HttpStatus.NOT_FOUND) || status.equals(HttpStatus.METHOD_NOT_ALLOWED)) {
-            refusal = new Refusal(Status.Code.UNIMPLEMENTED, "no such route: docs/interface.md lists them");
+            refusal = new Refusal(Status.Code.UNIMPLEMENTED, "no such route: docs/reference/interface.md lists them");
         } else if (status.isClientError()) {
             refusal = Refusal.invalid("the HTTP request is malformed (" + detail + "): percent-encode IDs in paths");
         } else {

@@ -24,7 +24,7 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
 
 /// One scrape of a node, in Prometheus's text format. It names no collection, key or transaction, and its size does
-/// not grow with their number. `docs/monitoring.md` explains each metric.
+/// not grow with their number. `docs/operating/monitoring.md` explains each metric.
 final class Metrics {
     private static final double[] BOUNDS_SECONDS = {
         .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10, Double.POSITIVE_INFINITY
