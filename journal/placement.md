@@ -66,12 +66,12 @@ One shared, busy machine, so the waits say little. Every answer was checked.
 
 - **Tidewell at 500 a second for 380 s, 321 groups.** Five nodes made no move in the first minute. Two joined, and had
   their share after 446 swaps and about 55 s. A founder was drained of 233 groups in 15 s. Another was killed, and with
-  `--replace-after 20` all groups had five voters again 31 s later. All 189,709 bookings committed, none was wrong, and
+  `--replace-after 20` all groups had five voters again within 31 s. All 189,709 bookings committed, none was wrong, and
   p99 was 41 ms. The three worst seconds, with a p99 of up to 557 ms, began at about the kill. The groups were small, so
   this does not test the rate of copies.
 - **The three hot collections on one node, 1,000 a second.** Two moves, 20 to 25 s in, and none in the next 80 s.
-- **`torture --scenario resizing`**, 150 s: six joins, three drains and three deaths among 41 network faults and stalls.
-  123,131 operations, and every promise kept.
+- **`torture --scenario resizing`**, 150 s: six joins, three drains and three deaths among 36 other faults. 123,131
+  operations, and every promise kept. A second seed gave the same verdict on 122,358.
 
 ## In the simulator
 
@@ -83,7 +83,10 @@ A drained node loses its power the moment that is said to be safe.
 | 10,000 | 3 | A removed member emptied its state before its log said so. After a crash it counted as a bad disk. |
 | | 1 | A node that had held nothing was taken for a wiped one. See [bugs](bugs.md). |
 | | 1 | The census asked a member that had just left. See [changed tests](test-changes.md). |
-| 20,000 | 1 | The limit on faults beside a dead node was lifted early. See the same. |
+| 20,000, twice | 1 | The limit on faults beside a dead node was lifted early, and its first repair fell short. See the same. |
+| 12,000 | 0 | 7,542 joins, 2,219 drains, 2,156 nodes given up on, 44,776 swaps and 11,127 moves for load. |
+
+Each run began at seed 200000, so the last includes every seed that had failed.
 
 A test on processes found one more: homes were evened for each kind alone, so with few groups a new node led nothing.
 
