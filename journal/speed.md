@@ -55,8 +55,5 @@ have the alternating runs.
 
 ## Known gaps
 
-- The torture and the simulator write only short values, so in CI only unit tests aim at values kept in the history. One
-  run of each with padded values kept every promise.
-- By reading, not seen: a member that is removed while it reads such a value finds no history, and stops its node.
 - The benchmark's own growing heap spoiled a five-minute run and several on separate machines. 3 GiB touched in advance
   was enough on one machine; on the separate client it took 10.

@@ -44,7 +44,6 @@ inserting into the write buffer, and 0.4 for lookups. The run was too short to s
 - **A slow scrub** reads every row at start and then daily, at 8 MB/s at most. Without it, damage to rows that nobody
   reads would be found only when they were needed, perhaps on several members.
 
-## Known gap
+## Since then
 
-Blob files are never compacted. After a group's rows are replaced by a copy, the space of its old history is given back
-only where a whole file has become garbage.
+Blob files were never compacted, so a copy left its old history behind. [Ageing](ageing.md) says how that space is now given back.

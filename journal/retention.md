@@ -1,0 +1,57 @@
+# Retention
+
+A day at peak is 2.6 billion outcomes and about 2.2 TB on each replica, by extrapolation. Forgetting is easy. The hard parts are that a
+forgotten ID must not look new, that no clock may be trusted, and that the history held live values.
+
+## When is a name expired?
+
+| Option | Why not, or why |
+| --- | --- |
+| When its rows are gone | Every deletion would have to be in the log, one for each name, and the leader would have to read them first. |
+| **When it is behind the horizon, and has no open ticket and no open partial** | Chosen. The leader knows all three from what it has loaded anyway. |
+| Hold the horizon behind the oldest unfinished name | One dead collection or one forgotten partial would stop all pruning. |
+
+No attempt begins behind the horizon, so an expired name stays so. Its rows then mean nothing, and each replica drops them when
+it likes. A UUIDv7's key is its 16 bytes under a prefix of its own, so they go by the range: one deletion for each gap between
+unfinished names. The cost is that a transaction which was pending for longer than the retention expires the moment that it ends.
+
+A repair's name has no time, so its outcome is kept. A resend of it gets that outcome. A new one finds its partial expired, and is refused.
+The first draft let the feed of partials skip a pruned one. Since an old partial expires when it is acknowledged, one application's
+acknowledgement would have been a gap in another's feed. So a timed partial's rows have a lasting copy.
+
+## Whose clock?
+
+The horizon cannot go back. A leader whose clock leapt a year would have made every new ID expired for a year. So the horizon starts
+from the operator's call and moves at most twice as fast as the monotonic clock. Bounding it by the newest ID seen was the other
+idea, but then an idle cluster would prune nothing. A flag on each node was rejected too: one mistyped flag would prune for good.
+
+Changes need no wall clock. A leader logs how much time has passed since its last such entry was applied, at most once a minute, and
+only while there is something to prune. About 16 stamps say which revision had been reached when.
+
+## Values in the history
+
+A value over 48 bytes was stored only in its change ([speed.md](speed.md), step 5).
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep the rows that hold live values | Tidewell only inserts, so nothing would ever go. |
+| Move live values to their keys when their row is pruned | Three cold lookups a booking, on five replicas, for ever. |
+| **That, but only for what was written before the retention. Later values go to their keys at once** | Chosen. Steady pruning reads nothing, and a cluster without a retention pays nothing. |
+
+The move and the deletion are one write, on the group's writing thread, 64 KiB at a time. A read that loses the race finds the value
+at its key, or reads again.
+
+## Checks
+
+Two seeds in five now have an operator who keeps changing both retentions, mostly to a second or two. The checker needs each commit
+order from its start, so the simulator copies history rows as they are saved. Expiry is judged from clients' answers alone.
+
+Seeds 200,000 to 211,999 and, on a later commit, 300,000 to 311,999 kept every promise. In the first 12,000, an ID was refused as
+expired in 3,343 seeds, a reader fell behind in 2,116, values were moved in 3,644, and a read had to start again in 4.
+
+The first 800 found [a bug in retiring a member](bugs.md#a-retired-member-dropped-its-state-before-its-log). Review found
+[two more](bugs.md#a-leader-that-could-not-hear-the-directory-pruned-by-an-old-retention). The guess had been that a stale catalog could do little harm.
+The Spin models leave retention out.
+
+On five real processes, 45,000 bookings were pruned under a retention of a minute. One node moved 126,135 values, its 24 MB of
+history went to nothing, and a scan of 10,000 orders gave the same bytes before and after.
