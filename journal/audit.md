@@ -17,5 +17,24 @@ with either. `audit/` was written from the documents and the `.proto` files, wit
 **Found.** The error for an ID reused with other content carried a closed partial without its closure, and told the client
 to acknowledge or repair it. It needs no fault. Seen at `696851f` and `431df18`.
 
+Two more came from features that meet. Under a retention, the repair ID of an expired name was expired only to a submit.
+With a token for a prefix, a partial could not be repaired if its first attempt had never arrived. Both were seen at
+`99cd0c2`, after runs that passed: the first once the load repaired old partials, the second once in 2,973 cases.
+
+**Retention needs a run of its own.** The other checks compare with the full list of changes, which pruning takes away. So
+there each part adds 1 to a key that is named for its transaction, and a scan at the end shows how often it ran.
+
+**Forbidden calls count as never sent.** A write that a token should not have made then breaks the ordinary checks, even
+if its answer was a refusal or never came.
+
+**On separate machines** the one who breaks the cluster notes when. It passed at `7b56332` and `8547c74`, beside 30,000
+bookings a second. In the first run a restored disk had not been synced when the power went again. The node found it
+damaged and healed itself.
+
+**The short run among the tests** takes 38 to 54 s, and up to 86 s on a machine with four times more work than cores. The
+load goes on until it has seen a partial, so a slow machine cannot fail it for lack of one. Four lies could miss their mark
+by chance, which counts as a check that accepts a doctored record. One did: it doctored a page of the feed that no check
+reads. Each now picks its case as its check does. No check was loosened.
+
 **A wrong guess.** Two paused nodes exited with code 0 and no log line, which looked like a bug. The shell that had started
 the audit ended during the pause. Two `sleep` processes, one of them stopped, showed that the stopped one gets SIGHUP then.

@@ -76,3 +76,11 @@ that. In the two that were traced, the node had come back empty and rejoined a g
 without the node, had yet to tell the others. That member did not count what the node held, so the node must go again. No document
 had promised otherwise, and [the operator's guide](../docs/operating.md) now says so. The test allows it for the named nodes
 only. In 1,500 seeds nothing was lost. **That too has not been judged by another.**
+
+## The audit's lies
+
+A run of `audit/run --secure` failed because `partials-listed` accepted its doctored record. The lie had removed a partial
+from a page of the feed that a limited token read during the load. The check reads only the final feed. The lie now doctors
+that one. The check is unchanged, and the same record was judged again. The lies of `true-reasons`, `needs-a-majority` and
+`no-partial-by-default` could miss in a like way, and were mended before they did. That of `closed-once` is now the bug
+that it found. `kept-long-enough` gained two conditions from `docs/ageing.md`: repairs and the feed are never pruned.

@@ -2,10 +2,10 @@
 
 import math
 import uuid
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from judging.promise import expect, promise
-from judging.record import name_of, revision_of
+from judging.record import name_of, outcomes_in, revision_of
 from recording.census import at_rest
 from recording.retention import OUT_OF_RANGE
 
@@ -85,7 +85,7 @@ def expired_for_good(record):
 
 @promise
 def kept_long_enough(record):
-    """Nothing is pruned before its time, nor a name that has no time, nor an open partial or its repair."""
+    """Nothing is pruned before its time, nor a name that has no time, nor an open partial, a repair or the feed."""
     seconds, wrote = record.about["retention"], writers(record)
     closing = closing_times(record)
     partials = {name_of(tx.id) for tx in record.ended("PARTIAL")}
@@ -94,8 +94,12 @@ def kept_long_enough(record):
                      if name in partials]
         for line in expiries(tx):
             yield expect(time_in(record, tx.id) + seconds <= line["end"]
+                         and not (tx.kind and repaired_by(tx.id))
                          and all(closing[name] < line["end"] for name in needed_by),
                          f"{tx.id} expired too soon", line, tx.outcome)
+    fed = Counter(outcome["id"] for line in record.answered("feed") for outcome in outcomes_in(line))
+    for tx in record.ended("PARTIAL"):
+        yield expect(fed[tx.id] == 1, f"{tx.id} is in the feed {fed[tx.id]} times")
     for line in filter(is_pruned, record.calls["changes"]):
         if tx := wrote.get((line["request"]["collection"], int(line["answer"].get("prunedThrough", 0)))):
             yield expect(tx.sent + seconds <= line["end"], f"a change from {tx.sent:.2f} s was pruned too soon", line)

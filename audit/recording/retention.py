@@ -113,3 +113,4 @@ class AgedCensus(Census):
         await asyncio.gather(*(ask() for _ in range(48)))
         for collection in self.load.collections:
             await scan_pages(self.insist, {"collection": collection, "prefix": "runs/"}, most_pages=10**6)
+        await self.list_partials()
