@@ -74,7 +74,7 @@ it is for put back, that is 314 ms. **The reader made this change and the 450 ms
 `ProceedWithoutFaultsTest` is new. Its first draft let a named node set its data aside only once, and 34 of 400 seeds broke
 that. In the two that were traced, the node had come back empty and rejoined a group while one member of it, which had gone on
 without the node, had yet to tell the others. That member did not count what the node held, so the node must go again. No document
-had promised otherwise, and [the operator's guide](../docs/operating.md) now says so. The test allows it for the named nodes
+had promised otherwise, and [the operator's guide](../docs/operating/failures.md) now says so. The test allows it for the named nodes
 only. In 1,500 seeds nothing was lost. **That too has not been judged by another.**
 
 ## The audit's lies
