@@ -1,13 +1,10 @@
 package io.landfall.raft.harness;
 
+import io.landfall.raft.ErrorLogger;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.ILoggerFactory;
 import org.slf4j.IMarkerFactory;
-import org.slf4j.Marker;
-import org.slf4j.event.Level;
 import org.slf4j.helpers.BasicMarkerFactory;
-import org.slf4j.helpers.LegacyAbstractLogger;
 import org.slf4j.helpers.NOPMDCAdapter;
 import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
@@ -24,7 +21,11 @@ public final class SwallowedErrors implements SLF4JServiceProvider {
 
     @Override
     public ILoggerFactory getLoggerFactory() {
-        return _ -> new ErrorLogger();
+        return _ -> new ErrorLogger((_, thrown) -> {
+            if (thrown != null) {
+                WATCHER.get().accept(thrown);
+            }
+        });
     }
 
     @Override
@@ -44,48 +45,4 @@ public final class SwallowedErrors implements SLF4JServiceProvider {
 
     @Override
     public void initialize() {}
-
-    private static final class ErrorLogger extends LegacyAbstractLogger {
-        @Override
-        protected void handleNormalizedLoggingCall(
-                Level level,
-                @Nullable Marker marker,
-                String format,
-                Object @Nullable [] arguments,
-                @Nullable Throwable thrown) {
-            if (thrown != null) {
-                WATCHER.get().accept(thrown);
-            }
-        }
-
-        @Override
-        protected String getFullyQualifiedCallerName() {
-            return ErrorLogger.class.getName();
-        }
-
-        @Override
-        public boolean isErrorEnabled() {
-            return true;
-        }
-
-        @Override
-        public boolean isWarnEnabled() {
-            return false;
-        }
-
-        @Override
-        public boolean isInfoEnabled() {
-            return false;
-        }
-
-        @Override
-        public boolean isDebugEnabled() {
-            return false;
-        }
-
-        @Override
-        public boolean isTraceEnabled() {
-            return false;
-        }
-    }
 }
