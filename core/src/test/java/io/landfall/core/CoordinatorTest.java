@@ -159,7 +159,7 @@ class CoordinatorTest {
         submit(1, 7);
         rig.elect();
         rig.majority(false);
-        rig.receive(new ToLedger.Overdue(TICKET, A, new Header(id(1), 7, 1, 10_000)));
+        rig.receive(new ToLedger.Overdue(TICKET, A, new Header(id(1), 7, 1, 10_000, false)));
         assertThat(verbs(A)).isEmpty();
         rig.majority(true);
         assertThat(verbs(A)).containsExactly(Verb.DISCARD);
@@ -171,7 +171,11 @@ class CoordinatorTest {
     void watermarksThatTravelAloneAreFewAtATimeButReachEveryCollection() {
         List<Integer> collections = IntStream.range(A, A + 64).boxed().toList();
         rig.receive(new ToLedger.Submit(
-                new Header(id(1), 7, 1, 10_000), collections, Collections.nCopies(64, new byte[1]), 5_000, 15_000));
+                new Header(id(1), 7, 1, 10_000, false),
+                collections,
+                Collections.nCopies(64, new byte[1]),
+                5_000,
+                15_000));
         collections.forEach(collection -> answer(collection, Standing.staged()));
         collections.forEach(collection -> answer(collection, new Standing.Committed(1)));
 
@@ -191,8 +195,8 @@ class CoordinatorTest {
     void aWatermarkNeverCoversAnOpenTicket() {
         submit(1, 7);
         answerBoth(Standing.staged());
-        rig.receive(
-                new ToLedger.Overdue(new Ticket(1, 0, 3), A, new Header(new TransactionId(Bytes.of("x"), 1), 7, 1, 0)));
+        rig.receive(new ToLedger.Overdue(
+                new Ticket(1, 0, 3), A, new Header(new TransactionId(Bytes.of("x"), 1), 7, 1, 0, false)));
         rig.pass(3_000);
         assertThat(watermarks())
                 .anyMatch(watermark -> TICKET.isBefore(watermark.floor()))
@@ -228,7 +232,7 @@ class CoordinatorTest {
     void aLeaderWhoseRoundsAreStuckShedsNewWork() {
         rig.majority(false);
         for (int i = 0; i < 10_000 && rig.answers.isEmpty(); i++) {
-            Header header = new Header(new TransactionId(Bytes.of("n".repeat(200) + i), 1), 7, 1, 10_000);
+            Header header = new Header(new TransactionId(Bytes.of("n".repeat(200) + i), 1), 7, 1, 10_000, false);
             rig.receive(new ToLedger.Submit(header, List.of(A), List.of(new byte[1]), 1, 15_000));
         }
         assertThat(rig.answers)
@@ -321,7 +325,7 @@ class CoordinatorTest {
     }
 
     private void submit(TransactionId id, long fingerprint) {
-        Header header = new Header(id, fingerprint, 1, 10_000);
+        Header header = new Header(id, fingerprint, 1, 10_000, false);
         rig.receive(new ToLedger.Submit(header, List.of(A, B), List.of(new byte[1], new byte[1]), 5_000, 15_000));
     }
 

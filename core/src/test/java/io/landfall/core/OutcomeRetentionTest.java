@@ -134,7 +134,7 @@ class OutcomeRetentionTest {
     }
 
     private static ToLedger.Submit submission(TransactionId id) {
-        Header header = new Header(id, 7, 1, 10_000);
+        Header header = new Header(id, 7, 1, 10_000, false);
         return new ToLedger.Submit(header, COLLECTIONS, List.of(new byte[1], new byte[1]), 5_000, 15_000);
     }
 

@@ -19,18 +19,14 @@ public record NodeSettings(
         int relayAbove) {
     private static final int RELAY_ABOVE = 128;
 
-    public NodeSettings(
-            Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold, Balancing balancing) {
-        this(protocol, raft, maxTimeout, maxHold, balancing, RELAY_ABOVE);
-    }
-
-    public NodeSettings(Settings protocol, RaftSettings raft, Duration maxTimeout, Duration maxHold) {
-        this(protocol, raft, maxTimeout, maxHold, Balancing.defaults());
-    }
-
     public static NodeSettings defaults() {
         return new NodeSettings(
-                Settings.defaults(), RaftSettings.defaults(), Duration.ofMinutes(1), Duration.ofMinutes(1));
+                Settings.defaults(),
+                RaftSettings.defaults(),
+                Duration.ofMinutes(1),
+                Duration.ofMinutes(1),
+                Balancing.defaults(),
+                RELAY_ABOVE);
     }
 
     public NodeSettings withRelayAbove(int nodes) {

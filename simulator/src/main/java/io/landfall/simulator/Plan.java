@@ -75,8 +75,8 @@ record Plan(
                 // So impatient that an ordinary outage gets a node replaced, and any load moves leaders.
                 world.chance(0.3)
                         ? usual.balancing()
-                        : new Balancing(
-                                Duration.ofSeconds(world.pick(List.of(1, 2, 4))), world.pick(List.of(1, 8)), 1));
+                        : new Balancing(Duration.ofSeconds(world.pick(List.of(1, 2, 4))), world.pick(List.of(1, 8)), 1),
+                usual.relayAbove());
     }
 
     /// The same, with messages relayed as in a large cluster.

@@ -125,7 +125,9 @@ class SlowRoundsTest {
                         protocol.rivalry()),
                 usual.raft(),
                 usual.maxTimeout(),
-                usual.maxHold());
+                usual.maxHold(),
+                usual.balancing(),
+                usual.relayAbove());
         return new Plan(
                 5,
                 3,

@@ -28,7 +28,7 @@ final class History {
     private record Row(long lastRevision, byte[] commits) {}
 
     private List<Row> unsaved = new ArrayList<>();
-    private Encoder openRow = new Encoder();
+    private final Encoder openRow = new Encoder();
     private long revision;
 
     History(Rows.View saved) {
@@ -111,7 +111,7 @@ final class History {
     private void closeRow() {
         if (openRow.size() > 0) {
             unsaved.add(new Row(revision, openRow.toArray()));
-            openRow = openRow.size() > 2 * FULL_ROW_BYTES ? new Encoder() : openRow.clear();
+            openRow.recycle();
         }
     }
 

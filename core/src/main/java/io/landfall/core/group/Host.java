@@ -15,9 +15,10 @@ public interface Host {
     /// A monotonic clock. It decides when to act, never what is true.
     long nanoTime();
 
-    /// How busy the group's thread is, from 0 to 1.
-    default double strain() {
-        return 1;
+    /// How much to take off a wait because the group's thread has time to spare: the most while it is no busier than
+    /// the easy strain, and nothing from the full strain on. A strain is from 0 to 1.
+    default long hasteNanos(long mostNanos, double easyStrain, double fullStrain) {
+        return 0;
     }
 
     void schedule(long delayNanos, Runnable task);

@@ -20,8 +20,6 @@ import java.util.Queue;
 public final class Rounds {
     private static final int FULL_ENTRY_BYTES = 1 << 20;
     private static final int MAX_BYTES_IN_FLIGHT = 2 * FULL_ENTRY_BYTES;
-    private static final int KEPT_BUFFER_BYTES = 64 << 10;
-
     private static final int MAX_SEALED = 32;
     private static final int MAX_HELD = 100_000;
 
@@ -38,7 +36,7 @@ public final class Rounds {
     private final Log log;
     private final long paceNanos;
     private final Queue<Round> sealed = new ArrayDeque<>();
-    private Encoder decisions = new Encoder();
+    private final Encoder decisions = new Encoder();
     private List<Runnable> held = new ArrayList<>();
     private Runnable beforeEach = () -> {};
     private long sealedEntries;
@@ -175,8 +173,7 @@ public final class Rounds {
     }
 
     private long currentPaceNanos() {
-        double ease = Math.clamp((FULL_STRAIN - host.strain()) / (FULL_STRAIN - EASY_STRAIN), 0, 1);
-        return paceNanos - (long) (ease * MOST_HASTE_NANOS);
+        return paceNanos - host.hasteNanos(MOST_HASTE_NANOS, EASY_STRAIN, FULL_STRAIN);
     }
 
     private void start() {
@@ -207,7 +204,7 @@ public final class Rounds {
     private void seal() {
         sealed.add(new Round(decisions.toArray(), held));
         sealedEntries += decisions.size() > 0 ? 1 : 0;
-        decisions = decisions.buffer().length > KEPT_BUFFER_BYTES ? new Encoder() : decisions.clear();
+        decisions.recycle();
         held = new ArrayList<>();
     }
 

@@ -11,10 +11,6 @@ import io.landfall.core.wire.Encoder;
 /// @param sinceMicros when its first attempt began
 /// @param urgent whether others wait in line for its keys, so that its rounds should not wait for the pace
 public record Header(TransactionId id, long fingerprint, long sinceMicros, int holdMillis, boolean urgent) {
-    public Header(TransactionId id, long fingerprint, long sinceMicros, int holdMillis) {
-        this(id, fingerprint, sinceMicros, holdMillis, false);
-    }
-
     public long holdNanos() {
         return MILLISECONDS.toNanos(holdMillis);
     }

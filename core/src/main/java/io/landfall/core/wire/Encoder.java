@@ -9,12 +9,14 @@ import java.util.function.BiConsumer;
 /// Writes the one binary form that messages, log entries and rows share. [Decoder] reads it.
 public final class Encoder {
     private static final int MAX_NUMBER_BYTES = 10;
+    private static final int FIRST_BUFFER_BYTES = 64;
+    private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
     private byte[] buffer;
     private int size;
 
     public Encoder() {
-        this(64);
+        this(FIRST_BUFFER_BYTES);
     }
 
     public Encoder(int capacity) {
@@ -105,6 +107,14 @@ public final class Encoder {
     public Encoder clear() {
         size = 0;
         return this;
+    }
+
+    /// Empties one that lives long. It lets go of a buffer that has grown large, or one big write would pin it.
+    public void recycle() {
+        size = 0;
+        if (buffer.length > KEPT_BUFFER_BYTES) {
+            buffer = new byte[FIRST_BUFFER_BYTES];
+        }
     }
 
     private void reserve(int more) {

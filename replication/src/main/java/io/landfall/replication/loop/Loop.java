@@ -28,9 +28,10 @@ public interface Loop extends Executor {
         return 0;
     }
 
-    /// The share of its time for which this loop has lately wanted a core, from 0 to 1.
-    default double strain() {
-        return 1;
+    /// How much to take off a wait because this loop has time to spare: the most up to the easy strain, and nothing
+    /// from the full strain on. Its strain is the share of its time for which it has lately wanted a core.
+    default long hasteNanos(long mostNanos, double easyStrain, double fullStrain) {
+        return 0;
     }
 
     /// Stretches a timeout with the beat. Asking again for what is merely slow would add load to a crowded machine.

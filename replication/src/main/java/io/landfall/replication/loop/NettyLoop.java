@@ -111,8 +111,9 @@ public final class NettyLoop implements Loop {
     }
 
     @Override
-    public double strain() {
-        return strain.share();
+    public long hasteNanos(long mostNanos, double easyStrain, double fullStrain) {
+        double ease = Math.clamp((fullStrain - strain.share()) / (fullStrain - easyStrain), 0, 1);
+        return (long) (ease * mostNanos);
     }
 
     private void requireOwnThread() {
@@ -158,8 +159,7 @@ public final class NettyLoop implements Loop {
     private void linger(long startNanos) {
         long now = nanoTime();
         strain.update(now);
-        double ease = Math.clamp((FULL_STRAIN - strain.share()) / (FULL_STRAIN - EASY_STRAIN), 0, 1);
-        long beat = beatNanos - (long) (ease * MOST_HASTE_NANOS);
+        long beat = beatNanos - hasteNanos(MOST_HASTE_NANOS, EASY_STRAIN, FULL_STRAIN);
         boolean busy = startNanos - lastTurnEndNanos < beat;
         long rest = lastTurnEndNanos + beat - now;
         if (busy && rest > 0 && ready.isEmpty() && after.isEmpty()) {

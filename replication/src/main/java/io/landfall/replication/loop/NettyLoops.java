@@ -25,10 +25,6 @@ public final class NettyLoops implements AutoCloseable {
     private final EventLoopGroup threads;
     private final List<NettyLoop> loops = new ArrayList<>();
 
-    public NettyLoops(int count) {
-        this(count, USUAL_BEAT);
-    }
-
     public NettyLoops(int count, Duration beat) {
         threads = new MultiThreadIoEventLoopGroup(
                 count,

@@ -53,16 +53,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private volatile @Nullable Self self;
     private volatile boolean closed;
 
-    /// Listens at HOST:PORT, which is also what peers are told. Port 0 picks a free one.
-    ///
-    /// @throws IOException if the address is taken or is not this machine's
-    public static NettyNetwork bind(NettyLoops loops, String address, Invitations invitations) throws IOException {
-        return bind(loops, address, address, null, invitations);
-    }
-
-    /// Listens at `listenAt`, and tells peers the host of `address`.
+    /// Listens at `listenAt`, and tells peers the host of `address`. Port 0 picks a free one.
     ///
     /// @param tls null to speak in the clear, to anyone
+    /// @throws IOException if the address is taken or is not this machine's
     public static NettyNetwork bind(
             NettyLoops loops, String address, String listenAt, @Nullable PeerTls tls, Invitations invitations)
             throws IOException {

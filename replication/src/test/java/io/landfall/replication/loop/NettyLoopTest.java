@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class NettyLoopTest {
-    private final NettyLoops loops = new NettyLoops(1);
+    private final NettyLoops loops = new NettyLoops(1, NettyLoops.USUAL_BEAT);
     private final NettyLoop loop = loops.get(0);
     private final BlockingQueue<String> ran = new LinkedBlockingQueue<>();
 
@@ -116,7 +116,7 @@ class NettyLoopTest {
 
     static final class Failing {
         static void main() throws Exception {
-            new NettyLoops(1).get(0).execute(() -> {
+            new NettyLoops(1, NettyLoops.USUAL_BEAT).get(0).execute(() -> {
                 throw new IllegalStateException("planted");
             });
             Thread.sleep(30_000);

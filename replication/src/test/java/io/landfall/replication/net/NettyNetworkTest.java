@@ -50,8 +50,9 @@ class NettyNetworkTest {
         final NettyNetwork network;
 
         Peer(int loopCount, String address) throws IOException {
-            loops = new NettyLoops(loopCount);
-            network = NettyNetwork.bind(loops, address, (c, n, i) -> invitations.add(new Invitation(c, n, i)));
+            loops = new NettyLoops(loopCount, NettyLoops.USUAL_BEAT);
+            network = NettyNetwork.bind(
+                    loops, address, address, null, (c, n, i) -> invitations.add(new Invitation(c, n, i)));
             network.listen(RAFT, this);
             network.listen(CATCH_UP, this);
             peers.add(this);
@@ -248,7 +249,8 @@ class NettyNetworkTest {
 
     @Test
     void aTakenPortSaysWhatToDo() {
-        assertThatThrownBy(() -> NettyNetwork.bind(a.loops, b.network.address(), (_, _, _) -> {}))
+        assertThatThrownBy(() ->
+                        NettyNetwork.bind(a.loops, b.network.address(), b.network.address(), null, (_, _, _) -> {}))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("choose another --peer address");
     }

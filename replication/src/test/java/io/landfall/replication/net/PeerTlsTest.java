@@ -51,7 +51,7 @@ class PeerTlsTest {
         final BlockingQueue<byte[]> received = new LinkedBlockingQueue<>();
         final BlockingQueue<Integer> gone = new LinkedBlockingQueue<>();
         final BlockingQueue<String> invitations = new LinkedBlockingQueue<>();
-        final NettyLoops loops = new NettyLoops(2);
+        final NettyLoops loops = new NettyLoops(2, NettyLoops.USUAL_BEAT);
         final NettyNetwork network;
 
         Peer(String host, NodeKeys own, NodeKeys trusting) throws IOException {

@@ -27,10 +27,6 @@ final class Gate {
 
     private long reviewedNanos;
 
-    Gate(long nowNanos) {
-        this(nowNanos, 1);
-    }
-
     /// @param slowness how many times slower than usual this node is meant to be, because it shares its cores
     Gate(long nowNanos, long slowness) {
         leastLimit = (int) (LEAST_LIMIT / slowness);

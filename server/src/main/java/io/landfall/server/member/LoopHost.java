@@ -49,8 +49,8 @@ final class LoopHost implements Host {
     }
 
     @Override
-    public double strain() {
-        return post.loop().strain();
+    public long hasteNanos(long mostNanos, double easyStrain, double fullStrain) {
+        return post.loop().hasteNanos(mostNanos, easyStrain, fullStrain);
     }
 
     @Override

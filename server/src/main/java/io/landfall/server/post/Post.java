@@ -22,7 +22,7 @@ public final class Post {
         void deliver(Loop loop, int fromNode, int inbox, Letter letter);
     }
 
-    private static final int KEPT_BUFFER_BYTES = 64 << 10;
+    private static final int INCOMING_BUFFER_BYTES = 64 << 10;
 
     private final int self;
     private final Loop loop;
@@ -31,10 +31,10 @@ public final class Post {
     private final Routes routes;
     private final Stalls stalls;
     private final Marks marks;
-    private final byte[] incoming = new byte[KEPT_BUFFER_BYTES];
+    private final byte[] incoming = new byte[INCOMING_BUFFER_BYTES];
     private final Consumer<ByteBuf> writer = this::writeOutgoing;
     private volatile Local local = (_, _, _, _) -> {};
-    private Encoder outgoing = new Encoder();
+    private final Encoder outgoing = new Encoder();
 
     public Post(int self, Loop loop, int loops, Network network, Routes routes, Stalls stalls, Marks marks) {
         this.marks = marks;
@@ -77,7 +77,7 @@ public final class Post {
     /// Sends to the node that is thought to lead the group.
     public void send(int group, Address from, Message message) {
         int node = routes.target(group);
-        if (node >= 0 && !stalls.dropsRequest(group, message)) {
+        if (node >= 0 && !stalls.drops(group, message)) {
             sendTo(node, group, from, message);
         }
     }
@@ -87,7 +87,7 @@ public final class Post {
     }
 
     public void reply(Address to, int fromGroup, Message message) {
-        if (!stalls.dropsReply(fromGroup, message)) {
+        if (!stalls.drops(fromGroup, message)) {
             transmit(to.node(), to.inbox(), new Address(self, fromGroup, to.call()), false, message);
         }
     }
@@ -125,9 +125,7 @@ public final class Post {
                 .flag(forwarded);
         Messages.write(message, outgoing);
         network.send(loop, node, Network.Channel.APPLICATION, inbox, writer);
-        if (outgoing.size() > KEPT_BUFFER_BYTES) {
-            outgoing = new Encoder();
-        }
+        outgoing.recycle();
     }
 
     private void writeOutgoing(ByteBuf frame) {

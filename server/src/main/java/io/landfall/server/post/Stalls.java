@@ -26,12 +26,9 @@ public final class Stalls {
         return !stalls.isEmpty() && isLedger(group) && matches(Stall.Step.LEDGER_WRITE, group);
     }
 
-    boolean dropsRequest(int toGroup, Message message) {
-        return !stalls.isEmpty() && matches(stepOf(message), toGroup);
-    }
-
-    boolean dropsReply(int fromGroup, Message message) {
-        return dropsRequest(fromGroup, message);
+    /// @param group the group that a request is for, or that a reply is from
+    boolean drops(int group, Message message) {
+        return !stalls.isEmpty() && matches(stepOf(message), group);
     }
 
     private boolean isLedger(int group) {

@@ -11,7 +11,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/// [NodeSettings] as options of `landfall node`. The hidden ones are for experiments and tests.
+/// [NodeSettings] as options of `landfall node`. The hidden ones are for tests, and for repeating the
+/// journal's comparisons.
 final class SettingsOptions {
     private static final NodeSettings USUAL = NodeSettings.defaults();
     private static final int MIB_SHIFT = 20;
@@ -87,24 +88,10 @@ final class SettingsOptions {
     @Option(names = "--tiny-log", hidden = true, description = "Flushes, trims and copies after very little work.")
     boolean tinyLog;
 
-    @Option(names = "--pace-micros", hidden = true)
-    @Nullable
-    Long paceMicros;
-
-    @Option(names = "--full-round", hidden = true)
-    int fullRound = USUAL.protocol().fullRound();
-
     @Option(names = "--depth", hidden = true, description = "The most rounds that a group has in flight.")
     int depth = USUAL.protocol().depth();
 
-    @Option(names = "--turn-millis", hidden = true)
-    @Nullable
-    Long turnMillis;
-
-    @Option(names = "--patience-millis", hidden = true)
-    long patienceMillis = USUAL.protocol().patience().toMillis();
-
-    @Option(names = "--rivalry", hidden = true)
+    @Option(names = "--rivalry", hidden = true, description = "What keeps rivals from deadlock.")
     Settings.Rivalry rivalry = USUAL.protocol().rivalry();
 
     Duration beat() {
@@ -116,15 +103,11 @@ final class SettingsOptions {
 
     NodeSettings toSettings() {
         Settings protocol = new Settings(
-                paceMicros == null
-                        ? max(USUAL.protocol().pace(), beat().multipliedBy(BEATS_PER_ROUND))
-                        : Duration.ofNanos(1000 * within("--pace-micros", paceMicros, 0, 1_000_000)),
-                (int) within("--full-round", fullRound, 1, 1_000_000),
+                max(USUAL.protocol().pace(), beat().multipliedBy(BEATS_PER_ROUND)),
+                USUAL.protocol().fullRound(),
                 (int) within("--depth", depth, 1, 64),
-                turnMillis == null
-                        ? max(USUAL.protocol().turn(), beat().multipliedBy(BEATS_PER_TURN))
-                        : Duration.ofMillis(within("--turn-millis", turnMillis, 0, 60_000)),
-                Duration.ofMillis(within("--patience-millis", patienceMillis, 0, 60_000)),
+                max(USUAL.protocol().turn(), beat().multipliedBy(BEATS_PER_TURN)),
+                USUAL.protocol().patience(),
                 rivalry);
         RaftSettings sizes = tinyLog
                 ? RaftSettings.tiny()

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class GateTest {
     private static final int MANY = 10_000;
 
-    private final Gate gate = new Gate(0);
+    private final Gate gate = new Gate(0, 1);
     private long nowNanos;
 
     @Test

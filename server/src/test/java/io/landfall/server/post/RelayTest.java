@@ -32,7 +32,7 @@ class RelayTest {
             1);
 
     @AutoClose
-    private final NettyLoops loops = new NettyLoops(1);
+    private final NettyLoops loops = new NettyLoops(1, NettyLoops.USUAL_BEAT);
 
     private final List<Wire> wires =
             IntStream.range(0, NODES).mapToObj(Wire::new).toList();
