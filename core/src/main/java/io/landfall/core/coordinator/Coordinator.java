@@ -7,29 +7,26 @@ import io.landfall.core.group.Leader;
 import io.landfall.core.group.Mark;
 import io.landfall.core.group.OpenTransaction;
 import io.landfall.core.group.Rounds;
-import io.landfall.core.group.Watchers;
 import io.landfall.core.ledger.Entry;
 import io.landfall.core.ledger.Ledger;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
-import io.landfall.core.message.ToCollection;
-import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
-import io.landfall.core.model.Closure;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Retention;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
-import io.landfall.core.model.TransactionId;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// A ledger shard's leader. It gives each ID at most one ticket and one outcome, and runs a [Run] for every open
 /// ticket, its predecessors' too.
+///
+/// This class decides what a submit or a lookup gets. [Partials] and [Orphans] take the other requests.
 public final class Coordinator implements Leader {
     private static final int MAX_OPEN = 20_000;
     private static final long MAX_OPEN_BYTES = 128 << 20;
@@ -38,14 +35,18 @@ public final class Coordinator implements Leader {
     private final Ledger ledger;
     private final Rounds rounds;
     private final Runs runs;
-    private final Watchers watchers;
+    private final Entries entries;
+    private final Partials partials;
+    private final Orphans orphans;
 
     public Coordinator(Host host, Ledger ledger) {
         this.host = host;
         this.ledger = ledger;
         rounds = ledger.rounds();
         runs = new Runs(host, ledger);
-        watchers = new Watchers(host, ledger::partials);
+        entries = new Entries(host, ledger, runs);
+        partials = new Partials(host, ledger, runs);
+        orphans = new Orphans(host, ledger, runs, entries);
         ledger.applied().forEach(runs::takeOver);
     }
 
@@ -53,16 +54,16 @@ public final class Coordinator implements Leader {
     public void receive(Address from, Message message) {
         switch (message) {
             case ToLedger.Submit submit ->
-                unlessExpired(from, submit.header().id(), entry -> submit(from, submit, entry));
-            case ToLedger.Lookup lookup -> unlessExpired(from, lookup.id(), entry -> lookUp(from, lookup, entry));
+                entries.unlessExpired(from, submit.header().id(), entry -> submit(from, submit, entry));
+            case ToLedger.Lookup lookup ->
+                entries.unlessExpired(from, lookup.id(), entry -> lookUp(from, lookup, entry));
             case ToLedger.Stands stands -> runs.ifOpen(stands.ticket(), run -> run.hear(stands));
             case ToLedger.Wound(Ticket ticket) -> runs.ifOpen(ticket, Run::wound);
-            case ToLedger.Overdue overdue -> overdue(overdue);
-            case ToLedger.ListPartials request -> ledger.listPartials(from, request);
-            case ToLedger.FeedPartials feed ->
-                watchers.await(from, feed.after(), feed.waitMillis(), () -> ledger.feedPartials(from, feed));
+            case ToLedger.Overdue overdue -> orphans.overdue(overdue);
+            case ToLedger.ListPartials request -> partials.list(from, request);
+            case ToLedger.FeedPartials request -> partials.feed(from, request);
             case ToLedger.Acknowledge request ->
-                unlessExpired(from, request.id(), entry -> acknowledge(from, request, entry));
+                entries.unlessExpired(from, request.id(), entry -> partials.acknowledge(from, request, entry));
             default -> {}
         }
     }
@@ -73,7 +74,7 @@ public final class Coordinator implements Leader {
         Run open = runs.ofName(header.id().name());
         if (known != null) {
             boolean reused = entry.differsFrom(header);
-            if (answerIfClosed(from, entry, reused)) {
+            if (partials.answerIfClosed(from, entry, reused)) {
                 return;
             }
             answerResend(
@@ -85,9 +86,13 @@ public final class Coordinator implements Leader {
                     from, submit, entry, open != null ? open.header().id().attempt() : entry.landedAttempt());
         } else if (ledger.repairsExpired(entry)
                 && runs.ofName(requireNonNull(header.id().repairedName())) == null) {
-            declineExpired(from, header.id());
+            entries.declineExpired(from, header.id());
         } else if (entry.hasNothingToRepair()) {
-            decline(from, ToGateway.Declined.Why.NOT_PARTIAL, "'" + header.id().repairedName() + "' has no partial");
+            rounds.answer(
+                    from,
+                    new ToGateway.Declined(
+                            ToGateway.Declined.Why.NOT_PARTIAL,
+                            "'" + header.id().repairedName() + "' has no partial"));
         } else if (entry.isTooLateToRepair()) {
             host.mark(Mark.REPAIRED_TOO_LATE);
             loseUnbegun(from, submit, entry, Reason.PARTIAL_CLOSED, 0);
@@ -144,7 +149,7 @@ public final class Coordinator implements Leader {
             open.callers().add(from, lookup.waitMillis());
             return;
         }
-        if (answerIfClosed(from, entry, false)) {
+        if (partials.answerIfClosed(from, entry, false)) {
             return;
         }
         if (entry.outcome() == null && lookup.resolve()) {
@@ -162,42 +167,6 @@ public final class Coordinator implements Leader {
                         : new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, ""));
     }
 
-    /// An open repair may already have landed, so it keeps the partial from being closed any other way. A successor
-    /// inherits that repair's ticket, and with it this rule.
-    private void acknowledge(Address from, ToLedger.Acknowledge request, Entry entry) {
-        Run repair = runs.ofName(request.id().repairName());
-        if (entry.closure() == null) {
-            boolean unknown = entry.outcome() == null && runs.ofId(request.id()) == null;
-            decline(
-                    from,
-                    unknown ? ToGateway.Declined.Why.UNKNOWN_ID : ToGateway.Declined.Why.NOT_PARTIAL,
-                    "'" + request.id() + "' is not a partial");
-        } else if (repair != null) {
-            host.mark(Mark.ACKNOWLEDGED_DURING_REPAIR);
-            decline(
-                    from,
-                    ToGateway.Declined.Why.BEING_REPAIRED,
-                    "'" + repair.header().id() + "' is under way");
-        } else if (!answerIfClosed(from, entry, false)) {
-            host.mark(Mark.ACKNOWLEDGED);
-            ledger.acknowledge(entry, request.note());
-            answerIfClosed(from, entry, false);
-        }
-    }
-
-    private boolean answerIfClosed(Address from, Entry entry, boolean reused) {
-        Closure closure = entry.closure();
-        if (closure == null || closure instanceof Closure.Open) {
-            return false;
-        }
-        rounds.answer(from, new ToGateway.Closed(requireNonNull(entry.outcome()), closure, reused));
-        return true;
-    }
-
-    private void decline(Address from, ToGateway.Declined.Why why, String message) {
-        rounds.answer(from, new ToGateway.Declined(why, message));
-    }
-
     /// A loss that is asked for again names the attempt that has gone on since, lest it be taken for the name's end.
     /// An open one counts, since a predecessor may have answered "committed" before the ledger had it.
     private static Outcome withOtherAttempt(Outcome known, Entry entry, @Nullable Run open) {
@@ -208,57 +177,10 @@ public final class Coordinator implements Leader {
         return new Outcome(known.kind(), known.reason(), other, known.parts());
     }
 
-    /// A ticket of this term or an earlier one that is not open is closed, or can never begin. Once the log says so,
-    /// its part may go; and if its ID has no ticket and no outcome, that same entry makes it lost.
-    private void overdue(ToLedger.Overdue overdue) {
-        Ticket ticket = overdue.ticket();
-        if (ticket.shard() != host.group() || ticket.term() > rounds.term() || runs.isOpen(ticket)) {
-            return;
-        }
-        TransactionId id = overdue.header().id();
-        withEntry(id, entry -> {
-            if (entry.outcome() == null && runs.ofId(id) == null && !hasExpired(id, entry)) {
-                host.mark(Mark.ORPHAN_LOST);
-                ledger.lose(entry, overdue.header(), Outcome.lost(Reason.INTERRUPTED, List.of()));
-            }
-            host.mark(Mark.OVERDUE_DISCARDED);
-            rounds.hold(
-                    () -> runs.contacts().send(overdue.collection(), new ToCollection.Step(Verb.DISCARD, ticket, 0)));
-        });
-    }
-
-    private void unlessExpired(Address from, TransactionId id, Consumer<Entry> task) {
-        withEntry(id, entry -> {
-            if (hasExpired(id, entry)) {
-                declineExpired(from, id);
-            } else {
-                task.accept(entry);
-            }
-        });
-    }
-
-    private boolean hasExpired(TransactionId id, Entry entry) {
-        Run open = runs.ofName(id.name());
-        return ledger.hasExpired(entry, open == null ? null : open.header().id());
-    }
-
-    private void declineExpired(Address from, TransactionId id) {
-        host.mark(Mark.EXPIRED);
-        decline(from, ToGateway.Declined.Why.EXPIRED, "'" + id + "' has expired");
-    }
-
-    private void withEntry(TransactionId id, Consumer<Entry> task) {
-        Entry entry = ledger.pin(id);
-        ledger.whenLoaded(entry, () -> {
-            task.accept(entry);
-            ledger.release(entry);
-        });
-    }
-
     @Override
     public boolean tick() {
         boolean hasRuns = runs.tick();
-        boolean hasWatchers = watchers.tick();
+        boolean hasWatchers = partials.tick();
         return ledger.trim() || hasRuns || hasWatchers;
     }
 
