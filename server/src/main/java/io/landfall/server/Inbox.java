@@ -36,7 +36,6 @@ final class Inbox implements Network.Receiver, Post.Local {
 
     @Override
     public void receive(Loop loop, int fromNode, int inbox, ByteBuf bytes) {
-
         Post.Letter letter;
         try {
             letter = gateways.get(loop.index()).post().open(bytes);

@@ -18,6 +18,7 @@ import io.landfall.server.gateway.CatalogCache;
 import io.landfall.server.gateway.Gateway;
 import io.landfall.server.gateway.Requests;
 import io.landfall.server.member.Members;
+import io.landfall.server.post.LoopServices;
 import io.landfall.server.post.Marks;
 import io.landfall.server.post.Post;
 import io.landfall.server.post.Relay;
@@ -51,14 +52,16 @@ public final class Node implements Front {
         Routes routes = new Routes(catalog::get);
         stalls = new Stalls(catalog::get);
         Network relay = new Relay(identity.node(), platform.network(), catalog::get, settings.relayAbove());
-        List<Post> posts = platform.loops().stream()
-                .map(loop ->
-                        new Post(identity.node(), loop, platform.loops().size(), relay, routes, stalls, new Marks()))
+        List<LoopServices> loops = platform.loops().stream()
+                .map(loop -> new Post(identity.node(), loop, platform.loops().size(), relay, routes, stalls))
+                .map(post -> new LoopServices(post, new Marks(), routes, stalls))
                 .toList();
+        // The first loop also does the node's chores.
+        Post first = loops.getFirst().post();
         Members members =
-                new Members(posts, platform.store(), settings.protocol(), settings.balancing(), catalog.founded());
-        gateways = posts.stream()
-                .map(post -> new Gateway(post, platform.random().nextLong(Long.MAX_VALUE / 2)))
+                new Members(loops, platform.store(), settings.protocol(), settings.balancing(), catalog.founded());
+        gateways = loops.stream()
+                .map(services -> new Gateway(services, platform.random().nextLong(Long.MAX_VALUE / 2)))
                 .toList();
         groups = RaftGroups.start(
                 identity.node(),
@@ -69,29 +72,20 @@ public final class Node implements Front {
                 members,
                 settings.raft(),
                 platform.random());
-        meters = new Meters(posts, groups, platform.log());
-        Sampler sampler = new Sampler(posts.getFirst(), meters, groups, members, catalog::get);
-        surveyor = new Surveyor(
-                identity.cluster(), posts.getFirst(), catalog::get, sampler::sample, ForkJoinPool.commonPool());
+        meters = new Meters(loops, groups, platform.log());
+        Sampler sampler = new Sampler(first, meters, groups, members, catalog::get);
+        surveyor = new Surveyor(identity.cluster(), first, catalog::get, sampler::sample, ForkJoinPool.commonPool());
         Inbox inbox = new Inbox(members, gateways, routes, catalog, surveyor);
-        posts.forEach(post -> post.deliverLocallyTo(inbox));
+        loops.forEach(services -> services.post().listen(inbox));
         relay.listen(Network.Channel.APPLICATION, inbox);
         catalog.start(groups, gateways.getFirst());
         catalog.whenGroupMoves(routes::moved);
         routes.whenGroupIsUnknown(catalog::refreshSoon);
         calls = new Calls(gateways, catalog, new Requests(settings, platform.wallMicros()));
         report = new StatusReport(identity, catalog, groups, members, meters);
-        new Reporter(
-                        posts.getFirst(),
-                        catalog::get,
-                        groups,
-                        members,
-                        settings.balancing().periodNanos())
-                .start();
+        new Reporter(first, catalog::get, groups, members, settings.balancing().periodNanos()).start();
         retentions = new Retentions(catalog, members, platform.wallMicros());
-        posts.getFirst()
-                .loop()
-                .execute(() -> retentions.keepTicking(posts.getFirst().loop()));
+        first.loop().execute(() -> retentions.keepTicking(first.loop()));
     }
 
     /// Replays the log and starts every member that it holds. Waits for no loop.

@@ -89,7 +89,7 @@ public final class Calls {
             exchange.group = job.plan.group;
             job.plan.steps.accept(exchange);
         } else {
-            exchange.gateway.post().marks().count(Mark.OVERLOADED, 1);
+            exchange.gateway.marks().count(Mark.OVERLOADED, 1);
             exchange.overloaded("the cluster is overloaded");
         }
     }

@@ -73,13 +73,13 @@ final class Exchange {
 
     void answer(Answer.Builder answer) {
         if (answer.hasRead() || (call.hasSubmit() && answer.hasOutcome())) {
-            Marks marks = gateway.post().marks();
+            Marks marks = gateway.marks();
             marks.count(call.hasRead() ? Mark.READ : Mark.SUBMIT, 1);
             marks.count(
                     call.hasRead() ? Mark.READ_MICROS : Mark.SUBMIT_MICROS,
                     (gateway.loop().nanoTime() - startNanos) / 1000);
         }
-        int leader = group == Catalog.DIRECTORY ? -1 : gateway.post().routes().target(group);
+        int leader = group == Catalog.DIRECTORY ? -1 : gateway.leaderOf(group);
         if (leader >= 0 && leader != gateway.post().self()) {
             answer.setRoute(routeTo(leader));
         }
@@ -107,7 +107,7 @@ final class Exchange {
     }
 
     private void fellBehind(long through) {
-        gateway.post().marks().count(Mark.FELL_BEHIND, 1);
+        gateway.marks().count(Mark.FELL_BEHIND, 1);
         String advice = "the changes up to revision " + through + " are past their retention; scan the collection,"
                 + " and go on from the revision of the scan's first page";
         fail(new Refusal(Status.Code.OUT_OF_RANGE, advice)

@@ -10,7 +10,10 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.replication.loop.Loop;
+import io.landfall.server.post.LoopServices;
+import io.landfall.server.post.Marks;
 import io.landfall.server.post.Post;
+import io.landfall.server.post.Routes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +61,8 @@ public final class Gateway {
     }
 
     private final Post post;
+    private final Routes routes;
+    private final Marks marks;
     private final int inbox;
     private final Gate gate;
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
@@ -65,8 +70,10 @@ public final class Gateway {
     private boolean ticking;
 
     /// @param firstCall random, so that a late answer to this node's earlier life matches no call of this one
-    public Gateway(Post post, long firstCall) {
-        this.post = post;
+    public Gateway(LoopServices services, long firstCall) {
+        post = services.post();
+        routes = services.routes();
+        marks = services.marks();
         inbox = post.loop().index() - post.loops();
         nextCall = firstCall;
         gate = new Gate(post.loop().nanoTime(), post.loop().patienceNanos(ASK_AGAIN_NANOS) / ASK_AGAIN_NANOS);
@@ -83,6 +90,15 @@ public final class Gateway {
     /// @param begun whether the call goes on with work that is under way
     boolean admits(boolean begun) {
         return gate.admits(pending.size(), begun, loop().nanoTime());
+    }
+
+    Marks marks() {
+        return marks;
+    }
+
+    /// The node that is thought to lead the group, or -1.
+    int leaderOf(int group) {
+        return routes.target(group);
     }
 
     Gate gate() {
@@ -130,7 +146,7 @@ public final class Gateway {
     private void send(Pending call, long nowNanos) {
         Errand errand = call.errand;
         call.sentNanos = nowNanos;
-        call.sentRoute = post.routes().version(errand.group());
+        call.sentRoute = routes.version(errand.group());
         long left = call.deadlineNanos - nowNanos;
         Message request =
                 errand.request((int) NANOSECONDS.toMillis(Math.max(0, left - Math.min(RETURN_TRIP_NANOS, left / 2))));
@@ -154,12 +170,11 @@ public final class Gateway {
         for (Pending call : pending.values()) {
             if (now - call.deadlineNanos >= 0) {
                 expired.add(call);
-            } else if (post.routes().version(call.errand.group()) != call.sentRoute) {
+            } else if (routes.version(call.errand.group()) != call.sentRoute) {
                 send(call, now);
             } else if (now - call.sentNanos >= loop().patienceNanos(call.patienceNanos)) {
-                call.patienceNanos =
-                        post.routes().isFirstHand(call.errand.group()) ? 3 * ASK_AGAIN_NANOS : ASK_AGAIN_NANOS;
-                post.routes().doubt(call.errand.group(), now);
+                call.patienceNanos = routes.isFirstHand(call.errand.group()) ? 3 * ASK_AGAIN_NANOS : ASK_AGAIN_NANOS;
+                routes.doubt(call.errand.group(), now);
                 send(call, now);
             }
         }

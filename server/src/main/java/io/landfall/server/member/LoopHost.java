@@ -7,24 +7,29 @@ import io.landfall.core.group.Settings;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.wire.Bytes;
+import io.landfall.server.post.LoopServices;
+import io.landfall.server.post.Marks;
 import io.landfall.server.post.Post;
+import io.landfall.server.post.Routes;
 
 /// Gives a group the loop, network and store that it shares with others.
 final class LoopHost implements Host {
     private final int group;
     private final Post post;
+    private final Routes routes;
+    private final Marks marks;
     private final Rows rows;
     private final Settings settings;
-
     private final Address address;
     private final Contention contention = new Contention();
 
-    LoopHost(int group, Post post, Rows rows, Settings settings) {
+    LoopHost(int group, LoopServices services, Rows rows, Settings settings) {
         this.group = group;
-        this.post = post;
+        post = services.post();
+        routes = services.routes();
+        marks = services.marks();
         this.rows = rows;
         this.settings = settings;
-
         address = new Address(post.self(), group, 0);
     }
 
@@ -85,17 +90,17 @@ final class LoopHost implements Host {
 
     @Override
     public int route(int toGroup) {
-        return post.routes().version(toGroup);
+        return routes.version(toGroup);
     }
 
     @Override
     public void doubt(int toGroup) {
-        post.routes().doubt(toGroup, nanoTime());
+        routes.doubt(toGroup, nanoTime());
     }
 
     @Override
     public void mark(Mark mark, long amount) {
-        post.marks().count(mark, amount);
+        marks.count(mark, amount);
     }
 
     @Override

@@ -11,7 +11,10 @@ import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Retention;
 import io.landfall.replication.Leadership;
 import io.landfall.replication.StateMachine;
+import io.landfall.server.post.LoopServices;
 import io.landfall.server.post.Post;
+import io.landfall.server.post.Routes;
+import io.landfall.server.post.Stalls;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +33,8 @@ final class Member implements StateMachine {
 
     private final int group;
     private final Post post;
+    private final Routes routes;
+    private final Stalls stalls;
     private final LoopHost host;
     private final Replica replica;
     /// What arrived between winning an election and being ready to lead, or was kept for a successor.
@@ -43,9 +48,11 @@ final class Member implements StateMachine {
     private int messagesLed;
     private long revisionAtLastLook = -1;
 
-    Member(int group, Post post, LoopHost host, Replica replica) {
+    Member(int group, LoopServices services, LoopHost host, Replica replica) {
         this.group = group;
-        this.post = post;
+        post = services.post();
+        routes = services.routes();
+        stalls = services.stalls();
         this.host = host;
         this.replica = replica;
     }
@@ -156,7 +163,7 @@ final class Member implements StateMachine {
     @Override
     public void leaderChanged(int node) {
         leader = node;
-        post.routes().seen(group, node);
+        routes.seen(group, node);
         if (node != post.self()) {
             receiveEarly();
         }
@@ -205,7 +212,7 @@ final class Member implements StateMachine {
 
         @Override
         public void append(byte[] entry, Runnable committed) {
-            if (!stalled.isEmpty() || post.stalls().holdsEntriesOf(group)) {
+            if (!stalled.isEmpty() || stalls.holdsEntriesOf(group)) {
                 stall(() -> leadership.append(entry, committed));
             } else if (isCurrent()) {
                 leadership.append(entry, committed);
@@ -229,7 +236,7 @@ final class Member implements StateMachine {
         }
 
         private void release() {
-            if (post.stalls().holdsEntriesOf(group)) {
+            if (stalls.holdsEntriesOf(group)) {
                 host.schedule(STALL_POLL_NANOS, this::release);
                 return;
             }

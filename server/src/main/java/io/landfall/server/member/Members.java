@@ -13,6 +13,7 @@ import io.landfall.core.ledger.LedgerReplica;
 import io.landfall.core.model.Retention;
 import io.landfall.replication.StateMachine;
 import io.landfall.replication.loop.Loop;
+import io.landfall.server.post.LoopServices;
 import io.landfall.server.post.Post;
 import io.landfall.storage.Store;
 import java.util.List;
@@ -26,7 +27,7 @@ public final class Members implements StateMachine.Factory {
     /// Work that has yet to finish, in the groups that this node leads.
     public record Open(long transactions, long parts) {}
 
-    private final List<Post> posts;
+    private final List<LoopServices> loops;
     private final List<Lookups> lookups;
     private final Store store;
     private final Settings settings;
@@ -35,25 +36,25 @@ public final class Members implements StateMachine.Factory {
 
     private final Map<Integer, Member> byGroup = new ConcurrentHashMap<>();
 
-    /// @param posts one for each loop
-    public Members(List<Post> posts, Store store, Settings settings, Balancing balancing, Catalog founded) {
-        this.posts = posts;
-        this.lookups = posts.stream()
-                .map(post -> new Lookups(post.loop(), store, post.marks()))
+    public Members(List<LoopServices> loops, Store store, Settings settings, Balancing balancing, Catalog founded) {
+        this.loops = loops;
+        this.lookups = loops.stream()
+                .map(services -> new Lookups(services.loop(), store, services.marks()))
                 .toList();
         this.store = store;
         this.settings = settings;
-        this.balancing = balancing.withLoops(posts.size());
+        this.balancing = balancing.withLoops(loops.size());
         this.founded = founded;
     }
 
     @Override
     public StateMachine open(int group) {
-        int loop = group % posts.size();
-        Post post = posts.get(loop);
-        StoredRows rows = new StoredRows(group, post.loop(), store, lookups.get(loop));
-        LoopHost host = new LoopHost(group, post, rows, settings);
-        Member member = new Member(group, post, host, store.readNow(group, view -> load(host, StoredRows.view(view))));
+        int loop = group % loops.size();
+        LoopServices services = loops.get(loop);
+        StoredRows rows = new StoredRows(group, services.loop(), store, lookups.get(loop));
+        LoopHost host = new LoopHost(group, services, rows, settings);
+        Member member =
+                new Member(group, services, host, store.readNow(group, view -> load(host, StoredRows.view(view))));
         byGroup.put(group, member);
         return member;
     }
@@ -85,10 +86,10 @@ public final class Members implements StateMachine.Factory {
 
     /// Lets every group that is led here move its retention on.
     public void age(Retention retention, long wallMillis) {
-        for (Post post : posts) {
-            post.loop()
+        for (LoopServices services : loops) {
+            services.loop()
                     .execute(() -> byGroup.forEach((group, member) -> {
-                        if (group % posts.size() == post.loop().index()) {
+                        if (group % loops.size() == services.loop().index()) {
                             member.age(retention, wallMillis);
                         }
                     }));
@@ -97,9 +98,9 @@ public final class Members implements StateMachine.Factory {
 
     public CompletableFuture<Open> open() {
         CompletableFuture<Open> total = CompletableFuture.completedFuture(new Open(0, 0));
-        for (Post post : posts) {
+        for (LoopServices services : loops) {
             total = total.thenCombine(
-                    CompletableFuture.supplyAsync(() -> openOn(post.loop()), post.loop()),
+                    CompletableFuture.supplyAsync(() -> openOn(services.loop()), services.loop()),
                     (a, b) -> new Open(a.transactions + b.transactions, a.parts + b.parts));
         }
         return total;
@@ -108,7 +109,7 @@ public final class Members implements StateMachine.Factory {
     /// What each group that is led on this loop has done since the last look. Call on that loop.
     public List<Activity> look(Loop loop) {
         return byGroup.entrySet().stream()
-                .filter(member -> member.getKey() % posts.size() == loop.index())
+                .filter(member -> member.getKey() % loops.size() == loop.index())
                 .map(member -> member.getValue().look())
                 .filter(Objects::nonNull)
                 .toList();
@@ -118,7 +119,7 @@ public final class Members implements StateMachine.Factory {
         long transactions = 0;
         long parts = 0;
         for (Map.Entry<Integer, Member> member : byGroup.entrySet()) {
-            if (member.getKey() % posts.size() != loop.index()) {
+            if (member.getKey() % loops.size() != loop.index()) {
                 continue;
             }
             if (founded.isCollection(member.getKey())) {

@@ -30,14 +30,12 @@ public final class Post {
     private final Network network;
     private final Routes routes;
     private final Stalls stalls;
-    private final Marks marks;
     private final byte[] incoming = new byte[INCOMING_BUFFER_BYTES];
     private final Consumer<ByteBuf> writer = this::writeOutgoing;
     private volatile Local local = (_, _, _, _) -> {};
     private final Encoder outgoing = new Encoder();
 
-    public Post(int self, Loop loop, int loops, Network network, Routes routes, Stalls stalls, Marks marks) {
-        this.marks = marks;
+    public Post(int self, Loop loop, int loops, Network network, Routes routes, Stalls stalls) {
         this.self = self;
         this.loop = loop;
         this.loops = loops;
@@ -46,7 +44,9 @@ public final class Post {
         this.stalls = stalls;
     }
 
-    public void deliverLocallyTo(Local receiver) {
+    /// Given late, as with [Network#listen], because the receivers need this post in order to answer. Until then a
+    /// letter is lost like any other, and its sender asks again.
+    public void listen(Local receiver) {
         local = receiver;
     }
 
@@ -60,18 +60,6 @@ public final class Post {
 
     public Loop loop() {
         return loop;
-    }
-
-    public Routes routes() {
-        return routes;
-    }
-
-    public Marks marks() {
-        return marks;
-    }
-
-    public Stalls stalls() {
-        return stalls;
     }
 
     /// Sends to the node that is thought to lead the group.

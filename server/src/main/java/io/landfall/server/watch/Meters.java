@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.landfall.replication.Groups;
 import io.landfall.replication.log.SharedLog;
+import io.landfall.server.post.LoopServices;
 import io.landfall.server.post.Phase;
-import io.landfall.server.post.Post;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,12 +15,12 @@ import org.HdrHistogram.Histogram;
 
 /// Adds up the counters that each loop keeps for itself, by visiting the loops when someone asks. Any thread may call.
 public final class Meters {
-    private final List<Post> posts;
+    private final List<LoopServices> loops;
     private final Groups groups;
     private final Histogram syncs = Phase.newHistogram();
 
-    public Meters(List<Post> posts, Groups groups, SharedLog log) {
-        this.posts = posts;
+    public Meters(List<LoopServices> loops, Groups groups, SharedLog log) {
+        this.loops = loops;
         this.groups = groups;
         log.timeSyncs(nanos -> {
             synchronized (syncs) {
@@ -30,7 +30,8 @@ public final class Meters {
     }
 
     public CompletableFuture<Map<String, Long>> counts() {
-        return visitLoops(new TreeMap<>(), (post, counts) -> post.marks().addCountsTo(counts));
+        return visitLoops(
+                new TreeMap<>(), (services, counts) -> services.marks().addCountsTo(counts));
     }
 
     public CompletableFuture<Readings> read() {
@@ -38,19 +39,19 @@ public final class Meters {
         synchronized (syncs) {
             empty.waitsOf(Phase.FSYNC).add(syncs);
         }
-        return visitLoops(empty, (post, readings) -> {
-                    post.marks().addCountsTo(readings.counts());
-                    readings.waits().forEach(post.marks()::addWaitsTo);
+        return visitLoops(empty, (services, readings) -> {
+                    services.marks().addCountsTo(readings.counts());
+                    readings.waits().forEach(services.marks()::addWaitsTo);
                 })
                 .thenCombine(
                         groups.lags(), (readings, lags) -> new Readings(readings.counts(), readings.waits(), lags));
     }
 
     /// One loop after another, so that the result needs no lock.
-    <T> CompletableFuture<T> visitLoops(T result, BiConsumer<Post, T> visit) {
+    <T> CompletableFuture<T> visitLoops(T result, BiConsumer<LoopServices, T> visit) {
         CompletableFuture<Void> visited = CompletableFuture.completedFuture(null);
-        for (Post post : posts) {
-            visited = visited.thenRunAsync(() -> visit.accept(post, result), post.loop());
+        for (LoopServices services : loops) {
+            visited = visited.thenRunAsync(() -> visit.accept(services, result), services.loop());
         }
         return visited.thenApply(_ -> result);
     }

@@ -61,7 +61,7 @@ public final class Sampler {
             CompletableFuture<List<Groups.Status>> held = groups.status();
             CompletableFuture<Map<Integer, Activity>> led = meters.visitLoops(
                     new HashMap<>(),
-                    (post, found) -> members.look(post.loop()).forEach(each -> found.put(each.group(), each)));
+                    (services, found) -> members.look(services.loop()).forEach(each -> found.put(each.group(), each)));
             latest = CompletableFuture.allOf(readings, held, led)
                     .thenApplyAsync(_ -> describe(readings.join(), held.join(), led.join()), loop);
         }
