@@ -158,7 +158,10 @@ public final class NettyLoop implements Loop {
     /// far more than a message does, so the next turn should have many.
     private void linger(long startNanos) {
         long now = nanoTime();
-        strain.update(now);
+        // Haste would change a long beat too little to pay for measuring.
+        if (beatNanos <= LONGEST_UNSTRETCHED_BEAT_NANOS) {
+            strain.update(now);
+        }
         long beat = beatNanos - hasteNanos(MOST_HASTE_NANOS, EASY_STRAIN, FULL_STRAIN);
         boolean busy = startNanos - lastTurnEndNanos < beat;
         long rest = lastTurnEndNanos + beat - now;
