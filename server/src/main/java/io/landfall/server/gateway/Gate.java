@@ -1,5 +1,6 @@
 package io.landfall.server.gateway;
 
+import io.landfall.replication.loop.Loop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.server.Limits;
@@ -13,12 +14,14 @@ import java.util.Arrays;
 final class Gate {
     private static final long REVIEW_NANOS = MILLISECONDS.toNanos(100);
     private static final long NEVER_SLOW_NANOS = MILLISECONDS.toNanos(120);
+    private static final int NEVER_SLOW_BEATS = 90;
     private static final int SLOW_FACTOR = 3;
     /// Enough to keep a loop busy on a local network, so that closing too far costs little.
     private static final int LEAST_LIMIT = 400;
     private static final int FEWEST_SAMPLES = 8;
 
     private final long[] samples = new long[128];
+    private final long neverSlowNanos;
     private final int leastLimit;
     private int sampled;
     private int limit = Limits.CALLS_IN_FLIGHT;
@@ -27,9 +30,10 @@ final class Gate {
 
     private long reviewedNanos;
 
-    /// @param slowness how many times slower than usual this node is meant to be, because it shares its cores
-    Gate(long nowNanos, long slowness) {
-        leastLimit = (int) (LEAST_LIMIT / slowness);
+    /// A node with a long beat is slow by design, and has only a share of a core to keep busy.
+    Gate(long nowNanos, long beatNanos) {
+        neverSlowNanos = Math.max(NEVER_SLOW_NANOS, NEVER_SLOW_BEATS * beatNanos);
+        leastLimit = beatNanos > Loop.LONGEST_UNSTRETCHED_BEAT_NANOS ? LEAST_LIMIT / 2 : LEAST_LIMIT;
         reviewedNanos = nowNanos;
     }
 
@@ -60,6 +64,6 @@ final class Gate {
         Arrays.sort(samples, 0, count);
         long median = samples[count / 2];
         bestNanos = Math.min(median, bestNanos + bestNanos / 4096);
-        return median > Math.max(NEVER_SLOW_NANOS, SLOW_FACTOR * bestNanos);
+        return median > Math.max(neverSlowNanos, SLOW_FACTOR * bestNanos);
     }
 }

@@ -76,7 +76,7 @@ public final class Gateway {
         marks = services.marks();
         inbox = post.loop().index() - post.loops();
         nextCall = firstCall;
-        gate = new Gate(post.loop().nanoTime(), post.loop().patienceNanos(ASK_AGAIN_NANOS) / ASK_AGAIN_NANOS);
+        gate = new Gate(post.loop().nanoTime(), post.loop().beatNanos());
     }
 
     public Post post() {
