@@ -1,8 +1,8 @@
 package io.landfall.server.gateway;
 
-import io.landfall.replication.loop.Loop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.landfall.replication.loop.Loop;
 import io.landfall.server.Limits;
 import java.util.Arrays;
 
