@@ -21,7 +21,7 @@ public final class Audit {
     /// Each spends most of its time waiting for a page, so a larger cluster can serve more of them.
     private static final int COLLECTIONS_PER_THREAD = 25;
 
-    private static final int FEWEST_THREADS = 2;
+    private static final int FEWEST_THREADS = 4;
     private static final int MOST_THREADS = 48;
     private static final int RESOLVED_AT_ONCE = 5_000;
 
