@@ -265,3 +265,13 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** hidden partials were cut from the page, but its token is the ID of the last one before that cut.
 - **Fix:** such a page ends at a partial that the caller may see, or at the end of the list.
 - **Test:** `PermissionsTest.pagingThroughPartialsGivesEveryVisibleOneOnceAndNamesNoOther`.
+
+## A leader with an old catalog moved a group back onto a drained node
+
+- **Symptom:** 2 of 5,000 seeds, in a simulator changed to draw 6 to 11 nodes and longer runs. A node was drained, retired and
+  switched off. After more faults, a group's cold start waited for it for ever. No answer was wrong.
+- **Cause:** a new leader had not heard of the move, or had lost it in a restart, and nor had the drained node. So the leader
+  made it a voter again, after the directory had been told that it had left.
+- **Fix:** a leader adds or promotes nobody until the directory has answered a fetch that began in its term. So a move that
+  changes its leader now needs the directory to go on.
+- **Test:** `GroupsTest.aNewLeaderThatCannotReachTheDirectoryDoesNotBringBackANodeThatHasLeft`.

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /// This node's members of many Raft groups. Any thread may call; a group runs on one loop, [#loopOf].
 public interface Groups {
@@ -46,6 +47,11 @@ public interface Groups {
 
     /// Lets a cold start go on without these nodes, at the operator's risk.
     void proceedWithout(Set<Integer> nodes);
+
+    /// Says how to bring this node's placements up to date. `refresh` must run its argument, on any thread, only after
+    /// it
+    /// has placed every group as the directory had it when it was called, and it may never do so.
+    void refreshPlacementsBy(Consumer<Runnable> refresh);
 
     /// Hands the leadership of every group that this node leads to another member.
     CompletableFuture<Void> stepDown();

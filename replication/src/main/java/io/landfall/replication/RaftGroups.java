@@ -146,6 +146,12 @@ public final class RaftGroups implements Groups {
     }
 
     @Override
+    public void refreshPlacementsBy(Consumer<Runnable> refresh) {
+        onEveryLoop(host -> host.refreshPlacementsBy(
+                done -> refresh.accept(() -> host.loop().execute(done))));
+    }
+
+    @Override
     public void stepDownAbruptly() {
         onEveryLoop(Host::stepDownAbruptly);
     }

@@ -54,6 +54,7 @@ public final class Host {
 
     private final Slots feedSlots = new Slots(8);
     private final Slots copySlots = new Slots(4);
+    private Consumer<Runnable> refresh = Runnable::run;
     private boolean started;
     private boolean vouched;
     private boolean startedEmpty;
@@ -116,6 +117,15 @@ public final class Host {
             Standing standing = isNew ? blank.confirmed(self(), 0, LogEnd.EMPTY) : blank;
             add(group, new MemberLog(group, writer, standing), placement).start(List.of());
         }
+    }
+
+    public void refreshPlacementsBy(Consumer<Runnable> next) {
+        refresh = next;
+    }
+
+    /// Calls back, if ever, once the placements are at least as new as the directory's are now.
+    void refreshPlacements(Runnable done) {
+        refresh.accept(done);
     }
 
     private Member add(int group, MemberLog log, Groups.@Nullable Placement placement) {

@@ -10,9 +10,13 @@ import java.util.Optional;
 ///
 /// A new member joins as a learner, votes once it keeps up, and only then does an old one leave. So a leader with an
 /// out-of-date placement cannot shrink the group. A leader never removes itself: it hands over first.
+///
+/// Nor can it bring back a node that has left, and that may be about to be switched off: it adds nobody until its
+/// placement has been refreshed in its own term, which makes that as new as any that an earlier leader acted on.
 final class Mover {
     private static final int BEATS_BEFORE_PROMOTION = 2;
     private static final int BEATS_BEFORE_GOING_HOME = 12;
+    private static final int BEATS_BETWEEN_REFRESHES = 4;
     private static final int BEATS_OF_WARMING_UP = 120;
     private static final int BUSY_ENTRIES_PER_BEAT = 20;
 
@@ -22,6 +26,8 @@ final class Mover {
     private final Followers followers;
     private final Handover handover;
     private int beatsBeforeNextHandover;
+    private int beatsBeforeNextRefresh;
+    private boolean refreshed;
 
     Mover(Member member, Leader leader, Followers followers, Handover handover) {
         this.member = member;
@@ -65,6 +71,9 @@ final class Mover {
                     .map(members::without)
                     .filter(this::couldCommit);
         }
+        if (members.voters().containsAll(wanted) || !isPlacementRefreshed()) {
+            return Optional.empty();
+        }
         for (int learner : learners) {
             if (followers.goodBeats(learner) >= BEATS_BEFORE_PROMOTION) {
                 return Optional.of(members.withVoter(learner)).filter(this::couldCommit);
@@ -74,6 +83,14 @@ final class Mover {
                 .filter(node -> !members.all().contains(node) && learners.size() < RaftGroupMembers.MAX_LEARNER_COUNT)
                 .findFirst()
                 .map(members::withLearner);
+    }
+
+    private boolean isPlacementRefreshed() {
+        if (!refreshed && --beatsBeforeNextRefresh <= 0) {
+            beatsBeforeNextRefresh = BEATS_BETWEEN_REFRESHES;
+            host.refreshPlacements(() -> refreshed = true);
+        }
+        return refreshed;
     }
 
     /// A node that has just come back is busy catching up, and its code is not yet compiled. So busy groups wait until

@@ -88,6 +88,8 @@ public final class CatalogCache {
     public synchronized void start(Groups started, Gateway own) {
         groups = started;
         gateway = own;
+        started.refreshPlacementsBy(done ->
+                own.loop().execute(() -> refresh(own, own.loop().nanoTime() + FETCH_NANOS, _ -> done.run(), () -> {})));
         catalog.groups().forEach(this::place);
         own.loop().execute(() -> poll(own));
     }

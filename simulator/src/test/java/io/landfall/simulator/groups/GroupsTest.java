@@ -472,6 +472,24 @@ class GroupsTest {
         cluster.awaitConvergence();
     }
 
+    /// Every node goes back to the old placement, as one does that restarts before it has saved the new.
+    @Test
+    void aNewLeaderThatCannotReachTheDirectoryDoesNotBringBackANodeThatHasLeft() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.replace(2, 5);
+        cluster.boot(5);
+        cluster.awaitConvergence();
+        cluster.machine(0).crash();
+        var old = new Groups.Placement(Cluster.FOUNDERS, Cluster.FOUNDERS, 1);
+        for (int node = 1; node <= 5; node++) {
+            cluster.node(node).refreshPlacementsBy(_ -> {});
+            cluster.node(node).place(0, old);
+        }
+        cluster.world.runFor(A_WHILE);
+        cluster.awaitWrites(A_WHILE);
+        assertThat(cluster.status(1).getFirst().voters()).containsExactlyInAnyOrder(0, 1, 3, 4, 5);
+    }
+
     @Test
     void aColdStartHearsFromALeavingVoterThatHasLostItsDisk() {
         Cluster cluster = settled(4, RaftSettings.tiny());
