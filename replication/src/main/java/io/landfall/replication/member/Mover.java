@@ -96,12 +96,10 @@ final class Mover {
     /// A node that has just come back is busy catching up, and its code is not yet compiled. So busy groups wait until
     /// it has caught up in the others too, and then go home over half a minute, a few at first and then ever more.
     private boolean isReadyToLead(int node) {
-        if (followers.committedInLastBeat() < BUSY_ENTRIES_PER_BEAT) {
-            return followers.goodBeats(node) >= BEATS_BEFORE_GOING_HOME;
-        }
-
-        long beats = Math.min(followers.goodBeats(node), host.ticksSinceFeeding(node) / Ticks.HEARTBEAT);
-        return beats >= BEATS_BEFORE_GOING_HOME + BEATS_OF_WARMING_UP * Math.sqrt(Scatter.place(member.group()));
+        boolean busy = followers.committedInLastBeat() >= BUSY_ENTRIES_PER_BEAT;
+        double warmingUp = busy ? BEATS_OF_WARMING_UP * Math.sqrt(Scatter.place(member.group())) : 0;
+        return followers.goodBeats(node) >= BEATS_BEFORE_GOING_HOME
+                && host.ticksSinceFeeding(node) >= warmingUp * Ticks.HEARTBEAT;
     }
 
     private boolean couldCommit(Members next) {
