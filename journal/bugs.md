@@ -275,3 +275,17 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Fix:** a leader adds or promotes nobody until the directory has answered a fetch that began in its term. So a move that
   changes its leader now needs the directory to go on.
 - **Test:** `GroupsTest.aNewLeaderThatCannotReachTheDirectoryDoesNotBringBackANodeThatHasLeft`.
+## A token with prefix grants was told that a partial did not exist
+
+- **Symptom:** the audit, with tokens. `N~2` was partial and `N` had never reached the ledger. A token that could write all the
+  partial's collections was refused its repair, with "no partial was found".
+- **Cause:** the check of grants found the partial by following losses from the first attempt, and an unknown ID led nowhere.
+- **Fix:** the answer for an unknown ID names the attempt that landed.
+- **Test:** `OutcomeRetentionTest.anUnknownIdNamesTheAttemptThatLanded`, and `audit/run --secure`.
+
+## The repair of an expired name was expired, then unknown, then lost
+
+- **Symptom:** the audit, with a retention. A submit said that `U~repair` had expired, a lookup gave 404, and resolving made it lost.
+- **Cause:** only a submit looked at the name that a repair belongs to.
+- **Fix:** one rule for every request.
+- **Test:** `OutcomeRetentionTest.theRepairOfAnExpiredNameIsExpiredToEveryRequest`.

@@ -125,6 +125,24 @@ class OutcomeRetentionTest {
         assertThat(outcome(OLD + "~repair", 2).reason()).isEqualTo(Reason.OTHER_ATTEMPT);
     }
 
+    @Test
+    void theRepairOfAnExpiredNameIsExpiredToEveryRequest() {
+        rig.age(AN_HOUR, NOW, 2);
+        TransactionId repair = id(OLD + "~repair", 1);
+        assertExpired(submission(repair));
+        assertExpired(new ToLedger.Lookup(repair, false, 0));
+        assertExpired(new ToLedger.Lookup(repair, true, 0));
+        assertExpired(submission(repair));
+    }
+
+    @Test
+    void anUnknownIdNamesTheAttemptThatLanded() {
+        finish(submit("booking", 2), DROPPED);
+        rig.receive(new ToLedger.Lookup(id("booking", 1), false, 0));
+        assertThat(rig.answers.getLast())
+                .isEqualTo(new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_BUT_OTHER_LANDED, "booking~2"));
+    }
+
     private static String named(long millis) {
         return new UUID(millis << 16 | 0x7abc, 0x8abc_0000_0000_0001L).toString();
     }

@@ -19,6 +19,7 @@ import io.landfall.core.model.Reason;
 import io.landfall.core.model.Retention;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,9 +85,7 @@ public final class Coordinator implements Leader {
         } else if (open != null || entry.landedAttempt() != 0) {
             loseToOtherAttempt(
                     from, submit, entry, open != null ? open.header().id().attempt() : entry.landedAttempt());
-        } else if (ledger.repairsExpired(entry)
-                && runs.ofName(requireNonNull(header.id().repairedName())) == null) {
-            entries.declineExpired(from, header.id());
+
         } else if (entry.hasNothingToRepair()) {
             rounds.answer(
                     from,
@@ -164,7 +163,15 @@ public final class Coordinator implements Leader {
                                 withOtherAttempt(
                                         outcome, entry, runs.ofName(lookup.id().name())),
                                 false)
-                        : new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, ""));
+                        : unknown(lookup.id(), entry));
+    }
+
+    private static ToGateway.Declined unknown(TransactionId id, Entry entry) {
+        return entry.landedAttempt() == 0
+                ? new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, "")
+                : new ToGateway.Declined(
+                        ToGateway.Declined.Why.UNKNOWN_BUT_OTHER_LANDED,
+                        new TransactionId(id.name(), entry.landedAttempt()).toString());
     }
 
     /// A loss that is asked for again names the attempt that has gone on since, lest it be taken for the name's end.

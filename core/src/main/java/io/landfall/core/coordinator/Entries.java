@@ -1,5 +1,7 @@
 package io.landfall.core.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
 import io.landfall.core.group.Rounds;
@@ -38,10 +40,13 @@ final class Entries {
 
     boolean hasExpired(TransactionId id, Entry entry) {
         Run open = runs.ofName(id.name());
-        return ledger.hasExpired(entry, open == null ? null : open.header().id());
+        return ledger.hasExpired(entry, open == null ? null : open.header().id())
+                || (open == null
+                        && ledger.repairsExpired(entry)
+                        && runs.ofName(requireNonNull(id.repairedName())) == null);
     }
 
-    void declineExpired(Address from, TransactionId id) {
+    private void declineExpired(Address from, TransactionId id) {
         host.mark(Mark.EXPIRED);
         rounds.answer(from, new ToGateway.Declined(ToGateway.Declined.Why.EXPIRED, "'" + id + "' has expired"));
     }

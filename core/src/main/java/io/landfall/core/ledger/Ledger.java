@@ -145,9 +145,11 @@ public final class Ledger {
         return !isKept || (entry.own.outcome == null && !entry.id.equals(open));
     }
 
-    /// Whether this is a repair of a name that is behind the horizon, and has no partial that is still open.
+    /// Whether this would be a new repair of a name that is behind the horizon, and has no partial that is still open.
     public boolean repairsExpired(Entry entry) {
         return entry.repaired != null
+                && entry.outcome() == null
+                && entry.landedAttempt() == 0
                 && horizon.hasPassed(entry.repaired)
                 && !(entry.repaired.closure instanceof Closure.Open);
     }

@@ -144,6 +144,8 @@ public sealed interface ToGateway extends Message {
     record Declined(Why why, String message) implements ToGateway {
         public enum Why {
             UNKNOWN_ID,
+            /// The ID is unknown, and the message is the attempt of its name that landed.
+            UNKNOWN_BUT_OTHER_LANDED,
             EXPIRED,
             OVERLOADED,
             INVALID,

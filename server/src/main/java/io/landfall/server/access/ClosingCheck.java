@@ -70,7 +70,7 @@ final class ClosingCheck {
         });
     }
 
-    /// A repair names a name, and any attempt of that may be the partial. Each loss points to a later one.
+    /// A repair names a name, and any attempt of that may be the partial. A loss or an unknown ID points to it.
     private void consider(Answer found, int count) {
         Outcome outcome = found.getOutcome();
         String next = found.getOtherAttempt().isEmpty() ? outcome.getOtherAttempt() : found.getOtherAttempt();
@@ -84,10 +84,7 @@ final class ClosingCheck {
         } else {
             requireMayClose.accept(outcome);
             if (outcome.getOutcome() != Outcome.Kind.PARTIAL) {
-                throw new Refusal(
-                        Status.Code.FAILED_PRECONDITION,
-                        "no partial was found for it; look it up. If its first attempt was never submitted, use a"
-                                + " token that writes everywhere");
+                throw new Refusal(Status.Code.FAILED_PRECONDITION, "no partial was found for it; look it up");
             }
             front.call(List.of(call), answers);
         }

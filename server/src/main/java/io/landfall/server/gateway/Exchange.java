@@ -114,6 +114,11 @@ final class Exchange {
                 .toFailure().toBuilder().setPrunedThrough(through).build());
     }
 
+    private static Answer.Builder unknownId() {
+        String advice = "the ledger has not seen this ID, but it may still arrive; send it again, or resolve it";
+        return Answer.newBuilder().setFailure(new Refusal(Status.Code.NOT_FOUND, advice).toFailure());
+    }
+
     private void decline(ToGateway.Declined declined) {
         switch (declined.why()) {
             case INVALID -> fail(Status.Code.INVALID_ARGUMENT, declined.message());
@@ -126,10 +131,8 @@ final class Exchange {
                         Status.Code.OUT_OF_RANGE,
                         declined.message() + ": its time is behind the retention of outcomes. It"
                                 + " will not run now, but may have landed before. Read the data to find out, and use a new ID");
-            case UNKNOWN_ID ->
-                fail(
-                        Status.Code.NOT_FOUND,
-                        "the ledger has not seen this ID, but it may still arrive; send it again, or resolve it");
+            case UNKNOWN_ID -> answer(unknownId());
+            case UNKNOWN_BUT_OTHER_LANDED -> answer(unknownId().setOtherAttempt(declined.message()));
         }
     }
 }
