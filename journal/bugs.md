@@ -124,6 +124,7 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** a copy can hold entries of a later leader than the receiver has heard of, and it carried no term.
 - **Fix:** the receiver takes on the sender's term.
 - **Test:** `GroupsTest.aCopyBringsItsSendersTerm`.
+
 ## A resend was blocked by its own orphan
 
 - **Symptom:** a lone transaction on an idle cluster was lost as busy, under wait-die. Under wound-wait it would wait a second.
@@ -275,6 +276,7 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Fix:** a leader adds or promotes nobody until the directory has answered a fetch that began in its term. So a move that
   changes its leader now needs the directory to go on.
 - **Test:** `GroupsTest.aNewLeaderThatCannotReachTheDirectoryDoesNotBringBackANodeThatHasLeft`.
+
 ## A token with prefix grants was told that a partial did not exist
 
 - **Symptom:** the audit, with tokens. `N~2` was partial and `N` had never reached the ledger. A token that could write all the

@@ -61,6 +61,7 @@ unique name. Its fault, limits and assertions are the same. A second reader agre
 | `StreamsTest` waits until three nodes serve | Yes, by its author's account: it failed before its first commit. | Yes. Two nodes are killed, and every reader must get every partial once. |
 | `CollectionTest` expects `contended` in three answers | Yes. The field is new, and each of those reads waited for its turn. | Yes. Whole answers are compared, so the flag is checked too. |
 | `finishes`, `well-formed` and the census accept `OUT_OF_RANGE` | Yes. IDs and changes may now expire. | Yes. `expiry` fails on any such answer in a run without a retention, and the simulator on an early one. |
+| `expiry` did not look at later calls about a repair, from its first commit | No. That hid a repair that was expired, then unknown, then lost, which the audit found. | The exception is gone. |
 | The simulator's `isWhole` no longer counts nodes | Yes. Nodes now join and leave. | Yes. Every change must have ended, and every group must have five members as voters. |
 | `aLateAnswerToAnEarlierQuestionSaysNothingAboutTheHold`, restored | | Yes. It is the same, line for line. |
 | `watermarksThatTravelAloneAreFewAtATimeButReachEveryCollection` waits 20 s, not 10 (97fdddb) | It was right for the old rate. The same commit lowered that on purpose, from 32 to 4 a second, so 64 collections need 16 s. | Looser, by that design. Nothing promises a time, and a late watermark costs only memory. Every collection must still be reached. |

@@ -41,9 +41,7 @@ final class ExpiryIsFinal extends Promise {
             } else {
                 findings.require(TIMED.matcher(dossier.id()).matches(), "%s expired, but has no time", dossier.id());
                 checkEffects(facts, dossier, operation, findings);
-                if (dossier.repairedName().isEmpty()) {
-                    checkLaterCalls(dossier, operation, findings);
-                }
+                checkLaterCalls(dossier, operation, findings);
             }
         }
     }
