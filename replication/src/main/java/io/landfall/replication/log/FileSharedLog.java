@@ -100,7 +100,7 @@ public final class FileSharedLog implements SharedLog {
     @Override
     public Condition replay(BlockReader reader) {
         try {
-            Replay.Result found = new Replay(segments, note.read(), reader).run();
+            LogScan.Result found = new LogScan(segments, note.read(), reader).run();
             if (found.condition() != Condition.CURRENT) {
                 // This run will not keep the note up, and a stale one could vouch for an old copy.
                 note.write(null);

@@ -130,7 +130,7 @@ public final class Host {
 
     private Member add(int group, MemberLog log, Groups.@Nullable Placement placement) {
         Member member = new Member(group, this, log, placement);
-        member.admission().excuse(excused);
+        member.clearance().excuse(excused);
         if (isWiped(group)) {
             placedOnEmptyDisk.add(group);
         }
@@ -158,7 +158,7 @@ public final class Host {
     }
 
     public void excuse(Set<Integer> nodes) {
-        members.forEach(member -> member.admission().excuse(nodes));
+        members.forEach(member -> member.clearance().excuse(nodes));
         if (!vouched) {
             excused.addAll(nodes);
         }

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /// This node's member of one group.
 ///
-/// It always has a [MemberLog] and, until it retires, a [Machine]. While [Admission] lets it take part, a
+/// It always has a [MemberLog] and, until it retires, a [Machine]. While [Clearance] lets it take part, a
 /// [Consensus] runs MicroRaft. [CopySender] and [CopyReceiver] move whole states, outside Raft.
 final class Member {
     private final int group;
     private final Host host;
     private final MemberLog log;
     private final Machine machine;
-    private final Admission admission;
+    private final Clearance clearance;
     private final Exiles exiles;
     private final CopySender sender;
     private final CopyReceiver receiver;
@@ -43,7 +43,7 @@ final class Member {
         this.log = log;
         this.placement = placement;
         machine = new Machine(group, host);
-        admission = new Admission(this);
+        clearance = new Clearance(this);
         exiles = new Exiles(this);
         sender = new CopySender(this);
         receiver = new CopyReceiver(this);
@@ -69,7 +69,7 @@ final class Member {
                     .toList();
         }
         if (log.standing().unconfirmed()) {
-            admission.tick(0);
+            clearance.tick(0);
         } else {
             startConsensus();
         }
@@ -89,7 +89,7 @@ final class Member {
         if (isRetired()) {
             if (placement != null && placement.members().contains(host.self())) {
                 // An order to go on without someone was about the group as it stood then.
-                admission.endExcuses();
+                clearance.endExcuses();
                 log.write(log.standing().inDoubt());
                 start(List.of());
             }
@@ -98,10 +98,10 @@ final class Member {
         if (consensus != null) {
             consensus.tick();
             if (consensus.knownLeader() != Peer.NOBODY) {
-                admission.endExcuses();
+                clearance.endExcuses();
             }
         }
-        admission.tick(consensus == null ? 0 : consensus.elections().leaderlessTicks());
+        clearance.tick(consensus == null ? 0 : consensus.elections().leaderlessTicks());
         sender.tick();
         receiver.tick();
     }
@@ -118,8 +118,8 @@ final class Member {
         }
         switch (note) {
             case Note.Ask ask -> answer(from, ask);
-            case Note.Answer answer -> admission.answered(from, answer);
-            case Note.Confirmed confirmed -> admission.confirmed(confirmed);
+            case Note.Answer answer -> clearance.answered(from, answer);
+            case Note.Confirmed confirmed -> clearance.confirmed(confirmed);
             case Note.CopyOffer offer -> receiver.offered(from, offer);
             case Note.PageRequest request -> sender.requested(from, request);
             case Note.Page page -> receiver.received(page);
@@ -189,7 +189,7 @@ final class Member {
             consensus = null;
         }
         uncommitted = List.of();
-        admission.reset();
+        clearance.reset();
         sender.close();
         receiver.abandon();
     }
@@ -260,7 +260,7 @@ final class Member {
                 log.awaitedVoters(),
                 machine.appliedIndex(),
                 consensus == null || receiver.isActive() || log.isBelowFloor(),
-                admission.waitingFor());
+                clearance.waitingFor());
     }
 
     void forEachLag(BiConsumer<Integer, Long> viewer) {
@@ -312,8 +312,8 @@ final class Member {
         running.run(() -> running.node().toFollower(term));
     }
 
-    Admission admission() {
-        return admission;
+    Clearance clearance() {
+        return clearance;
     }
 
     Machine machine() {

@@ -19,7 +19,7 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /// One loop's connection to one peer. It opens when there is something to send. Used only on that loop.
-final class Link implements Outbox.Route {
+final class Link implements Batcher.Route {
     /// Beyond this much unsent, messages are dropped.
     private static final int MAX_UNSENT_BYTES = 16 << 20;
 

@@ -46,7 +46,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final Complaints complaints = new Complaints();
     private final Map<Integer, String> addresses = new ConcurrentHashMap<>();
     /// For each loop, and used only on it.
-    private final List<IntObjectMap<Outbox>> outboxes = new ArrayList<>();
+    private final List<IntObjectMap<Batcher>> batchers = new ArrayList<>();
 
     private final ChannelFuture listening;
     private final String address;
@@ -78,7 +78,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         this.invitations = invitations;
         this.dispatcher = new Dispatcher(loops.loops());
         for (int i = 0; i < loops.count(); i++) {
-            outboxes.add(new IntObjectHashMap<>());
+            batchers.add(new IntObjectHashMap<>());
         }
         this.listening = listen(loops, Addresses.resolveNow(listenAt), new Doorway(), dispatcher);
         int port = ((InetSocketAddress) listening.channel().localAddress()).getPort();
@@ -141,7 +141,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         if (me == null || closed || toNode < 0 || (toNode != me.node && faults.isCut(toNode))) {
             return;
         }
-        outbox(me, from, toNode, channel).add(channel, key, writer);
+        batcher(me, from, toNode, channel).add(channel, key, writer);
     }
 
     @Override
@@ -150,23 +150,23 @@ public final class NettyNetwork implements Network, AutoCloseable {
         return me != null
                 && !closed
                 && !faults.isCut(node)
-                && outbox(me, from, node, Channel.RELAYED).isAnswering();
+                && batcher(me, from, node, Channel.RELAYED).isAnswering();
     }
 
-    private Outbox outbox(Self me, Loop from, int toNode, Channel channel) {
-        IntObjectMap<Outbox> mine = outboxes.get(from.index());
+    private Batcher batcher(Self me, Loop from, int toNode, Channel channel) {
+        IntObjectMap<Batcher> mine = batchers.get(from.index());
         int slot = 2 * toNode + (channel == Channel.CATCH_UP ? 1 : 0);
-        Outbox outbox = mine.get(slot);
-        if (outbox == null) {
+        Batcher batcher = mine.get(slot);
+        if (batcher == null) {
             NettyLoop loop = loops.get(from.index());
-            outbox = new Outbox(
+            batcher = new Batcher(
                     loop,
                     toNode == me.node
                             ? new ToSelf(loop, toNode, dispatcher)
                             : new Link(this, loop, toNode, loops.socketType()));
-            mine.put(slot, outbox);
+            mine.put(slot, batcher);
         }
-        return outbox;
+        return batcher;
     }
 
     @Override
@@ -215,7 +215,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         complaints.log(problem);
     }
 
-    private record ToSelf(Loop loop, int node, Dispatcher dispatcher) implements Outbox.Route {
+    private record ToSelf(Loop loop, int node, Dispatcher dispatcher) implements Batcher.Route {
         @Override
         public boolean hasRoom() {
             return true;

@@ -35,7 +35,7 @@ public final class ApiServer implements AutoCloseable {
     }
 
     /// @throws IOException if the address cannot be bound
-    public static ApiServer start(InetSocketAddress address, Exposure exposure, int threads, Host host)
+    public static ApiServer start(InetSocketAddress address, Exposure exposure, int threads, Backend backend)
             throws IOException {
         EventLoopGroup workers = EventLoopGroups.newEventLoopGroup(threads, "api", true);
         ServerBuilder builder = Server.builder()
@@ -49,13 +49,13 @@ public final class ApiServer implements AutoCloseable {
                 .http2InitialConnectionWindowSize(MOST_REQUEST_BYTES)
                 .http2InitialStreamWindowSize(MOST_REQUEST_BYTES);
         NodeKeys keys = exposure.keys();
-        Access access = new Access(keys == null ? null : keys.tokens(), host::isRevoked);
-        Methods methods = new Methods(host, access);
+        Access access = new Access(keys == null ? null : keys.tokens(), backend::isRevoked);
+        Methods methods = new Methods(backend, access);
         HealthStatusManager health = new HealthStatusManager();
         setHealth(health, false);
-        new GrpcApi(host, methods, access).addTo(builder, health.getHealthService());
+        new GrpcApi(backend, methods, access).addTo(builder, health.getHealthService());
         new HttpApi(methods).addTo(builder);
-        new Monitoring(host).addTo(builder);
+        new Monitoring(backend).addTo(builder);
         new Guard(exposure, access).addTo(builder, address);
         Server server = builder.build();
         try {
@@ -63,12 +63,12 @@ public final class ApiServer implements AutoCloseable {
         } catch (CompletionException e) {
             throw new IOException(Throwables.getRootCause(e).getMessage(), e);
         }
-        var _ = workers.scheduleWithFixedDelay(() -> refreshHealth(health, host), 0, 1, TimeUnit.SECONDS);
+        var _ = workers.scheduleWithFixedDelay(() -> refreshHealth(health, backend), 0, 1, TimeUnit.SECONDS);
         return new ApiServer(server, workers);
     }
 
-    private static void refreshHealth(HealthStatusManager health, Host host) {
-        var _ = host.status(false)
+    private static void refreshHealth(HealthStatusManager health, Backend backend) {
+        var _ = backend.status(false)
                 .thenAccept(status -> setHealth(health, status.getState() == NodeStatus.State.SERVING));
     }
 

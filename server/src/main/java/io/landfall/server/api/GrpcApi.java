@@ -35,13 +35,13 @@ import org.jspecify.annotations.Nullable;
 
 /// The two services over gRPC, with health and reflection.
 final class GrpcApi {
-    private final Host host;
+    private final Backend backend;
     private final Methods methods;
     private final Access access;
 
-    GrpcApi(Host host, Methods methods, Access access) {
+    GrpcApi(Backend backend, Methods methods, Access access) {
         this.access = access;
-        this.host = host;
+        this.backend = backend;
         this.methods = methods;
     }
 
@@ -137,7 +137,7 @@ final class GrpcApi {
         try {
             ServiceRequestContext context = ServiceRequestContext.current();
             Caller caller = access.identify(context.request().headers());
-            Front front = host.front();
+            Front front = backend.front();
             return new Session(
                     stream,
                     (calls, answers) -> {

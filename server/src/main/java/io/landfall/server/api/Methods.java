@@ -49,12 +49,12 @@ final class Methods {
             .map(MethodDescriptor::getBareMethodName)
             .collect(Collectors.toUnmodifiableSet());
 
-    private final Host host;
+    private final Backend backend;
     private final Access access;
 
-    Methods(Host host, Access access) {
+    Methods(Backend backend, Access access) {
         this.access = access;
-        this.host = host;
+        this.backend = backend;
     }
 
     /// Gives the method's response or a [Failure], and never fails.
@@ -74,27 +74,28 @@ final class Methods {
         }
         return switch (request) {
             case StatusRequest status ->
-                host.status(status.getGroups())
+                backend.status(status.getGroups())
                         .thenApply(found -> status.getWithoutNodes()
                                 ? found.toBuilder().clearNodes().build()
                                 : found);
             case OverviewRequest look ->
-                host.front()
+                backend.front()
                         .overview()
                         .thenApplyAsync(all -> Overviews.narrow(all, look, name -> caller.may(Grant.Level.READ, name)));
-            case FormRequest form -> host.form(form).thenCompose(_ -> host.status(false));
-            case ReplaceRequest replace -> host.front().replace(replace).thenCompose(_ -> host.status(false));
-            case JoinRequest join -> host.front().join(join).thenCompose(_ -> host.status(false));
-            case DrainRequest drain -> host.front().drain(drain).thenCompose(_ -> host.status(false));
+            case FormRequest form -> backend.form(form).thenCompose(_ -> backend.status(false));
+            case ReplaceRequest replace -> backend.front().replace(replace).thenCompose(_ -> backend.status(false));
+            case JoinRequest join -> backend.front().join(join).thenCompose(_ -> backend.status(false));
+            case DrainRequest drain -> backend.front().drain(drain).thenCompose(_ -> backend.status(false));
             case ProceedWithoutRequest proceed -> {
-                host.front().proceedWithout(Set.copyOf(proceed.getNodesList()));
-                yield host.status(false);
+                backend.front().proceedWithout(Set.copyOf(proceed.getNodesList()));
+                yield backend.status(false);
             }
-            case RevokeRequest revoke -> host.front().revoke(tokenId(revoke)).thenCompose(_ -> host.status(false));
-            case Retention retention -> host.front().retain(retention).thenCompose(_ -> host.status(false));
+            case RevokeRequest revoke ->
+                backend.front().revoke(tokenId(revoke)).thenCompose(_ -> backend.status(false));
+            case Retention retention -> backend.front().retain(retention).thenCompose(_ -> backend.status(false));
             case Faults faults -> {
-                host.setFaults(faults);
-                yield host.status(false);
+                backend.setFaults(faults);
+                yield backend.status(false);
             }
             default -> call(caller, toCall(method, request).setDeadlineMillis(deadlineMillis(headers)));
         };
@@ -126,7 +127,7 @@ final class Methods {
 
     private CompletableFuture<Message> call(Caller caller, Call.Builder call) {
         CompletableFuture<Answer> answer = new CompletableFuture<>();
-        caller.call(host.front(), List.of(call.build()), answer::complete);
+        caller.call(backend.front(), List.of(call.build()), answer::complete);
         return answer.thenApply(done -> (Message) done.getField(
                 Answer.getDescriptor().findFieldByNumber(done.getResponseCase().getNumber())));
     }

@@ -15,10 +15,10 @@ import java.util.function.Function;
 final class Monitoring {
     private static final MediaType PROMETHEUS = MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
 
-    private final Host host;
+    private final Backend backend;
 
-    Monitoring(Host host) {
-        this.host = host;
+    Monitoring(Backend backend) {
+        this.backend = backend;
     }
 
     void addTo(ServerBuilder server) {
@@ -26,12 +26,12 @@ final class Monitoring {
         server.service(
                 "/metrics",
                 (context, _) -> HttpResponse.of(
-                        host.status(false).thenCompose(status -> metrics(status, context.eventLoop()))));
+                        backend.status(false).thenCompose(status -> metrics(status, context.eventLoop()))));
         ConsoleFiles.addTo(server);
     }
 
     private HttpService showing(Function<NodeStatus, HttpResponse> view) {
-        return (context, _) -> HttpResponse.of(host.status(false).thenApplyAsync(view, context.eventLoop()));
+        return (context, _) -> HttpResponse.of(backend.status(false).thenApplyAsync(view, context.eventLoop()));
     }
 
     private static HttpResponse health(NodeStatus status) {
@@ -45,7 +45,7 @@ final class Monitoring {
     private CompletableFuture<HttpResponse> metrics(NodeStatus status, Executor thread) {
         return (status.getState() == NodeStatus.State.EMPTY
                         ? CompletableFuture.completedFuture(Readings.none())
-                        : host.front().readings())
+                        : backend.front().readings())
                 .thenApplyAsync(
                         readings -> HttpResponse.of(HttpStatus.OK, PROMETHEUS, Metrics.scrape(status, readings)),
                         thread);

@@ -23,8 +23,8 @@ import io.landfall.server.NodeSettings;
 import io.landfall.server.Platform;
 import io.landfall.server.Refusal;
 import io.landfall.server.api.ApiServer;
+import io.landfall.server.api.Backend;
 import io.landfall.server.api.Exposure;
-import io.landfall.server.api.Host;
 import io.landfall.storage.RocksStore;
 import io.landfall.storage.Store;
 import io.landfall.storage.StoreFailure;
@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
 /// Gives a [Node] real threads, sockets and a disk, as soon as it is known which node this is.
 ///
 /// Nothing is ever closed: every way of stopping is a crash, so recovery is the path that is always tested.
-final class NodeProcess implements Host {
+final class NodeProcess implements Backend {
     /// @param self the addresses that others use, and the zone
     /// @param listenHost where to bind, if not at those addresses
     record Options(

@@ -31,7 +31,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// The real API in front of a node that records its calls and answers as a test tells it to.
-final class ScriptedNode implements Host, Front, AutoCloseable {
+final class ScriptedNode implements Backend, Front, AutoCloseable {
     final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
     volatile Answer answer = Answer.newBuilder()
             .setOutcome(Outcome.newBuilder().setOutcome(Outcome.Kind.COMMITTED))

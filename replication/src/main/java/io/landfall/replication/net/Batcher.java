@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Gathers what one loop sends to one place in a turn, as one frame. Used only on that loop.
-final class Outbox {
-    private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
+final class Batcher {
+    private static final Logger LOG = LoggerFactory.getLogger(Batcher.class);
 
     interface Route {
         boolean hasRoom();
@@ -30,7 +30,7 @@ final class Outbox {
     private int messages;
     private int expectedBytes = 1024;
 
-    Outbox(NettyLoop loop, Route route) {
+    Batcher(NettyLoop loop, Route route) {
         this.loop = loop;
         this.route = route;
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// An unconfirmed member is confirmed when all the voters have answered, or sooner when a leader commits a fresh
 /// entry without it. A confirmed member that is long without a leader asks too, if it may have been removed, or if
 /// its floor may have come from an uncommitted entry on a disk that has since been lost.
-final class Admission {
+final class Clearance {
     private static final int DOUBT_AFTER_TICKS = 2 * Ticks.LEADER_TIMEOUT;
 
     private final Member member;
@@ -25,7 +25,7 @@ final class Admission {
     private @Nullable Inquiry inquiry;
     private long nextInquiryAt;
 
-    Admission(Member member) {
+    Clearance(Member member) {
         this.member = member;
         host = member.host();
         log = member.log();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A block that does not check is a torn tail only if nothing shows that it was once durable. Three things can: a
 /// later segment, a later batch, and the note.
-final class Replay {
+final class LogScan {
     /// @param end the position after the last intact block
     /// @param history the digest of the log up to there
     /// @param unusable the segments that lie beyond damage
@@ -28,7 +28,7 @@ final class Replay {
     private boolean passedNote;
     private ByteBuffer content = ByteBuffer.allocate(0);
 
-    Replay(Segments segments, @Nullable Mark noted, BlockReader reader) {
+    LogScan(Segments segments, @Nullable Mark noted, BlockReader reader) {
         this.segments = segments;
         this.noted = noted;
         this.reader = reader;

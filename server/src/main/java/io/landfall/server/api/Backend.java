@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /// The process behind the API, which may not belong to a cluster yet. Nothing blocks, and any method may throw or
 /// fail with a [Refusal].
-public interface Host {
+public interface Backend {
     /// Refused while the node is empty.
     Front front();
 
