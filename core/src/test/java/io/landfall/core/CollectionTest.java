@@ -10,8 +10,8 @@ import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Action;
-import io.landfall.core.model.Cell;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Retention;
@@ -47,7 +47,7 @@ class CollectionTest {
     @Test
     void aStagedPartIsInvisibleAndDelaysNoPlainRead() {
         pend(1, put(5));
-        assertThat(read()).isEqualTo(Cell.ABSENT);
+        assertThat(read()).isEqualTo(KeyState.ABSENT);
     }
 
     @Test
@@ -160,7 +160,7 @@ class CollectionTest {
         rig.receive(new ToCollection.TakeTurn(new ToCollection.Read(List.of(KEY)), Bytes.of("t2"), 2, false));
         step(Verb.COMMIT, 1, 2);
         assertThat(rig.answers)
-                .contains(new ToGateway.Cells(1, List.of(new Cell(1, Bytes.of("t1"), new Value.Int(5))), true));
+                .contains(new ToGateway.KeyStates(1, List.of(new KeyState(1, Bytes.of("t1"), new Value.Int(5))), true));
     }
 
     @Test
@@ -187,13 +187,14 @@ class CollectionTest {
             rig.receive(last);
             rig.pass(100);
             assertThat(rig.answers)
-                    .filteredOn(ToGateway.Cells.class::isInstance)
+                    .filteredOn(ToGateway.KeyStates.class::isInstance)
                     .hasSize(i);
             pend(i, put(i));
             step(Verb.COMMIT, i, 2);
         }
         assertThat(rig.answers)
-                .contains(new ToGateway.Cells(25, List.of(new Cell(25, Bytes.of("t25"), new Value.Int(25))), true));
+                .contains(new ToGateway.KeyStates(
+                        25, List.of(new KeyState(25, Bytes.of("t25"), new Value.Int(25))), true));
     }
 
     @Test
@@ -204,7 +205,7 @@ class CollectionTest {
             rig.receive(read);
             rig.pass(100);
         }
-        assertThat(rig.answers).contains(new ToGateway.Cells(0, List.of(Cell.ABSENT), true));
+        assertThat(rig.answers).contains(new ToGateway.KeyStates(0, List.of(KeyState.ABSENT), true));
     }
 
     @Test
@@ -317,21 +318,21 @@ class CollectionTest {
     @Test
     void valuesOfEverySizeAreReadAndScannedWithTheirLastWriters() {
         List<Bytes> keys = new ArrayList<>();
-        List<Cell> cells = new ArrayList<>();
+        List<KeyState> states = new ArrayList<>();
         int number = 0;
         for (int size : new int[] {0, 47, 48, 49, 5_000, 40_000, 60, 70}) {
             Bytes key = Bytes.of("key-" + keys.size());
             commitPut(++number, key, text("o", 100));
             commitPut(++number, key, text("n", size));
             keys.add(key);
-            cells.add(new Cell(number, Bytes.of("t" + number), text("n", size)));
+            states.add(new KeyState(number, Bytes.of("t" + number), text("n", size)));
         }
         rig.elect();
         rig.receive(new ToCollection.Read(keys));
-        assertThat(rig.answers.getLast()).isEqualTo(new ToGateway.Cells(number, cells));
+        assertThat(rig.answers.getLast()).isEqualTo(new ToGateway.KeyStates(number, states));
         rig.receive(new ToCollection.Scan(Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, 100));
         assertThat(rig.answers.getLast())
-                .isEqualTo(new ToGateway.Page(keys, new ToGateway.Cells(number, cells), Bytes.EMPTY));
+                .isEqualTo(new ToGateway.Page(keys, new ToGateway.KeyStates(number, states), Bytes.EMPTY));
     }
 
     @Test
@@ -403,8 +404,8 @@ class CollectionTest {
         rig.age(TEN_SECONDS, 0, 21);
         assertThat(rig.answers)
                 .containsExactly(
-                        new ToGateway.Cells(2, List.of(new Cell(2, Bytes.of("t2"), text("o", 100)))),
-                        new ToGateway.Cells(3, List.of(new Cell(3, Bytes.of("t3"), text("y", 100)))));
+                        new ToGateway.KeyStates(2, List.of(new KeyState(2, Bytes.of("t2"), text("o", 100)))),
+                        new ToGateway.KeyStates(3, List.of(new KeyState(3, Bytes.of("t3"), text("y", 100)))));
     }
 
     private Message scanAll() {
@@ -471,8 +472,8 @@ class CollectionTest {
         return last;
     }
 
-    private Cell read() {
+    private KeyState read() {
         rig.receive(new ToCollection.Read(List.of(KEY)));
-        return ((ToGateway.Cells) rig.answers.getLast()).cells().getFirst();
+        return ((ToGateway.KeyStates) rig.answers.getLast()).states().getFirst();
     }
 }

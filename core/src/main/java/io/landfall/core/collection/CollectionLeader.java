@@ -14,7 +14,7 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToLedger;
-import io.landfall.core.model.Cell;
+import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Retention;
 import io.landfall.core.model.Standing;
@@ -48,7 +48,7 @@ final class CollectionLeader implements Leader {
         this.host = host;
         this.rounds = rounds;
         Slot whole = new Slot(Bytes.EMPTY);
-        whole.cell = new Cell(replica.revision(), Bytes.EMPTY, Value.absent());
+        whole.state = new KeyState(replica.revision(), Bytes.EMPTY, Value.absent());
         cache = new RowCache<>(host, rounds, Slot::new);
         parts = new Parts(host, rounds, cache, whole, replica);
         turns = new Turns(host, cache, whole);

@@ -6,8 +6,8 @@ import io.landfall.core.group.PageBudget;
 import io.landfall.core.group.Rows;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
-import io.landfall.core.model.Cell;
 import io.landfall.core.model.Change;
+import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
@@ -35,7 +35,7 @@ final class Keys {
                 rows.delete(Rows.Table.KEYS, write.key().array());
             } else {
                 if (historyIsPruned || write.value().size() <= LARGEST_INLINE_BYTES) {
-                    change.cell(write).write(row.clear());
+                    change.state(write).write(row.clear());
                 } else {
                     row.clear().number(change.revision());
                 }
@@ -49,10 +49,10 @@ final class Keys {
         int moved = 0;
         for (Change.Write write : change.writes()) {
             if (write.value().size() > LARGEST_INLINE_BYTES) {
-                Cell now = cell(rows.get(Rows.Table.KEYS, write.key().array()));
+                KeyState now = state(rows.get(Rows.Table.KEYS, write.key().array()));
                 if (now.revision() == change.revision() && isElsewhere(now)) {
                     Encoder row = new Encoder();
-                    change.cell(write).write(row);
+                    change.state(write).write(row);
                     writer.put(Rows.Table.KEYS, write.key().array(), row.toArray());
                     moved++;
                 }
@@ -61,25 +61,25 @@ final class Keys {
         return moved;
     }
 
-    static Cell cell(byte @Nullable [] row) {
+    static KeyState state(byte @Nullable [] row) {
         if (row == null) {
-            return Cell.ABSENT;
+            return KeyState.ABSENT;
         }
         Decoder in = new Decoder(row);
         long revision = in.number();
         return in.hasMore()
-                ? new Cell(revision, in.bytes(), Value.read(in))
-                : new Cell(revision, Bytes.EMPTY, ELSEWHERE);
+                ? new KeyState(revision, in.bytes(), Value.read(in))
+                : new KeyState(revision, Bytes.EMPTY, ELSEWHERE);
     }
 
-    /// Whether the cell lacks its value and its transaction, which [LargeValues] can find.
-    static boolean isElsewhere(Cell cell) {
-        return cell.revision() > 0 && cell.transaction().isEmpty();
+    /// Whether the state lacks its value and its transaction, which [LargeValues] can find.
+    static boolean isElsewhere(KeyState state) {
+        return state.revision() > 0 && state.transaction().isEmpty();
     }
 
     static ToGateway.Page scan(Rows.View rows, ToCollection.Scan request) {
         List<Bytes> keys = new ArrayList<>();
-        List<Cell> cells = new ArrayList<>();
+        List<KeyState> states = new ArrayList<>();
         LargeValues large = new LargeValues(rows);
         PageBudget budget = new PageBudget(request.limit());
         Bytes start = request.start().compareTo(request.prefix()) > 0 ? request.start() : request.prefix();
@@ -92,11 +92,11 @@ final class Keys {
             if (budget.isSpent()) {
                 return false;
             }
-            cells.add(requireNonNull(large.complete(key, cell(row))));
-            budget.spend(stored.length + cells.getLast().size());
+            states.add(requireNonNull(large.complete(key, state(row))));
+            budget.spend(stored.length + states.getLast().size());
             return true;
         });
-        Bytes next = keys.size() > cells.size() ? keys.removeLast() : Bytes.EMPTY;
-        return new ToGateway.Page(keys, new ToGateway.Cells(History.revision(rows), cells), next);
+        Bytes next = keys.size() > states.size() ? keys.removeLast() : Bytes.EMPTY;
+        return new ToGateway.Page(keys, new ToGateway.KeyStates(History.revision(rows), states), next);
     }
 }

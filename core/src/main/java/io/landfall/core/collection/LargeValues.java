@@ -3,8 +3,8 @@ package io.landfall.core.collection;
 import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.group.Rows;
-import io.landfall.core.model.Cell;
 import io.landfall.core.model.Change;
+import io.landfall.core.model.KeyState;
 import io.landfall.core.wire.Bytes;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class LargeValues {
     private final Rows.View rows;
     /// Neighbouring keys are often written together, so the last commit that was read is kept.
-    private final Map<Bytes, Cell> lastCommit = new HashMap<>();
+    private final Map<Bytes, KeyState> lastCommit = new HashMap<>();
 
     private long lastRevision;
 
@@ -22,26 +22,26 @@ final class LargeValues {
         this.rows = rows;
     }
 
-    /// Null if the rows no longer hold the cell, which can be only if it was found in them at an earlier moment.
+    /// Null if the rows no longer hold the state, which can be only if it was found in them at an earlier moment.
     @Nullable
-    Cell complete(Bytes key, Cell cell) {
-        if (!Keys.isElsewhere(cell)) {
-            return cell;
+    KeyState complete(Bytes key, KeyState state) {
+        if (!Keys.isElsewhere(state)) {
+            return state;
         }
-        if (cell.revision() != lastRevision) {
-            Change change = History.change(rows, cell.revision());
+        if (state.revision() != lastRevision) {
+            Change change = History.change(rows, state.revision());
             if (change == null) {
-                return stillInKeys(key, cell.revision());
+                return stillInKeys(key, state.revision());
             }
-            lastRevision = cell.revision();
+            lastRevision = state.revision();
             lastCommit.clear();
-            change.writes().forEach(write -> lastCommit.put(write.key(), change.cell(write)));
+            change.writes().forEach(write -> lastCommit.put(write.key(), change.state(write)));
         }
         return requireNonNull(lastCommit.get(key));
     }
 
-    private @Nullable Cell stillInKeys(Bytes key, long revision) {
-        Cell now = Keys.cell(rows.get(Rows.Table.KEYS, key.array()));
+    private @Nullable KeyState stillInKeys(Bytes key, long revision) {
+        KeyState now = Keys.state(rows.get(Rows.Table.KEYS, key.array()));
         if (now.revision() == revision && Keys.isElsewhere(now)) {
             throw new IllegalStateException("the history has lost the value of revision " + revision);
         }

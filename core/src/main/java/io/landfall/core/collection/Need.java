@@ -27,10 +27,10 @@ final class Need {
 
     /// Why the committed value rules this out, whatever the staged rivals do.
     Reason obstacle() {
-        if (touch.checks() && touch.revision() != slot.cell.revision()) {
+        if (touch.checks() && touch.revision() != slot.state.revision()) {
             return touch.revision() == 0 && !slot.key.isEmpty() ? Reason.EXISTS : Reason.STALE;
         }
-        return touch.action() instanceof Action.Add add ? Escrow.obstacle(slot.cell.value(), add) : Reason.NONE;
+        return touch.action() instanceof Action.Add add ? Escrow.obstacle(slot.state.value(), add) : Reason.NONE;
     }
 
     boolean isBlockedByHolders() {

@@ -7,8 +7,8 @@ import io.landfall.core.group.RowCache;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Action;
-import io.landfall.core.model.Cell;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
@@ -122,23 +122,25 @@ final class Parts {
 
     /// The part must be staged, or have just passed admission.
     void commit(LivePart part) {
-        long revision = part.writes ? whole.cell.revision() + 1 : 0;
+        long revision = part.writes ? whole.state.revision() + 1 : 0;
         Encoder decision =
                 CollectionReplica.Decision.COMMIT.of(part.ticket, rounds).number(revision);
         Encoder sums = new Encoder(0);
         Bytes transaction = part.header.id().bytes();
         for (Need need : part.needs) {
             if (need.touch.action() instanceof Action.Put(Value value)) {
-                write(need.slot, value instanceof Value.Absent ? Cell.ABSENT : new Cell(revision, transaction, value));
+                write(
+                        need.slot,
+                        value instanceof Value.Absent ? KeyState.ABSENT : new KeyState(revision, transaction, value));
             } else if (need.touch.action() instanceof Action.Add add) {
-                long sum = Math.addExact(Escrow.number(need.slot.cell.value()), add.delta());
+                long sum = Math.addExact(Escrow.number(need.slot.state.value()), add.delta());
                 sums.signed(sum);
-                write(need.slot, new Cell(revision, transaction, new Value.Int(sum)));
+                write(need.slot, new KeyState(revision, transaction, new Value.Int(sum)));
             }
         }
         decision.array(sums.toArray());
         if (part.writes) {
-            whole.cell = new Cell(revision, transaction, Value.absent());
+            whole.state = new KeyState(revision, transaction, Value.absent());
         }
         finish(part, new Standing.Committed(revision));
     }
@@ -173,8 +175,8 @@ final class Parts {
         rounds.answer(to, new ToLedger.Stands(ticket, host.group(), question, standing));
     }
 
-    private void write(Slot slot, Cell cell) {
-        slot.cell = cell;
+    private void write(Slot slot, KeyState state) {
+        slot.state = state;
         cache.written(slot);
     }
 

@@ -9,7 +9,7 @@ import io.landfall.core.group.Rows;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
-import io.landfall.core.model.Cell;
+import io.landfall.core.model.KeyState;
 import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,21 +83,21 @@ final class Reads {
     }
 
     private void answer(Address to, List<Slot> slots, boolean contended) {
-        List<Cell> cells = new ArrayList<>(slots.size());
+        List<KeyState> states = new ArrayList<>(slots.size());
         boolean anyElsewhere = false;
         for (Slot slot : slots) {
-            cells.add(slot.cell);
-            anyElsewhere |= Keys.isElsewhere(slot.cell);
+            states.add(slot.state);
+            anyElsewhere |= Keys.isElsewhere(slot.state);
             cache.unpin(slot);
         }
-        long revision = whole.cell.revision();
+        long revision = whole.state.revision();
         if (anyElsewhere) {
             List<Bytes> keys = slots.stream().map(slot -> slot.key).toList();
             rounds.hold(() -> replica.read(
-                    rows -> withLargeValues(rows, revision, keys, cells, contended),
+                    rows -> withLargeValues(rows, revision, keys, states, contended),
                     answer -> answer.ifPresentOrElse(whole -> host.reply(to, whole), () -> readAgain(to, keys))));
         } else {
-            rounds.answer(to, withinLimit(revision, cells, contended));
+            rounds.answer(to, withinLimit(revision, states, contended));
         }
     }
 
@@ -111,29 +111,29 @@ final class Reads {
 
     /// Empty if one of them is gone.
     private static Optional<ToGateway> withLargeValues(
-            Rows.View rows, long revision, List<Bytes> keys, List<Cell> cells, boolean contended) {
+            Rows.View rows, long revision, List<Bytes> keys, List<KeyState> states, boolean contended) {
         LargeValues large = new LargeValues(rows);
         long bytes = 0;
-        for (int i = 0; i < cells.size() && bytes <= MAX_ANSWER_BYTES; i++) {
-            Cell whole = large.complete(keys.get(i), cells.get(i));
+        for (int i = 0; i < states.size() && bytes <= MAX_ANSWER_BYTES; i++) {
+            KeyState whole = large.complete(keys.get(i), states.get(i));
             if (whole == null) {
                 return Optional.empty();
             }
-            cells.set(i, whole);
+            states.set(i, whole);
             bytes += whole.size();
         }
-        return Optional.of(withinLimit(revision, cells, contended));
+        return Optional.of(withinLimit(revision, states, contended));
     }
 
-    private static ToGateway withinLimit(long revision, List<Cell> cells, boolean contended) {
+    private static ToGateway withinLimit(long revision, List<KeyState> states, boolean contended) {
         long bytes = 0;
-        for (Cell cell : cells) {
-            bytes += cell.size();
+        for (KeyState state : states) {
+            bytes += state.size();
         }
         if (bytes > MAX_ANSWER_BYTES) {
             String advice = "these keys hold more than " + (MAX_ANSWER_BYTES >> 20) + " MiB; read fewer at a time";
             return new ToGateway.Declined(ToGateway.Declined.Why.INVALID, advice);
         }
-        return new ToGateway.Cells(revision, cells, contended);
+        return new ToGateway.KeyStates(revision, states, contended);
     }
 }

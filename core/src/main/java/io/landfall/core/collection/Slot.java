@@ -2,7 +2,7 @@ package io.landfall.core.collection;
 
 import io.landfall.core.group.CachedRow;
 import io.landfall.core.model.Action;
-import io.landfall.core.model.Cell;
+import io.landfall.core.model.KeyState;
 import io.landfall.core.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// The collection's own revision is a slot too. Every write *adds* to it and a whole-collection check *checks* it,
 /// so the rule for one key also settles conflicts between whole collections and keys.
 final class Slot extends CachedRow {
-    Cell cell = Cell.ABSENT;
+    KeyState state = KeyState.ABSENT;
 
     @Nullable
     Turn turn;
@@ -34,7 +34,7 @@ final class Slot extends CachedRow {
 
     @Override
     protected void load(byte @Nullable [] row) {
-        cell = Keys.cell(row);
+        state = Keys.state(row);
     }
 
     @Nullable
@@ -48,7 +48,7 @@ final class Slot extends CachedRow {
 
     /// The add must have no obstacle.
     boolean hasRoomFor(Action.Add add) {
-        return escrow == null || escrow.fits(cell.value(), add);
+        return escrow == null || escrow.fits(state.value(), add);
     }
 
     void reserve(Need need) {

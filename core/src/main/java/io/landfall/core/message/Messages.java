@@ -23,7 +23,7 @@ public final class Messages {
             new Kind(ToCollection.Read.class, ToCollection.Read::read),
             new Kind(ToCollection.TakeTurn.class, in -> ToCollection.TakeTurn.read(in)),
             new Kind(ToCollection.EndTurn.class, in -> ToCollection.EndTurn.read(in)),
-            new Kind(ToGateway.Cells.class, ToGateway.Cells::read),
+            new Kind(ToGateway.KeyStates.class, ToGateway.KeyStates::read),
             new Kind(ToCollection.Forget.class, ToCollection.Forget::read),
             new Kind(ToCollection.Scan.class, ToCollection.Scan::read),
             new Kind(ToGateway.Page.class, ToGateway.Page::read),

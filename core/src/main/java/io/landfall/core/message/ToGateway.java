@@ -1,9 +1,9 @@
 package io.landfall.core.message;
 
 import io.landfall.core.directory.Catalog;
-import io.landfall.core.model.Cell;
 import io.landfall.core.model.Change;
 import io.landfall.core.model.Closure;
+import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Partial;
 import io.landfall.core.wire.Bytes;
@@ -14,31 +14,31 @@ import java.util.List;
 /// What the node that took a client's call is told.
 public sealed interface ToGateway extends Message {
     /// @param contended whether the read had to wait for its turn
-    record Cells(long revision, List<Cell> cells, boolean contended) implements ToGateway {
-        public Cells(long revision, List<Cell> cells) {
-            this(revision, cells, false);
+    record KeyStates(long revision, List<KeyState> states, boolean contended) implements ToGateway {
+        public KeyStates(long revision, List<KeyState> states) {
+            this(revision, states, false);
         }
 
         @Override
         public void write(Encoder out) {
-            out.number(revision).list(cells, Cell::write).flag(contended);
+            out.number(revision).list(states, KeyState::write).flag(contended);
         }
 
-        static Cells read(Decoder in) {
-            return new Cells(in.number(), in.list(Cell::read), in.flag());
+        static KeyStates read(Decoder in) {
+            return new KeyStates(in.number(), in.list(KeyState::read), in.flag());
         }
     }
 
     /// @param next the key that the next page starts at, or empty
-    record Page(List<Bytes> keys, Cells cells, Bytes next) implements ToGateway {
+    record Page(List<Bytes> keys, KeyStates states, Bytes next) implements ToGateway {
         @Override
         public void write(Encoder out) {
-            cells.write(out.list(keys, (key, o) -> o.bytes(key)));
+            states.write(out.list(keys, (key, o) -> o.bytes(key)));
             out.bytes(next);
         }
 
         static Page read(Decoder in) {
-            return new Page(in.list(Decoder::bytes), Cells.read(in), in.bytes());
+            return new Page(in.list(Decoder::bytes), KeyStates.read(in), in.bytes());
         }
     }
 

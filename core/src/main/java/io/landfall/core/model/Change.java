@@ -10,8 +10,8 @@ public record Change(long revision, Bytes transaction, List<Write> writes) {
     public record Write(Bytes key, Value value) {}
 
     /// What the key's write leaves behind. A deleted key is like one that never existed.
-    public Cell cell(Write write) {
-        return write.value instanceof Value.Absent ? Cell.ABSENT : new Cell(revision, transaction, write.value);
+    public KeyState state(Write write) {
+        return write.value instanceof Value.Absent ? KeyState.ABSENT : new KeyState(revision, transaction, write.value);
     }
 
     public void write(Encoder out) {

@@ -134,8 +134,8 @@ public final class Calls {
                 yield ask(
                         requests.read(call.getRead()),
                         Names.collection(call.getRead().getCollection(), known),
-                        ToGateway.Cells.class,
-                        cells -> Answer.newBuilder().setRead(Responses.read(keys, cells)));
+                        ToGateway.KeyStates.class,
+                        states -> Answer.newBuilder().setRead(Responses.read(keys, states)));
             }
             case SCAN ->
                 ask(
@@ -190,7 +190,7 @@ public final class Calls {
                 exchange.ask(
                         group.id(),
                         new ToCollection.Read(List.of()),
-                        ToGateway.Cells.class,
+                        ToGateway.KeyStates.class,
                         _ -> exchange.answer(created));
             };
             if (catalog.get().collection(name) != null) {

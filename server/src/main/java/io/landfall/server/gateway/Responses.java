@@ -10,8 +10,8 @@ import io.landfall.api.ScanResponse;
 import io.landfall.api.Write;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.ToGateway;
-import io.landfall.core.model.Cell;
 import io.landfall.core.model.Change;
+import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import java.util.List;
@@ -20,22 +20,22 @@ import java.util.List;
 public final class Responses {
     private Responses() {}
 
-    static ReadResponse read(List<ByteString> keys, ToGateway.Cells answer) {
+    static ReadResponse read(List<ByteString> keys, ToGateway.KeyStates answer) {
         ReadResponse.Builder response =
                 ReadResponse.newBuilder().setRevision(answer.revision()).setContended(answer.contended());
         for (int i = 0; i < keys.size(); i++) {
-            response.addEntries(entry(keys.get(i), answer.cells().get(i)));
+            response.addEntries(entry(keys.get(i), answer.states().get(i)));
         }
         return response.build();
     }
 
     static ScanResponse scan(ToGateway.Page page) {
         ScanResponse.Builder response = ScanResponse.newBuilder()
-                .setRevision(page.cells().revision())
+                .setRevision(page.states().revision())
                 .setNextPageToken(Names.toToken(page.next()));
         for (int i = 0; i < page.keys().size(); i++) {
             response.addEntries(
-                    entry(wrap(page.keys().get(i)), page.cells().cells().get(i)));
+                    entry(wrap(page.keys().get(i)), page.states().states().get(i)));
         }
         return response.build();
     }
@@ -68,12 +68,12 @@ public final class Responses {
         return UnsafeByteOperations.unsafeWrap(bytes.array());
     }
 
-    private static Entry.Builder entry(ByteString key, Cell cell) {
+    private static Entry.Builder entry(ByteString key, KeyState state) {
         Entry.Builder entry = Entry.newBuilder()
                 .setKeyBytes(key)
-                .setRevision(cell.revision())
-                .setTransactionBytes(wrap(cell.transaction()));
-        return switch (cell.value()) {
+                .setRevision(state.revision())
+                .setTransactionBytes(wrap(state.transaction()));
+        return switch (state.value()) {
             case Value.Absent _ -> entry;
             case Value.Int(long number) -> entry.setInt(number);
             case Value.Text(Bytes utf8) -> entry.setTextBytes(wrap(utf8));

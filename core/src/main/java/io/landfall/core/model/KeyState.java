@@ -5,8 +5,8 @@ import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 
 /// A key's value, and the commit that last wrote it.
-public record Cell(long revision, Bytes transaction, Value value) {
-    public static final Cell ABSENT = new Cell(0, Bytes.EMPTY, Value.absent());
+public record KeyState(long revision, Bytes transaction, Value value) {
+    public static final KeyState ABSENT = new KeyState(0, Bytes.EMPTY, Value.absent());
 
     /// About how many bytes it takes.
     public int size() {
@@ -17,7 +17,7 @@ public record Cell(long revision, Bytes transaction, Value value) {
         value.write(out.number(revision).bytes(transaction));
     }
 
-    public static Cell read(Decoder in) {
-        return new Cell(in.number(), in.bytes(), Value.read(in));
+    public static KeyState read(Decoder in) {
+        return new KeyState(in.number(), in.bytes(), Value.read(in));
     }
 }
