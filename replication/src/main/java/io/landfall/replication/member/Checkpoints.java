@@ -10,7 +10,7 @@ import java.util.function.BiConsumer;
 /// Trims the shared log. Whenever it has grown enough:
 ///
 /// 1. every state machine saves, and the store is flushed;
-/// 2. every member writes its standing again, with the point that was saved as its new base;
+/// 2. every member writes its hard state again, with the point that was saved as its new base;
 /// 3. once that is durable, the log is trimmed, except for what members that are behind may yet need.
 public final class Checkpoints {
     private record Saved(Point point, int resets) {}

@@ -49,7 +49,7 @@ final class Clearance {
 
     /// @param leaderlessTicks how long a confirmed member has been without a leader
     void tick(long leaderlessTicks) {
-        boolean unconfirmed = log.standing().unconfirmed();
+        boolean unconfirmed = log.hardState().unconfirmed();
         boolean inDoubt = unconfirmed || (leaderlessTicks > DOUBT_AFTER_TICKS && (log.isBelowFloor() || !isWanted()));
         if (!inDoubt) {
             inquiry = null;
@@ -73,7 +73,7 @@ final class Clearance {
             return;
         }
         inquiry.record(from, answer);
-        Members committed = inquiry.committed();
+        Configuration committed = inquiry.committed();
         if (!isWanted()
                 && !committed.all().contains(host.self())
                 && committed.index() >= log.latestMembers().index()) {
@@ -84,7 +84,9 @@ final class Clearance {
     }
 
     void confirmed(Note.Confirmed note) {
-        if (inquiry != null && inquiry.nonce() == note.nonce() && log.standing().unconfirmed()) {
+        if (inquiry != null
+                && inquiry.nonce() == note.nonce()
+                && log.hardState().unconfirmed()) {
             host.count(Event.REJOINS);
             admit(note.entry().term(), note.entry());
         }
@@ -92,28 +94,28 @@ final class Clearance {
 
     private void concluded(Inquiry.Verdict verdict) {
         List<Integer> passedOver = requireNonNull(inquiry).passedOver();
-        if (log.standing().unconfirmed()) {
+        if (log.hardState().unconfirmed()) {
             host.count(Event.COLD_STARTS);
             admit(member.exiles().leaveBehind(passedOver, verdict.term()), verdict.floor());
             return;
         }
         inquiry = null;
         nextInquiryAt = host.now() + DOUBT_AFTER_TICKS;
-        if (verdict.floor().isBelow(log.standing().floor())) {
+        if (verdict.floor().isBelow(log.hardState().floor())) {
             host.count(Event.FLOORS_LOWERED);
             if (!passedOver.isEmpty() && member.isRunning()) {
                 member.raiseTerm(member.exiles()
                         .leaveBehind(
                                 passedOver,
-                                Math.max(verdict.term(), log.standing().term())));
+                                Math.max(verdict.term(), log.hardState().term())));
             }
-            log.write(log.standing().withFloor(verdict.floor()));
+            log.write(log.hardState().withFloor(verdict.floor()));
         }
     }
 
     private void admit(int term, LogEnd floor) {
         inquiry = null;
-        log.write(log.standing().confirmed(host.self(), term, floor));
+        log.write(log.hardState().confirmed(host.self(), term, floor));
         member.startConsensus();
     }
 

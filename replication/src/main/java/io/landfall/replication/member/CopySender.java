@@ -117,7 +117,7 @@ final class CopySender {
                     bytes -> host.throttleCopy(bytes.length, () -> {
                         busy = false;
                         latest = new Note.Page(
-                                id, number, member.log().standing().term(), point, bytes);
+                                id, number, member.log().hardState().term(), point, bytes);
                         if (ended || bytes.length == 0) {
                             closeExport();
                         }

@@ -146,7 +146,7 @@ final class Elections {
     }
 
     private boolean clearsFloor(LogEnd candidate) {
-        boolean barred = candidate.isBelow(member.log().standing().floor());
+        boolean barred = candidate.isBelow(member.log().hardState().floor());
         if (barred) {
             host.count(Event.VOTES_BARRED_BY_FLOOR);
         }

@@ -31,20 +31,22 @@ final class Exiles {
             return highestTerm;
         }
         int term = Math.addExact(highestTerm, LEAP);
-        Map<Integer, Integer> exiles = new TreeMap<>(log.standing().exiles());
+        Map<Integer, Integer> exiles = new TreeMap<>(log.hardState().exiles());
         nodes.forEach(node -> exiles.put(node, term));
-        log.write(log.standing().withExiles(exiles));
+        log.write(log.hardState().withExiles(exiles));
         return term;
     }
 
     /// Whether a message with this term may be acted on. If not, the one of the two that knows less is told.
     boolean admits(int from, int term) {
-        Standing standing = log.standing();
-        if ((long) term - Math.max(standing.term(), toldThrough) > LEAP / 2) {
+        HardState hardState = log.hardState();
+        if ((long) term - Math.max(hardState.term(), toldThrough) > LEAP / 2) {
             member.send(from, new Note.WhoWasLeft());
             return false;
         }
-        if (!standing.exiles().isEmpty() && term > 0 && term < standing.exiles().getOrDefault(from, 0)) {
+        if (!hardState.exiles().isEmpty()
+                && term > 0
+                && term < hardState.exiles().getOrDefault(from, 0)) {
             tell(from);
             return false;
         }
@@ -53,21 +55,21 @@ final class Exiles {
 
     void tell(int node) {
         Note.Left note = new Note.Left(
-                Math.max(log.standing().term(), toldThrough), log.standing().exiles());
+                Math.max(log.hardState().term(), toldThrough), log.hardState().exiles());
         log.whenDurable(() -> member.send(node, note));
     }
 
     /// @throws LeftBehind if this node is named, and has kept anything from before
     void told(Note.Left note) {
-        Standing standing = log.standing();
-        boolean keptSomething = standing.term() > 0 || member.machine().appliedIndex() > 0;
+        HardState hardState = log.hardState();
+        boolean keptSomething = hardState.term() > 0 || member.machine().appliedIndex() > 0;
         if (keptSomething
-                && standing.term() < note.exiles().getOrDefault(member.host().self(), 0)) {
+                && hardState.term() < note.exiles().getOrDefault(member.host().self(), 0)) {
             throw new LeftBehind(member.host().self());
         }
-        Map<Integer, Integer> exiles = new TreeMap<>(standing.exiles());
+        Map<Integer, Integer> exiles = new TreeMap<>(hardState.exiles());
         note.exiles().forEach((node, term) -> exiles.merge(node, term, Math::max));
-        log.write(standing.withExiles(exiles));
+        log.write(hardState.withExiles(exiles));
         toldThrough = Math.max(toldThrough, note.throughTerm());
     }
 

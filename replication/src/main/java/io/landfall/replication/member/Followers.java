@@ -43,7 +43,7 @@ final class Followers {
     }
 
     /// Whether the leader, which is always a voter, and the voters that answered lately make a majority.
-    boolean haveMajority(Members members, int withinTicks) {
+    boolean haveMajority(Configuration members, int withinTicks) {
         int answering = 1;
         for (int voter : members.voters()) {
             answering += answeredWithin(new Peer(voter), withinTicks) ? 1 : 0;

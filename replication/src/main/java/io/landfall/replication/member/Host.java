@@ -86,17 +86,17 @@ public final class Host {
     }
 
     private void restore(int group, Replay.Found found, boolean current) {
-        Standing standing = found.standing;
-        if (standing == null) {
+        HardState hardState = found.hardState;
+        if (hardState == null) {
             halfForgotten.add(group);
         } else if (found.base == null || !found.isWhole()) {
             count(Event.LOGS_DISCARDED);
-            add(group, new MemberLog(group, writer, standing.withoutLog()), null)
+            add(group, new MemberLog(group, writer, hardState.withoutLog()), null)
                     .start(List.of());
         } else {
-            MemberLog log = new MemberLog(group, writer, standing, found.index, found.base, found.committed);
-            if (!current && !standing.unconfirmed()) {
-                log.write(standing.inDoubt());
+            MemberLog log = new MemberLog(group, writer, hardState, found.index, found.base, found.committed);
+            if (!current && !hardState.unconfirmed()) {
+                log.write(hardState.inDoubt());
             }
             add(group, log, null).start(found.entries);
         }
@@ -113,9 +113,9 @@ public final class Host {
             boolean isNew = vouched
                     && !halfForgotten.contains(group)
                     && placement.founders().contains(self());
-            Standing blank = Standing.blank(placement.founders());
-            Standing standing = isNew ? blank.confirmed(self(), 0, LogEnd.EMPTY) : blank;
-            add(group, new MemberLog(group, writer, standing), placement).start(List.of());
+            HardState blank = HardState.blank(placement.founders());
+            HardState hardState = isNew ? blank.confirmed(self(), 0, LogEnd.EMPTY) : blank;
+            add(group, new MemberLog(group, writer, hardState), placement).start(List.of());
         }
     }
 

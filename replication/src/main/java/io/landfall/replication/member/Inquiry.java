@@ -26,9 +26,9 @@ final class Inquiry {
     private final Map<Integer, LogEnd> bestLogs = new TreeMap<>();
     private final Set<Integer> blank = new TreeSet<>();
     private final Set<Integer> answered = new TreeSet<>();
-    private final Set<Members> uncommitted = new LinkedHashSet<>();
+    private final Set<Configuration> uncommitted = new LinkedHashSet<>();
     private @Nullable Set<Integer> answeredBefore;
-    private Members committed;
+    private Configuration committed;
     private int highestTerm;
     private int round;
     private int pauseTicks = 1;
@@ -45,19 +45,19 @@ final class Inquiry {
 
     static Note.Answer answer(Member member, Note.Ask ask) {
         MemberLog log = member.log();
-        Standing standing = log.standing();
+        HardState hardState = log.hardState();
         return new Note.Answer(
                 ask.nonce(),
                 ask.round(),
-                standing.term(),
+                hardState.term(),
                 log.index().end(),
-                standing.discarded() || (standing.isBlank() && member.host().isWiped(member.group())),
+                hardState.discarded() || (hardState.isBlank() && member.host().isWiped(member.group())),
                 log.committedMembers(),
                 log.latestMembers());
     }
 
     static Note.Answer blankAnswer(Note.Ask ask, boolean wiped) {
-        Members unknown = Members.founding(List.of());
+        Configuration unknown = Configuration.founding(List.of());
         return new Note.Answer(ask.nonce(), ask.round(), 0, LogEnd.EMPTY, wiped, unknown, unknown);
     }
 
@@ -91,7 +91,7 @@ final class Inquiry {
     }
 
     /// The newest configuration that anyone knows to be committed.
-    Members committed() {
+    Configuration committed() {
         return committed;
     }
 
@@ -134,7 +134,7 @@ final class Inquiry {
             nodes.addAll(placement.members());
         }
         nodes.remove(host.self());
-        Note.Ask ask = new Note.Ask(nonce, round, member.log().standing().unconfirmed());
+        Note.Ask ask = new Note.Ask(nonce, round, member.log().hardState().unconfirmed());
         nodes.forEach(node -> member.send(node, ask));
     }
 

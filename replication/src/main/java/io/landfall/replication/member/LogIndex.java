@@ -14,7 +14,7 @@ final class LogIndex {
     record Location(Block block, int offset, int size) {}
 
     private final TreeMap<Long, Integer> termsFrom = new TreeMap<>();
-    private final TreeMap<Long, Members> membersFrom = new TreeMap<>();
+    private final TreeMap<Long, Configuration> membersFrom = new TreeMap<>();
     private Block[] blocks = new Block[0];
     private int[] offsets = new int[0];
     private int[] sizes = new int[0];
@@ -72,7 +72,7 @@ final class LogIndex {
             termsFrom.put(index, lastTerm);
         }
         if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
-            membersFrom.put(index, Members.of(index, change));
+            membersFrom.put(index, Configuration.of(index, change));
         }
     }
 
@@ -96,7 +96,7 @@ final class LogIndex {
         return requireNonNull(termsFrom.floorEntry(index)).getValue();
     }
 
-    Members membersAt(long index) {
+    Configuration membersAt(long index) {
         return requireNonNull(membersFrom.floorEntry(index)).getValue();
     }
 

@@ -59,7 +59,8 @@ final class Member {
             // The state is older than the log says, so they were not copied at the same moment.
             host.count(Event.LOGS_DISCARDED);
             log.reset(
-                    log.standing().withoutLog(), Point.beginning(log.standing().founders()));
+                    log.hardState().withoutLog(),
+                    Point.beginning(log.hardState().founders()));
         } else {
             replayed.stream()
                     .filter(entry -> entry.getIndex() <= log.committed())
@@ -68,7 +69,7 @@ final class Member {
                     .filter(entry -> entry.getIndex() > log.committed())
                     .toList();
         }
-        if (log.standing().unconfirmed()) {
+        if (log.hardState().unconfirmed()) {
             clearance.tick(0);
         } else {
             startConsensus();
@@ -90,7 +91,7 @@ final class Member {
             if (placement != null && placement.members().contains(host.self())) {
                 // An order to go on without someone was about the group as it stood then.
                 clearance.endExcuses();
-                log.write(log.standing().inDoubt());
+                log.write(log.hardState().inDoubt());
                 start(List.of());
             }
             return;
@@ -200,8 +201,8 @@ final class Member {
     /// leader's entries up to there, when it holds a later leader's.
     void skipTo(Point point, int term) {
         stopConsensus();
-        Standing standing = log.standing();
-        log.reset(term > standing.term() ? standing.withVote(term, Peer.NOBODY) : standing, point);
+        HardState hardState = log.hardState();
+        log.reset(term > hardState.term() ? hardState.withVote(term, Peer.NOBODY) : hardState, point);
         startConsensus();
     }
 
@@ -217,13 +218,13 @@ final class Member {
         });
     }
 
-    /// Drops the log and the state, and keeps only the standing. If the member is placed again, it is unconfirmed.
-    void retire(Members removedBy) {
+    /// Drops the log and the state, and keeps only the hard state. If the member is placed again, it is unconfirmed.
+    void retire(Configuration removedBy) {
         host.count(Event.MEMBERS_RETIRED);
         stopConsensus();
         log.reset(
-                log.standing().retired(removedBy),
-                Point.beginning(log.standing().founders()));
+                log.hardState().retired(removedBy),
+                Point.beginning(log.hardState().founders()));
         replacingState = true;
         // If the state went first, a crash would leave a log that looks as if it came from another disk.
         log.whenDurable(() -> machine.replaceState(host.store().startImport(group), () -> replacingState = false));
@@ -256,7 +257,7 @@ final class Member {
         return new Groups.Status(
                 group,
                 consensus == null ? Peer.NOBODY : consensus.knownLeader(),
-                log.standing().term(),
+                log.hardState().term(),
                 log.awaitedVoters(),
                 machine.appliedIndex(),
                 consensus == null || receiver.isActive() || log.isBelowFloor(),
@@ -283,7 +284,7 @@ final class Member {
     }
 
     boolean isRetired() {
-        return log.standing().removedBy() != null;
+        return log.hardState().removedBy() != null;
     }
 
     boolean isHome() {

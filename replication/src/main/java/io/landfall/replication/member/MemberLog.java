@@ -12,33 +12,33 @@ final class MemberLog {
     private final int group;
     private final LogWriter writer;
     private final LogIndex index;
-    private Standing standing;
+    private HardState hardState;
     private Point base;
     private long committed;
     /// The newest configuration that a restart is sure to find committed.
-    private Members recorded;
+    private Configuration recorded;
 
     private int resets;
     private Block lastWrite = Block.durableAt(0);
 
     /// A member without entries.
-    MemberLog(int group, LogWriter writer, Standing standing) {
-        this(group, writer, standing, new LogIndex(), Point.beginning(standing.founders()), 0);
-        reset(standing, base);
+    MemberLog(int group, LogWriter writer, HardState hardState) {
+        this(group, writer, hardState, new LogIndex(), Point.beginning(hardState.founders()), 0);
+        reset(hardState, base);
     }
 
-    MemberLog(int group, LogWriter writer, Standing standing, LogIndex index, Point base, long committed) {
+    MemberLog(int group, LogWriter writer, HardState hardState, LogIndex index, Point base, long committed) {
         this.group = group;
         this.writer = writer;
-        this.standing = standing;
+        this.hardState = hardState;
         this.index = index;
         this.base = base;
         this.committed = committed;
         recorded = index.covers(committed) && index.last() > 0 ? index.membersAt(committed) : base.members();
     }
 
-    Standing standing() {
-        return standing;
+    HardState hardState() {
+        return hardState;
     }
 
     LogIndex index() {
@@ -59,11 +59,11 @@ final class MemberLog {
         return resets;
     }
 
-    Members committedMembers() {
-        return standing.removedBy() != null ? standing.removedBy() : index.membersAt(committed);
+    Configuration committedMembers() {
+        return hardState.removedBy() != null ? hardState.removedBy() : index.membersAt(committed);
     }
 
-    Members latestMembers() {
+    Configuration latestMembers() {
         return index.membersAt(index.last());
     }
 
@@ -80,7 +80,7 @@ final class MemberLog {
     }
 
     boolean isBelowFloor() {
-        return index.end().isBelow(standing.floor());
+        return index.end().isBelow(hardState.floor());
     }
 
     /// Whether the log leads to this committed point.
@@ -111,11 +111,11 @@ final class MemberLog {
         lastWrite.whenDurable(task);
     }
 
-    void write(Standing next) {
-        if (!next.equals(standing)) {
-            standing = next;
+    void write(HardState next) {
+        if (!next.equals(hardState)) {
+            hardState = next;
             lastWrite = writer.begin();
-            next.write(RecordKind.STANDING.begin(writer.bytes(), group));
+            next.write(RecordKind.HARD_STATE.begin(writer.bytes(), group));
         }
     }
 
@@ -131,14 +131,14 @@ final class MemberLog {
             index.add(entry, lastWrite, offset, out.writerIndex() - offset);
         }
         if (!hasRecordedMembers() && knownCommitted >= index.origin()) {
-            Members known = index.membersAt(Math.min(knownCommitted, index.last()));
+            Configuration known = index.membersAt(Math.min(knownCommitted, index.last()));
             whenDurable(() -> recorded = known);
         }
     }
 
     /// Replaces the log with a point that the durable state has reached.
-    void reset(Standing next, Point point) {
-        standing = next;
+    void reset(HardState next, Point point) {
+        hardState = next;
         index.reset(point);
         committed = point.index();
         resets++;
@@ -154,7 +154,7 @@ final class MemberLog {
     private void writeBase(RecordKind kind, Point point) {
         base = point;
         lastWrite = writer.begin();
-        standing.write(RecordKind.STANDING.begin(writer.bytes(), group));
+        hardState.write(RecordKind.HARD_STATE.begin(writer.bytes(), group));
         Wire.writePoint(kind.begin(writer.bytes(), group), point);
     }
 

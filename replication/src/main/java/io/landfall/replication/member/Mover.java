@@ -39,7 +39,7 @@ final class Mover {
 
     void step() {
         MemberLog log = member.log();
-        Members members = log.latestMembers();
+        Configuration members = log.latestMembers();
         Groups.Placement placement = member.placement();
         if (placement == null || members.index() > log.committed()) {
             return;
@@ -49,7 +49,7 @@ final class Mover {
             leader.replicate(Wire.EMPTY);
             return;
         }
-        Optional<Members> next = nextMembers(members, placement.members());
+        Optional<Configuration> next = nextMembers(members, placement.members());
         if (next.isEmpty()) {
             moveLeadership(members, placement);
         } else if (leader.replicate(next.get().asChange())) {
@@ -57,7 +57,7 @@ final class Mover {
         }
     }
 
-    private Optional<Members> nextMembers(Members members, List<Integer> wanted) {
+    private Optional<Configuration> nextMembers(Configuration members, List<Integer> wanted) {
         List<Integer> learners = members.learners();
         for (int learner : learners) {
             if (!wanted.contains(learner)) {
@@ -102,11 +102,11 @@ final class Mover {
                 && host.ticksSinceFeeding(node) >= warmingUp * Ticks.HEARTBEAT;
     }
 
-    private boolean couldCommit(Members next) {
+    private boolean couldCommit(Configuration next) {
         return followers.haveMajority(next, 2 * Ticks.HEARTBEAT);
     }
 
-    private void moveLeadership(Members members, Groups.Placement placement) {
+    private void moveLeadership(Configuration members, Groups.Placement placement) {
         if (--beatsBeforeNextHandover > 0) {
             return;
         }

@@ -12,7 +12,8 @@ sealed interface Note {
     record Ask(long nonce, int round, boolean unconfirmed) implements Note {}
 
     /// @param blank whether the member has lost its whole log, to an empty disk or to damage
-    record Answer(long nonce, int round, int term, LogEnd end, boolean blank, Members committed, Members latest)
+    record Answer(
+            long nonce, int round, int term, LogEnd end, boolean blank, Configuration committed, Configuration latest)
             implements Note {}
 
     /// The leader appended this entry after it heard the nonce, and has committed it.

@@ -4,9 +4,9 @@ import io.microraft.model.log.SnapshotEntry;
 import java.util.List;
 
 /// A committed entry, with all that Raft needs to go on from there without the entries up to it.
-record Point(long index, int term, Members members) {
+record Point(long index, int term, Configuration members) {
     static Point beginning(List<Integer> founders) {
-        return new Point(0, 0, Members.founding(founders));
+        return new Point(0, 0, Configuration.founding(founders));
     }
 
     /// MicroRaft's snapshots hold no state. They only mark where its log on the heap begins.

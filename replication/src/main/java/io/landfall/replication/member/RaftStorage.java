@@ -29,7 +29,7 @@ final class RaftStorage implements RaftStore {
 
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
-        log.write(log.standing().withVote(state.getTerm(), Peer.nodeOf(state.getVotedFor())));
+        log.write(log.hardState().withVote(state.getTerm(), Peer.nodeOf(state.getVotedFor())));
     }
 
     @Override
@@ -60,16 +60,16 @@ final class RaftStorage implements RaftStore {
 
     /// What MicroRaft starts from: a snapshot at the last committed entry, and the entries after it.
     RestoredRaftState restore(Peer self, List<LogEntry> uncommitted) {
-        Standing standing = log.standing();
+        HardState hardState = log.hardState();
         Point point = log.index().pointAt(log.committed());
         return RestoreGuard.restore(
                 self,
                 // Not the founders: MicroRaft cannot restore a founder that is no longer a voter.
-                new Members(0, point.members().all(), point.members().voters()).asView(),
+                new Configuration(0, point.members().all(), point.members().voters()).asView(),
                 Codec.MODELS
                         .createRaftTermPersistentStateBuilder()
-                        .setTerm(standing.term())
-                        .setVotedFor(standing.vote() == Peer.NOBODY ? null : new Peer(standing.vote()))
+                        .setTerm(hardState.term())
+                        .setVotedFor(hardState.vote() == Peer.NOBODY ? null : new Peer(hardState.vote()))
                         .build(),
                 point.index() == 0 ? null : point.asSnapshot(),
                 uncommitted);

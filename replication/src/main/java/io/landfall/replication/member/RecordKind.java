@@ -7,8 +7,8 @@ import java.util.List;
 enum RecordKind {
     /// Its index, how far the known commit index was below that, and the entry. Replaces all from its index on.
     ENTRY,
-    /// The member's [Standing].
-    STANDING,
+    /// The member's [HardState].
+    HARD_STATE,
     /// A [Point] in the log that the durable state has reached, so that a restart needs no entry up to it.
     BASE,
     /// Like `BASE`, but the point replaces the whole log.

@@ -22,7 +22,7 @@ public final class Replay implements SharedLog.BlockReader {
         final Deque<LogEntry> entries = new ArrayDeque<>();
 
         @Nullable
-        Standing standing;
+        HardState hardState;
 
         @Nullable
         Point base;
@@ -44,7 +44,7 @@ public final class Replay implements SharedLog.BlockReader {
                 index.reset(base);
                 anchored = true;
             } else if (!index.covers(previous)) {
-                index.reset(new Point(previous, 0, Members.founding(List.of())));
+                index.reset(new Point(previous, 0, Configuration.founding(List.of())));
                 entries.clear();
                 anchored = false;
             }
@@ -92,7 +92,7 @@ public final class Replay implements SharedLog.BlockReader {
                     int at = in.readerIndex();
                     found.entry(Wire.readEntry(in, index), block, at - start, in.readerIndex() - at);
                 }
-                case STANDING -> found.standing = Standing.read(in);
+                case HARD_STATE -> found.hardState = HardState.read(in);
                 case BASE, RESET -> found.base(Wire.readPoint(in), kind == RecordKind.RESET, position);
                 case HELD_NOTHING -> {}
             }
@@ -111,7 +111,7 @@ public final class Replay implements SharedLog.BlockReader {
     /// Whether no member has ever been confirmed on this disk, although the node may have held some.
     boolean isBlank() {
         return !heldNothing
-                && groups.values().stream().allMatch(found -> found.standing == null || found.standing.isBlank());
+                && groups.values().stream().allMatch(found -> found.hardState == null || found.hardState.isBlank());
     }
 
     Map<Integer, Found> groups() {

@@ -75,14 +75,14 @@ final class Wire {
         return List.copyOf(nodes);
     }
 
-    static void writeMembers(ByteBuf out, Members members) {
+    static void writeMembers(ByteBuf out, Configuration members) {
         writeLong(out, members.index());
         writeNodes(out, members.all());
         writeNodes(out, members.voters());
     }
 
-    static Members readMembers(ByteBuf in) {
-        return new Members(readLong(in), readNodes(in), readNodes(in));
+    static Configuration readMembers(ByteBuf in) {
+        return new Configuration(readLong(in), readNodes(in), readNodes(in));
     }
 
     static void writePoint(ByteBuf out, Point point) {
@@ -111,7 +111,7 @@ final class Wire {
             writeBytes(out.writeBoolean(false), bytes);
         } else {
             UpdateRaftGroupMembersOp change = (UpdateRaftGroupMembersOp) entry.getOperation();
-            writeMembers(out.writeBoolean(true), Members.of(entry.getIndex(), change));
+            writeMembers(out.writeBoolean(true), Configuration.of(entry.getIndex(), change));
         }
     }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class MessagesTest {
     private static final Peer SENDER = new Peer(3);
-    private static final Members MEMBERS = new Members(9, List.of(0, 1, 2, 300), List.of(0, 1, 2));
+    private static final Configuration MEMBERS = new Configuration(9, List.of(0, 1, 2, 300), List.of(0, 1, 2));
     private static final Point POINT = new Point(1L << 40, 77, MEMBERS);
 
     @Test

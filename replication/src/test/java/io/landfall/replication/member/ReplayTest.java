@@ -58,8 +58,8 @@ class ReplayTest {
     }
 
     private void base(long index) {
-        Standing.blank(FOUNDERS).write(RecordKind.STANDING.begin(records, GROUP));
-        Wire.writePoint(RecordKind.BASE.begin(records, GROUP), new Point(index, 1, Members.founding(FOUNDERS)));
+        HardState.blank(FOUNDERS).write(RecordKind.HARD_STATE.begin(records, GROUP));
+        Wire.writePoint(RecordKind.BASE.begin(records, GROUP), new Point(index, 1, Configuration.founding(FOUNDERS)));
     }
 
     private Replay.Found replay() {

@@ -79,7 +79,7 @@ class OldDiskRuleTest {
 
     private void answer(List<Integer> nodes, LogEnd end) {
         Note.Ask ask = group.lastSent(Note.Ask.class);
-        Members members = Members.founding(FOUNDERS);
+        Configuration members = Configuration.founding(FOUNDERS);
         nodes.forEach(node ->
                 group.tell(node, new Note.Answer(ask.nonce(), ask.round(), TERM, end, false, members, members)));
     }

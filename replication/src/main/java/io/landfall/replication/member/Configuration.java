@@ -9,29 +9,29 @@ import java.util.stream.Stream;
 /// A group's configuration. Those of `all` that are not `voters` are learners.
 ///
 /// @param index the entry that made it, or 0 for the founders
-record Members(long index, List<Integer> all, List<Integer> voters) {
-    static Members founding(List<Integer> founders) {
-        return new Members(0, founders, founders);
+record Configuration(long index, List<Integer> all, List<Integer> voters) {
+    static Configuration founding(List<Integer> founders) {
+        return new Configuration(0, founders, founders);
     }
 
-    static Members of(long index, UpdateRaftGroupMembersOp change) {
-        return new Members(index, Peer.nodesOf(change.getMembers()), Peer.nodesOf(change.getVotingMembers()));
+    static Configuration of(long index, UpdateRaftGroupMembersOp change) {
+        return new Configuration(index, Peer.nodesOf(change.getMembers()), Peer.nodesOf(change.getVotingMembers()));
     }
 
     List<Integer> learners() {
         return all.stream().filter(node -> !voters.contains(node)).toList();
     }
 
-    Members withLearner(int node) {
-        return new Members(index, plus(all, node), voters);
+    Configuration withLearner(int node) {
+        return new Configuration(index, plus(all, node), voters);
     }
 
-    Members withVoter(int learner) {
-        return new Members(index, all, plus(voters, learner));
+    Configuration withVoter(int learner) {
+        return new Configuration(index, all, plus(voters, learner));
     }
 
-    Members without(int node) {
-        return new Members(index, minus(all, node), minus(voters, node));
+    Configuration without(int node) {
+        return new Configuration(index, minus(all, node), minus(voters, node));
     }
 
     RaftGroupMembersView asView() {

@@ -13,17 +13,17 @@ import org.jspecify.annotations.Nullable;
 /// @param floor a log at least as good as any that it has forgotten; it helps elect nobody whose log is below that
 /// @param removedBy a committed configuration without this member, once it has retired
 /// @param exiles for each node that the group went on without, the term from which it did; see [Exiles]
-record Standing(
+record HardState(
         List<Integer> founders,
         int term,
         int vote,
         boolean unconfirmed,
         boolean discarded,
         LogEnd floor,
-        @Nullable Members removedBy,
+        @Nullable Configuration removedBy,
         Map<Integer, Integer> exiles) {
-    static Standing blank(List<Integer> founders) {
-        return new Standing(founders, 0, Peer.NOBODY, true, false, LogEnd.EMPTY, null, Map.of());
+    static HardState blank(List<Integer> founders) {
+        return new HardState(founders, 0, Peer.NOBODY, true, false, LogEnd.EMPTY, null, Map.of());
     }
 
     /// Whether the member has never been confirmed on this disk.
@@ -31,33 +31,33 @@ record Standing(
         return term == 0 && vote == Peer.NOBODY;
     }
 
-    Standing withVote(int newTerm, int newVote) {
-        return new Standing(founders, newTerm, newVote, unconfirmed, discarded, floor, removedBy, exiles);
+    HardState withVote(int newTerm, int newVote) {
+        return new HardState(founders, newTerm, newVote, unconfirmed, discarded, floor, removedBy, exiles);
     }
 
-    Standing withFloor(LogEnd newFloor) {
-        return new Standing(founders, term, vote, unconfirmed, discarded, newFloor, removedBy, exiles);
+    HardState withFloor(LogEnd newFloor) {
+        return new HardState(founders, term, vote, unconfirmed, discarded, newFloor, removedBy, exiles);
     }
 
     /// It may have voted in any term up to the one given, so it takes that as spent, on itself.
-    Standing confirmed(int self, int highestTerm, LogEnd newFloor) {
-        return new Standing(founders, Math.max(term, highestTerm), self, false, false, newFloor, null, exiles);
+    HardState confirmed(int self, int highestTerm, LogEnd newFloor) {
+        return new HardState(founders, Math.max(term, highestTerm), self, false, false, newFloor, null, exiles);
     }
 
-    Standing withExiles(Map<Integer, Integer> newExiles) {
-        return new Standing(founders, term, vote, unconfirmed, discarded, floor, removedBy, newExiles);
+    HardState withExiles(Map<Integer, Integer> newExiles) {
+        return new HardState(founders, term, vote, unconfirmed, discarded, floor, removedBy, newExiles);
     }
 
-    Standing inDoubt() {
-        return new Standing(founders, term, vote, true, discarded, floor, null, exiles);
+    HardState inDoubt() {
+        return new HardState(founders, term, vote, true, discarded, floor, null, exiles);
     }
 
-    Standing withoutLog() {
-        return new Standing(founders, term, vote, true, true, floor, removedBy, exiles);
+    HardState withoutLog() {
+        return new HardState(founders, term, vote, true, true, floor, removedBy, exiles);
     }
 
-    Standing retired(Members without) {
-        return new Standing(founders, term, vote, true, discarded, floor, without, exiles);
+    HardState retired(Configuration without) {
+        return new HardState(founders, term, vote, true, discarded, floor, without, exiles);
     }
 
     void write(ByteBuf out) {
@@ -72,8 +72,8 @@ record Standing(
         Exiles.write(out, exiles);
     }
 
-    static Standing read(ByteBuf in) {
-        return new Standing(
+    static HardState read(ByteBuf in) {
+        return new HardState(
                 Wire.readNodes(in),
                 Wire.readInt(in),
                 Wire.readInt(in),
