@@ -291,3 +291,11 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** only a submit looked at the name that a repair belongs to.
 - **Fix:** one rule for every request.
 - **Test:** `OutcomeRetentionTest.theRepairOfAnExpiredNameIsExpiredToEveryRequest`.
+
+## A store that had been slow stayed behind long after
+
+- **Symptom:** 1 of 9,000 seeds, in a simulator changed to draw longer runs. A leader's disk was very slow for 10 s, and its
+  collection then answered no scan and no list of changes for 90 s. Bookings went on.
+- **Cause:** a member started a save four times a second, and for every scan, however many were still waiting.
+- **Fix:** beyond four, small saves are merged into the next.
+- **Test:** `CollectionTest.aSlowStoreFallsNoMoreThanAFewSavesBehind`.

@@ -364,6 +364,23 @@ class CollectionTest {
     }
 
     @Test
+    void aSlowStoreFallsNoMoreThanAFewSavesBehind() {
+        rig.slowWrites(2_000);
+        for (int number = 1; number <= 100; number++) {
+            commitPut(number, KEY, text("x", number));
+            rig.pass(300);
+        }
+        rig.answers.clear();
+        rig.receive(new ToCollection.ListChanges(0, 1_000, false));
+        rig.pass(11_000);
+        assertThat(rig.answers)
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        ToGateway.Changes.class,
+                        page -> assertThat(page.changes()).hasSize(100));
+    }
+
+    @Test
     void pruningTheHistoryLosesNoValueAndBringsNoneBack() {
         for (int number = 1; number <= 30; number++) {
             commitPut(number, Bytes.of("key-" + number % 20), text("x", 10_000 + number));

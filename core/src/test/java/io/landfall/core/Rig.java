@@ -55,6 +55,8 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     private boolean hasMajority = true;
     private long lookUpNanos;
     private long readNanos;
+    private long writeNanos;
+    private long writesEndNanos;
     private int term = 1;
     private long nowNanos;
     private long order;
@@ -107,6 +109,11 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     int count(Table table) {
         return table(table).size();
+    }
+
+    /// Each write takes this long, after those before it.
+    void slowWrites(long millis) {
+        writeNanos = MILLISECONDS.toNanos(millis);
     }
 
     void slowReads(long millis) {
@@ -217,7 +224,8 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     @Override
     public void write(Consumer<Writer> writes, Runnable written) {
-        soon(() -> {
+        writesEndNanos = Math.max(writesEndNanos, nowNanos) + writeNanos;
+        schedule(writesEndNanos - nowNanos, () -> {
             writes.accept(this);
             written.run();
         });

@@ -26,9 +26,12 @@ public abstract class Replica {
 
     private static final long FOLLOWER_SAVES_AFTER_NANOS = MILLISECONDS.toNanos(2_000);
     private static final int SAVE_AFTER_BYTES = 1 << 20;
+    /// Beyond this, small saves are merged into one, so that a slow store does not fall ever further behind.
+    private static final int MOST_SAVES_IN_FLIGHT = 4;
 
     protected final Host host;
     private final Deque<List<Runnable>> savesInFlight = new ArrayDeque<>();
+    private final List<Runnable> awaitingNextSave = new ArrayList<>();
     private long appliedIndex;
     private long savingIndex;
     private long appliedEntries;
@@ -76,8 +79,8 @@ public abstract class Replica {
         appliedIndex = index;
         appliedEntries += entry.length > 0 ? 1 : 0;
         unsavedBytes += entry.length;
-        if (unsavedBytes > SAVE_AFTER_BYTES) {
-            save(() -> {});
+        if (unsavedBytes > SAVE_AFTER_BYTES && !closed) {
+            startSave();
         } else if (!saveScheduled) {
             saveScheduled = true;
             host.schedule(leading ? LEADER_SAVES_AFTER_NANOS : FOLLOWER_SAVES_AFTER_NANOS + spread(), () -> {
@@ -89,10 +92,14 @@ public abstract class Replica {
 
     /// Calls back once the rows hold all that has been applied so far.
     public final void save(Runnable saved) {
-        if (appliedIndex > savingIndex && !closed) {
+        if (appliedIndex <= savingIndex || closed) {
+            afterSaves(saved);
+            return;
+        }
+        awaitingNextSave.add(saved);
+        if (savesInFlight.size() < MOST_SAVES_IN_FLIGHT) {
             startSave();
         }
-        afterSaves(saved);
     }
 
     /// Reads rows that hold all that has been applied so far, and sends the result.
@@ -111,6 +118,7 @@ public abstract class Replica {
     }
 
     public final void close(Runnable done) {
+        startAwaitedSave();
         closed = true;
         afterSaves(done);
     }
@@ -138,16 +146,24 @@ public abstract class Replica {
         return savedEntries;
     }
 
+    private void startAwaitedSave() {
+        if (!awaitingNextSave.isEmpty()) {
+            startSave();
+        }
+    }
+
     private void startSave() {
         Consumer<Rows.Writer> changes = takeUnsaved();
         byte[] index = new Encoder().number(appliedIndex).toArray();
         long entries = appliedEntries;
         savingIndex = appliedIndex;
         unsavedBytes = 0;
-        savesInFlight.add(new ArrayList<>());
+        savesInFlight.add(new ArrayList<>(awaitingNextSave));
+        awaitingNextSave.clear();
         host.rows().write(changes.andThen(rows -> rows.put(Rows.Table.STATE, APPLIED_ROW.array(), index)), () -> {
             savedEntries = Math.max(savedEntries, entries);
             savesInFlight.remove().forEach(Runnable::run);
+            startAwaitedSave();
         });
         prune();
     }
