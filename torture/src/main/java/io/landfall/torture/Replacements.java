@@ -4,7 +4,6 @@ import io.landfall.checker.Findings;
 import io.landfall.local.ClusterException;
 import io.landfall.torture.Nemesis.Fault;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /// Kills a node for good and replaces it. Half the time another node crashes while the groups move.
@@ -49,18 +48,6 @@ final class Replacements {
         }
         findings.require(failure.isEmpty(), "%s", failure);
         run.connectTo(nodes.cluster().addresses());
-        List<Integer> members = nodes.all().stream()
-                .map(node -> nodes.cluster().node(node).id())
-                .toList();
-        findings.require(
-                run.await(() -> run.watch().allServe()
-                        && run.watch().statuses().stream()
-                                .flatMap(status -> status.getGroupsList().stream())
-                                .allMatch(group ->
-                                        Set.copyOf(group.getVotersList()).equals(Set.copyOf(members)))),
-                "not every group has the voters %s: %s",
-                members,
-                run.watch().describe());
-        run.note("the members are " + members);
+        run.note("the members are " + Voters.requireMembers(run, nodes, findings));
     }
 }

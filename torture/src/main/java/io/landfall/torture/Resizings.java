@@ -1,12 +1,10 @@
 package io.landfall.torture;
 
 import io.grpc.StatusRuntimeException;
-import io.landfall.api.GroupStatus;
 import io.landfall.checker.Findings;
 import io.landfall.local.ClusterException;
 import io.landfall.torture.Nemesis.Fault;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
@@ -49,17 +47,7 @@ final class Resizings {
         }
         nodes.cluster().retire(order.getFirst());
         run.connectTo(nodes.cluster().addresses());
-        List<Integer> members = nodes.all().stream()
-                .map(node -> nodes.cluster().node(node).id())
-                .toList();
-        findings.require(
-                run.await(() -> run.watch().allServe()
-                        && groups().stream()
-                                .allMatch(group ->
-                                        Set.copyOf(group.getVotersList()).equals(Set.copyOf(members)))),
-                "not every group has the voters %s: %s",
-                members,
-                run.watch().describe());
+        Voters.requireMembers(run, nodes, findings);
     }
 
     /// The network's faults can get the request refused or lost, so it is repeated as an operator would.
@@ -81,11 +69,5 @@ final class Resizings {
             run.note(String.valueOf(e.getMessage()));
             return false;
         }
-    }
-
-    private List<GroupStatus> groups() {
-        return run.watch().statuses().stream()
-                .flatMap(status -> status.getGroupsList().stream())
-                .toList();
     }
 }
