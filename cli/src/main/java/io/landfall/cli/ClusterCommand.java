@@ -159,7 +159,7 @@ final class ClusterCommand {
     @Command(description = "Moves every group off node N, and then stops it for good.")
     void drain(@Parameters(paramLabel = "N") int index, @Mixin Folder folder) throws IOException {
         try (LocalCluster cluster = LocalCluster.open(folder.dir)) {
-            cluster.drain(index, ReplaceCommand.NO_LIMIT, ReplaceCommand.progress());
+            cluster.drain(index, MoveProgress.NO_LIMIT, new MoveProgress());
             cluster.stop(index);
             cluster.retire(index);
             folder.report("Node " + index + " is drained and stopped. You may delete " + cluster.data(index));
@@ -169,7 +169,7 @@ final class ClusterCommand {
     @Command(description = "Replaces the dead node N for good, with a new one.")
     void replace(@Parameters(paramLabel = "N") int index, @Mixin Folder folder) throws IOException {
         try (LocalCluster cluster = LocalCluster.open(folder.dir)) {
-            int fresh = cluster.replace(index, ReplaceCommand.NO_LIMIT, ReplaceCommand.progress());
+            int fresh = cluster.replace(index, MoveProgress.NO_LIMIT, new MoveProgress());
             folder.report("Node " + fresh + " at " + cluster.node(fresh).api() + " has replaced node " + index);
         }
     }

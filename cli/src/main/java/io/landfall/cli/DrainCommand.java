@@ -44,7 +44,7 @@ final class DrainCommand implements Runnable {
                     .setForce(force)
                     .build());
             if (!cancel) {
-                resizing.awaitDrained(node, ReplaceCommand.NO_LIMIT, ReplaceCommand.progress());
+                resizing.awaitDrained(node, MoveProgress.NO_LIMIT, new MoveProgress());
             }
             System.err.println("Node " + id + (cancel ? " stays." : " is drained. It is safe to stop and remove."));
             new StatusReport(Health.ask(admins, seeds)).print(json);

@@ -3,9 +3,7 @@ package io.landfall.cli;
 import io.landfall.local.Admins;
 import io.landfall.local.Health;
 import io.landfall.local.Replacement;
-import java.time.Duration;
 import java.util.List;
-import java.util.function.IntConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,8 +16,6 @@ import picocli.CommandLine.Parameters;
             "Waits until every group has moved. Safe to interrupt, and to repeat."
         })
 final class ReplaceCommand implements Runnable {
-    static final Duration NO_LIMIT = Duration.ofDays(365);
-
     @Parameters(index = "0", paramLabel = "NODE", description = "The dead node's ID, as status shows it.")
     int dead;
 
@@ -38,24 +34,9 @@ final class ReplaceCommand implements Runnable {
             List<String> seeds = Health.ask(admins, cluster.addresses()).reachable();
             Replacement replacement = new Replacement(admins, seeds, dead);
             replacement.decide(replacementApi);
-            int id = replacement.await(replacementApi, NO_LIMIT, progress());
+            int id = replacement.await(replacementApi, MoveProgress.NO_LIMIT, new MoveProgress());
             System.err.println("Node " + id + " has replaced node " + dead + ".");
             new StatusReport(Health.ask(admins, seeds)).print(json);
         }
-    }
-
-    /// Prints how many groups are left, once a second.
-    static IntConsumer progress() {
-        return new IntConsumer() {
-            private long nextNanos = System.nanoTime();
-
-            @Override
-            public void accept(int groupsLeft) {
-                if (System.nanoTime() - nextNanos >= 0) {
-                    nextNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
-                    System.err.println("Groups left to move: " + groupsLeft);
-                }
-            }
-        };
     }
 }

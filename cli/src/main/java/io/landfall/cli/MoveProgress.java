@@ -1,0 +1,20 @@
+package io.landfall.cli;
+
+import java.time.Duration;
+import java.util.function.IntConsumer;
+
+/// Prints how many groups are left to move, once a second.
+final class MoveProgress implements IntConsumer {
+    /// Whoever watches the progress can decide when to give up.
+    static final Duration NO_LIMIT = Duration.ofDays(365);
+
+    private long nextNanos = System.nanoTime();
+
+    @Override
+    public void accept(int groupsLeft) {
+        if (System.nanoTime() - nextNanos >= 0) {
+            nextNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+            System.err.println("Groups left to move: " + groupsLeft);
+        }
+    }
+}
