@@ -33,6 +33,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [Overload](overload.md) | The first version's collapse, and who now waits where |
 | [From 5,000 to 30,000](speed.md) | Each bottleneck in turn, what each gain cost, and what is in the way now |
 | [Past 30,000](ceiling.md) | Urgent transactions, a pace that follows the load, the busiest loop, and what did not help |
+| [Trying it as a new user](first-use.md) | From a fresh clone and the README alone: how long it took, and what got in the way |
 | [The independent audit](audit.md) | A client, faults and a checker that share nothing with the system, and what they found |
 | [Retention](retention.md) | When an ID expires, whose clock decides, and pruning a history that holds values |
 | [Ageing](ageing.md) | 100 million transactions, cheaper lookups, and a wiped node that filled its disk |

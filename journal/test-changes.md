@@ -45,7 +45,7 @@ lenient from their first commit, and still are:
   partial listed. Closures did not exist before. `closed-once` judges them, and the two errors that closing can give.
 - The simulator has two repair workers and the fault `STRAND`, which changes what every seed does. No seed had failed.
 - `StreamsTest`'s test of partials failed on its first run, before it was committed. After killing two nodes it called
-  a helper that throws if any node is stopped. It now waits until the other three serve. Its faults and assertions are the same.
+  a method that throws if any node is stopped. It now waits until the other three serve. Its faults and assertions are the same.
 
 ## With security
 

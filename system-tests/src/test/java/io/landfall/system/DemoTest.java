@@ -116,8 +116,9 @@ class DemoTest {
                 case "sh" -> output = shell(text.replace("curl -s", "curl -sS --fail"));
                 case "java" -> {
                     Path source = Files.writeString(temp.resolve("Booking.java"), text);
-                    String command = find("`(java -cp .*?)`", readme).replace("Booking.java", "'" + source + "'");
-                    output = shell(System.getProperty("java.home") + "/bin/" + command);
+                    String command =
+                            find("`(./landfall java .*?)`", readme).replace("Booking.java", "'" + source + "'");
+                    output = shell(command);
                 }
                 case "json" -> {
                     assertThat(((ObjectNode) Http.json(output)).<ObjectNode>without("message"))

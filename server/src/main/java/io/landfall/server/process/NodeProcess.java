@@ -240,7 +240,7 @@ final class NodeProcess implements Backend {
     /// Each step has a limit, since without a majority none of them can finish.
     void prepareToStop() {
         stopping = true;
-        LOG.info("Stopping, as asked.");
+        LOG.info("Stopping on a signal: SIGTERM, Ctrl-C, or the SIGHUP of a terminal that closed.");
         if (node.isDone()) {
             Front front = node.join();
             await(front.handOver(), STOP_STEP_LIMIT);
