@@ -93,18 +93,18 @@ public final class BenchCommand implements Callable<Integer> {
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command, e.getMessage(), e);
         }
-        var plan = new Run.Plan(traffic.seconds(), warmup, traffic.clients(), maxInFlight, timeline);
+        var plan = new Benchmark.Plan(traffic.seconds(), warmup, traffic.clients(), maxInFlight, timeline);
         try (workload;
                 Team team = generators.isEmpty()
                         ? Team.alone()
                         : Team.join(generators, generator, traffic.describe() + " " + warmup);
-                Nodes nodes = new Nodes(seeds, team);
+                NodeMeters nodes = new NodeMeters(seeds, team);
                 Landfall landfall = Landfall.connect(
                         nodes.gateways(gateways, generator, Math.max(1, generators.size())), settings)) {
             if (traffic.trace == null) {
                 command.getErr().println("Seed " + traffic.seed + ".");
             }
-            Report report = new Run(landfall, nodes, team, workload, plan, command.getErr()).execute();
+            Report report = new Benchmark(landfall, nodes, team, workload, plan, command.getErr()).execute();
             PrintWriter out = command.getOut();
             if (json) {
                 out.println(report.toJson());

@@ -45,7 +45,7 @@ record Usage(
                 0,
                 0);
         for (var node : to.nodes().entrySet()) {
-            Nodes.Meters before = from.nodes().get(node.getKey());
+            NodeMeters.Meters before = from.nodes().get(node.getKey());
             if (before != null && before.cpuMillis() <= node.getValue().cpuMillis()) {
                 usage = usage.plus(ofNode(seconds, before, node.getValue()));
             }
@@ -53,7 +53,7 @@ record Usage(
         return usage;
     }
 
-    private static Usage ofNode(double seconds, Nodes.Meters before, Nodes.Meters after) {
+    private static Usage ofNode(double seconds, NodeMeters.Meters before, NodeMeters.Meters after) {
         double cores = (after.cpuMillis() - before.cpuMillis()) / 1e3 / seconds;
         return new Usage(
                 seconds,

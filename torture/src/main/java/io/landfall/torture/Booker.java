@@ -27,14 +27,14 @@ final class Booker {
     private final List<String> collections;
     private final RandomGenerator random;
     private final String name;
-    private final Parts parts;
+    private final RandomParts parts;
 
     Booker(Recorder recorder, List<String> collections, RandomGenerator random, String name) {
         this.recorder = recorder;
         this.collections = collections;
         this.random = random;
         this.name = name;
-        parts = new Parts(recorder, random, name);
+        parts = new RandomParts(recorder, random, name);
     }
 
     /// Returns whether it was told that it committed.
@@ -105,7 +105,7 @@ final class Booker {
                 .distinct()
                 .limit(2)
                 .forEach(index -> transaction.addParts(
-                        part(collections.get(index)).addActions(add(Parts.counter(random), 1000))));
+                        part(collections.get(index)).addActions(add(RandomParts.counter(random), 1000))));
         return transaction.build();
     }
 
@@ -130,7 +130,7 @@ final class Booker {
     /// The read most likely to be stale is the one that follows a commit at once.
     private void readBack(Transaction transaction) {
         Part part = transaction.getParts(random.nextInt(transaction.getPartsCount()));
-        recorder.ask(read(part.getCollection(), "order/" + transaction.getId(), Parts.counter(random)));
+        recorder.ask(read(part.getCollection(), "order/" + transaction.getId(), RandomParts.counter(random)));
     }
 
     private boolean percent(int chance) {

@@ -125,7 +125,7 @@ final class DisguisedSuccesses {
                     .limit(3)
                     .mapToObj(collections::get)
                     .forEach(collection -> builder.addParts(
-                            part(collection).addActions(add(Parts.counter(random), random.nextInt(1, 1000)))));
+                            part(collection).addActions(add(RandomParts.counter(random), random.nextInt(1, 1000)))));
             Transaction transaction = builder.build();
             clients.start(() -> {
                 while (!isFinal(run.recorder().ask(submit(transaction)))

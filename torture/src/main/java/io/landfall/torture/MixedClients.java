@@ -36,7 +36,12 @@ final class MixedClients implements Traffic.Client {
         if (dice < 750) {
             commits.addAndGet(new Booker(recorder, collections, random, prefix + number).book() ? 1 : 0);
         } else if (dice < 930) {
-            recorder.ask(read(collection, Parts.counter(random), Parts.account(random), Parts.item(random), "seats/0"));
+            recorder.ask(read(
+                    collection,
+                    RandomParts.counter(random),
+                    RandomParts.account(random),
+                    RandomParts.item(random),
+                    "seats/0"));
         } else if (dice < 970) {
             scan(collection, random);
         } else if (dice < 998) {
@@ -58,10 +63,10 @@ final class MixedClients implements Traffic.Client {
                 .setPrefix(List.of("", "item/", "item/", "seats/").get(random.nextInt(4)))
                 .setLimit(random.nextInt(1, 12));
         if (random.nextBoolean()) {
-            request.setStart(Parts.item(random));
+            request.setStart(RandomParts.item(random));
         }
         if (random.nextInt(3) == 0) {
-            request.setEnd(random.nextBoolean() ? Parts.item(random) : "order/");
+            request.setEnd(random.nextBoolean() ? RandomParts.item(random) : "order/");
         }
         for (int page = 0; page < 3 && (page == 0 || !request.getPageToken().isEmpty()); page++) {
             request.setPageToken(

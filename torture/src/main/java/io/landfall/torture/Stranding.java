@@ -112,7 +112,7 @@ final class Stranding {
                 .limit(2)
                 .mapToObj(stalled::get)
                 .forEach(collection -> transaction.addParts(insert(collection, "order/" + id, "booked").toBuilder()
-                        .addActions(add(Parts.counter(random), 1))));
+                        .addActions(add(RandomParts.counter(random), 1))));
         return transaction;
     }
 

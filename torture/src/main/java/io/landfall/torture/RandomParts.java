@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /// Makes one client's parts. They are of every kind, and on so few keys that clients collide.
-final class Parts {
+final class RandomParts {
     private static final int COUNTERS = 4;
     private static final int ACCOUNTS = 30;
     private static final int SEATS = 12;
@@ -31,7 +31,7 @@ final class Parts {
     private final RandomGenerator random;
     private final Turn turn;
 
-    Parts(Recorder recorder, RandomGenerator random, String name) {
+    RandomParts(Recorder recorder, RandomGenerator random, String name) {
         this.recorder = recorder;
         this.random = random;
         turn = Turn.newBuilder()

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /// One run of the benchmark: set up, offer the traffic, and check the answers.
-final class Run {
+final class Benchmark {
     /// @param seconds includes the warm-up
     /// @param clients 0 for open-loop
     record Plan(double seconds, double warmup, int clients, int maxInFlight, boolean timeline) {}
@@ -25,14 +25,14 @@ final class Run {
     private static final long SECOND = 1_000_000_000;
 
     private final Landfall landfall;
-    private final Nodes nodes;
+    private final NodeMeters nodes;
     private final Team team;
     private final Workload workload;
     private final Plan plan;
     private final PrintWriter progress;
     private long lastSaid = System.nanoTime();
 
-    Run(Landfall landfall, Nodes nodes, Team team, Workload workload, Plan plan, PrintWriter progress) {
+    Benchmark(Landfall landfall, NodeMeters nodes, Team team, Workload workload, Plan plan, PrintWriter progress) {
         this.landfall = landfall;
         this.nodes = nodes;
         this.team = team;

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /// The nodes of a cluster, found through any one of them, and what each has used.
-final class Nodes implements AutoCloseable {
+final class NodeMeters implements AutoCloseable {
     /// All but the connections are totals since the node started.
     record Meters(long cpuMillis, long connections, long messages, long frames) {
         static Meters of(NodeStatus status) {
@@ -36,7 +36,7 @@ final class Nodes implements AutoCloseable {
     /// This generator's share.
     private final List<String> metered;
 
-    Nodes(List<String> seeds, Team team) {
+    NodeMeters(List<String> seeds, Team team) {
         addresses = seeds.stream()
                 .flatMap(seed -> status(seed, 10, true).stream())
                 .filter(status -> status.getNodesCount() > 0)
