@@ -142,7 +142,8 @@ final class Feeder {
         long limit = Math.min(state.commitIndex(), held + Consensus.MAX_ENTRIES_PER_MESSAGE);
         CompletableFuture<byte[]> block = null;
         long blockPosition = -1;
-        for (long next = held + 1, bytes = 0; next <= limit && bytes < MAX_BYTES; next++) {
+        long bytes = 0;
+        for (long next = held + 1; next <= limit && bytes < MAX_BYTES; next++) {
             LogIndex.Location at = index.locate(next);
             if (!at.block().isDurable()) {
                 break;
@@ -159,7 +160,13 @@ final class Feeder {
         if (!reads.isEmpty()) {
             feed.reading = true;
             var all = CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new));
-            host.await(all.handle((_, error) -> error == null), readable -> finishReading(feed, held, reads, readable));
+            host.feedPace()
+                    .whenFree(
+                            feed.follower.node(),
+                            bytes,
+                            () -> host.await(
+                                    all.handle((_, error) -> error == null),
+                                    readable -> finishReading(feed, held, reads, readable)));
         }
     }
 
@@ -174,7 +181,7 @@ final class Feeder {
         } else if (index.covers(held)) {
             feed.sentThrough = held + reads.size();
             feed.sentAt = host.now();
-            host.feeding(feed.follower.node());
+
             send(
                     feed.follower,
                     Network.Channel.CATCH_UP,

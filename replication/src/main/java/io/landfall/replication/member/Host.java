@@ -12,10 +12,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -31,6 +29,8 @@ public final class Host {
     private static final int HEAP_MARKS = 3;
 
     private static final int MAX_HANDOVERS_AT_ONCE = 8;
+    /// Of the rate for copies.
+    private static final double LEAST_FEED_SHARE = 0.1;
 
     private final Loop loop;
     private final Services services;
@@ -49,8 +49,7 @@ public final class Host {
     /// For the groups that are yet to be placed before this disk is vouched for.
     private final Set<Integer> excused = new HashSet<>();
 
-    /// When each node was last sent old entries.
-    private final Map<Integer, Long> fedAt = new HashMap<>();
+    private final FeedPace feedPace;
 
     private final Slots feedSlots = new Slots(8);
     private final Slots copySlots = new Slots(4);
@@ -70,6 +69,7 @@ public final class Host {
         writer = new LogWriter(loop, services.log());
         bytesPerHeapMark = services.settings().heapLogBytes() / loopCount / HEAP_MARKS;
         copyNanosPerByte = 1e9 * loopCount / services.settings().copyBytesPerSecond();
+        feedPace = new FeedPace(loop, LEAST_FEED_SHARE / copyNanosPerByte);
     }
 
     /// Starts the members that were found in the log.
@@ -227,6 +227,7 @@ public final class Host {
         handovers = Math.min(handovers + 2, MAX_HANDOVERS_AT_ONCE);
         members.forEach(Member::tick);
         if (now % Ticks.HEARTBEAT == 0) {
+            feedPace.review(heartbeatNanos());
             markHeap();
         }
         loop.schedule(tickNanos(), this::tick);
@@ -330,13 +331,8 @@ public final class Host {
         return writer;
     }
 
-    void feeding(int node) {
-        fedAt.put(node, now);
-    }
-
-    long ticksSinceFeeding(int node) {
-        Long at = fedAt.get(node);
-        return at == null ? Long.MAX_VALUE : now - at;
+    FeedPace feedPace() {
+        return feedPace;
     }
 
     Slots feedSlots() {

@@ -35,6 +35,8 @@ final class Leader implements Leadership {
         }
     }
 
+    private static final int ENTRY_OVERHEAD_BYTES = 8;
+
     private final Member member;
     private final Host host;
     private final Consensus consensus;
@@ -116,7 +118,9 @@ final class Leader implements Leadership {
                 && !handover.holdsEntries()
                 && !host.writer().isBacklogged()
                 && replicate(waiting.element().entry)) {
-            waiting.remove().doneAt = lastIndex();
+            Call appended = waiting.remove();
+            appended.doneAt = lastIndex();
+            host.feedPace().written(appended.entry.length + ENTRY_OVERHEAD_BYTES);
             if (calls.size() > 1) {
                 outbox.sendAhead();
             }

@@ -97,9 +97,9 @@ final class Mover {
     /// it has caught up in the others too, and then go home over half a minute, a few at first and then ever more.
     private boolean isReadyToLead(int node) {
         boolean busy = followers.committedInLastBeat() >= BUSY_ENTRIES_PER_BEAT;
-        double warmingUp = busy ? BEATS_OF_WARMING_UP * Math.sqrt(Scatter.place(member.group())) : 0;
+        double warmingUp = BEATS_OF_WARMING_UP * Math.sqrt(Scatter.place(member.group()));
         return followers.goodBeats(node) >= BEATS_BEFORE_GOING_HOME
-                && host.ticksSinceFeeding(node) >= warmingUp * Ticks.HEARTBEAT;
+                && !(busy && host.feedPace().hasFedWithin(node, (long) (warmingUp * host.heartbeatNanos())));
     }
 
     private boolean couldCommit(Configuration next) {

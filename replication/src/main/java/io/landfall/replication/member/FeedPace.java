@@ -1,0 +1,53 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.loop.Loop;
+import java.util.HashMap;
+import java.util.Map;
+
+/// How fast one loop's leaders send old entries to each node that is behind.
+///
+/// At peak, catching up at full speed would take the time that bookings need. So a busy loop sends a little more than
+/// its leaders write, which is always enough to catch up in the end. A loop with time to spare does not hold back.
+final class FeedPace {
+    private static final double TIMES_THE_WRITES = 1.3;
+    private static final double EASY_STRAIN = 0.3;
+    private static final double FULL_STRAIN = 0.5;
+
+    private final Loop loop;
+    private final double leastBytesPerNano;
+    /// When each node may be sent more.
+    private final Map<Integer, Long> freeAtNanos = new HashMap<>();
+
+    private double writtenPerNano;
+    private long written;
+
+    FeedPace(Loop loop, double leastBytesPerNano) {
+        this.loop = loop;
+        this.leastBytesPerNano = leastBytesPerNano;
+    }
+
+    void written(int bytes) {
+        written += bytes;
+    }
+
+    /// Call at each heartbeat.
+    void review(long heartbeatNanos) {
+        writtenPerNano = (writtenPerNano + (double) written / heartbeatNanos) / 2;
+        written = 0;
+    }
+
+    /// Runs the task once these bytes may be sent to the node.
+    void whenFree(int node, long bytes, Runnable task) {
+        long now = loop.nanoTime();
+        long waitNanos = Math.max(0, freeAtNanos.getOrDefault(node, now) - now);
+        long costNanos = (long) (bytes / Math.max(leastBytesPerNano, TIMES_THE_WRITES * writtenPerNano));
+        freeAtNanos.put(node, now + waitNanos + costNanos - loop.hasteNanos(costNanos, EASY_STRAIN, FULL_STRAIN));
+        loop.schedule(waitNanos, task);
+    }
+
+    /// Whether the node has been sent old entries within this long.
+    boolean hasFedWithin(int node, long nanos) {
+        Long freeAt = freeAtNanos.get(node);
+        return freeAt != null && loop.nanoTime() - freeAt < nanos;
+    }
+}
