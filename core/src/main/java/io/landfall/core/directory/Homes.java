@@ -42,8 +42,7 @@ final class Homes {
                 hot.add(group);
                 heat.merge(group.home(), load(group), Double::sum);
             }
-            laneOf(group)
-                    .add(group, !isHot && layout.kindOf(group) != Layout.Kind.DIRECTORY && restraint.mayMove(group));
+            laneOf(group).add(group, layout.kindOf(group), !isHot && restraint.mayMove(group));
         }
     }
 

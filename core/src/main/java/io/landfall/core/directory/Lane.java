@@ -30,7 +30,10 @@ final class Lane {
 
     private final ToDoubleFunction<Group> load;
     private final Map<Integer, Double> total = new TreeMap<>();
-    private final List<Group> movable = new ArrayList<>();
+    private final List<Group> collections = new ArrayList<>();
+    /// Moved only as a last resort, since a shard's hand-over holds up a share of all bookings.
+    private final List<Group> shards = new ArrayList<>();
+
     private final int nodes;
     private double average;
 
@@ -40,11 +43,11 @@ final class Lane {
         nodes.forEach(node -> total.put(node.id(), 0.0));
     }
 
-    void add(Group group, boolean mayMove) {
+    void add(Group group, Layout.Kind kind, boolean mayMove) {
         total.merge(group.home(), load(group), Double::sum);
         average += load(group) / nodes;
-        if (mayMove) {
-            movable.add(group);
+        if (mayMove && kind != Layout.Kind.DIRECTORY) {
+            (kind == Layout.Kind.SHARD ? shards : collections).add(group);
         }
     }
 
@@ -63,11 +66,15 @@ final class Lane {
         List<Move> moves = new ArrayList<>();
         double excess = excess();
         while (moves.size() < MOST_MOVES && totalOf(busiest()) > EVEN * average) {
-            Optional<Move> best = bestRelief(busiest());
+            Optional<Move> best = bestRelief(collections);
+            if (best.isEmpty() && totalOf(busiest()) > UNEVEN * average) {
+                best = bestRelief(shards);
+            }
             if (best.isEmpty()) {
                 break;
             }
-            movable.remove(best.get().group);
+            collections.remove(best.get().group);
+            shards.remove(best.get().group);
             moves.add(count(best.get()));
         }
         return excess - excess() < LEAST_GAIN * average ? List.of() : moves;
@@ -77,8 +84,10 @@ final class Lane {
         return total.getOrDefault(node, 0.0);
     }
 
-    /// The move that leaves the busier of its two nodes least busy, if that is clearly less than now.
-    private Optional<Move> bestRelief(int from) {
+    /// The move off the busiest node that leaves the busier of its two nodes least busy, if that is clearly less than
+    /// now.
+    private Optional<Move> bestRelief(List<Group> movable) {
+        int from = busiest();
         return movable.stream()
                 .filter(group -> group.home() == from && load(group) > 0)
                 .flatMap(group -> group.members().stream().map(to -> new Move(group, to)))

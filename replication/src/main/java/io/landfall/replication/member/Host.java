@@ -251,8 +251,14 @@ public final class Host {
     }
 
     /// Whether another group may change its leader now. Each pauses for a moment, so only a few do at a time.
-    boolean takeHandover() {
-        return handovers > 0 && handovers-- > 0;
+    /// A busy group takes the whole allowance.
+    boolean takeHandover(boolean busy) {
+        int cost = busy ? MAX_HANDOVERS_AT_ONCE : 1;
+        if (handovers < cost) {
+            return false;
+        }
+        handovers -= cost;
+        return true;
     }
 
     /// Runs the task once the loop's share of the rate for copies allows it to send these bytes.

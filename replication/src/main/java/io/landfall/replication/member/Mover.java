@@ -96,10 +96,14 @@ final class Mover {
     /// A node that has just come back is busy catching up, and its code is not yet compiled. So busy groups wait until
     /// it has caught up in the others too, and then go home over half a minute, a few at first and then ever more.
     private boolean isReadyToLead(int node) {
-        boolean busy = followers.committedInLastBeat() >= BUSY_ENTRIES_PER_BEAT;
+
         double warmingUp = BEATS_OF_WARMING_UP * Math.sqrt(Scatter.place(member.group()));
         return followers.goodBeats(node) >= BEATS_BEFORE_GOING_HOME
-                && !(busy && host.feedPace().hasFedWithin(node, (long) (warmingUp * host.heartbeatNanos())));
+                && !(isBusy() && host.feedPace().hasFedWithin(node, (long) (warmingUp * host.heartbeatNanos())));
+    }
+
+    private boolean isBusy() {
+        return followers.committedInLastBeat() >= BUSY_ENTRIES_PER_BEAT;
     }
 
     private boolean couldCommit(Configuration next) {
@@ -121,7 +125,7 @@ final class Mover {
                     .toList();
             successor = followers.fittest(staying, member.group());
         }
-        if (successor.isPresent() && host.takeHandover()) {
+        if (successor.isPresent() && host.takeHandover(isBusy())) {
             beatsBeforeNextHandover = BEATS_BEFORE_GOING_HOME;
             handover.begin(successor.get());
         }
