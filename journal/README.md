@@ -29,6 +29,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [Several rounds in flight](pipelining.md) | Overlapping slow rounds, and sending entries ahead of their acknowledgements |
 | [Leaders decide](leaders-decide.md) | Why the log holds decisions and not requests |
 | [Placement](placement.md) | Cells, moving groups one member at a time, giving up on a node, and spreading load |
+| [From 5 nodes to 1,000](scale.md) | Thin batches, the grid of porters, and the costs that grew with the cluster |
 | [The baseline](baseline.md) | The commit that later versions are measured against |
 | [Overload](overload.md) | The first version's collapse, and who now waits where |
 | [From 5,000 to 30,000](speed.md) | Each bottleneck in turn, what each gain cost, and what is in the way now |

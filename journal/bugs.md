@@ -299,3 +299,11 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** a member started a save four times a second, and for every scan, however many were still waiting.
 - **Fix:** beyond four, small saves are merged into the next.
 - **Test:** `CollectionTest.aSlowStoreFallsNoMoreThanAFewSavesBehind`.
+
+## An overloaded porter ran out of network buffers
+
+- **Symptom:** one node of 1,000 stopped with `OutOfMemoryError`, holding 412 MB of direct memory. No answer was wrong.
+- **Likely cause, not confirmed:** Netty's adaptive allocator takes 4 MiB chunks and frees only whole ones. A porter that
+  has fallen behind holds half a frame from each of a hundred peers, and each can pin a chunk.
+- **Fix:** nodes with less than a core use the pooled allocator, with 1 MiB chunks.
+- **Test:** none in the suite. No node stopped in the later [runs at that size](../docs/scale.md), overloaded ones included.
