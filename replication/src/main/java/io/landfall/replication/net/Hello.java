@@ -13,7 +13,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 /// @param introduction what an empty node needs in order to become node `to`; empty until it has said that it is empty
 record Hello(String cluster, int from, String address, int to, int loop, byte[] introduction) {
     static final int MAX_BYTES = 1 << 20;
-    static final int WIRE_VERSION = 1;
+    static final int WIRE_VERSION = 2;
 
     private static final int MAGIC = 0x4c4e4446; // "LNDF"
 
