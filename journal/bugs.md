@@ -307,3 +307,11 @@ Each was found by a test, a fuzzer, a model or a simulation.
   has fallen behind holds half a frame from each of a hundred peers, and each can pin a chunk.
 - **Fix:** nodes with less than a core use the pooled allocator, with 1 MiB chunks.
 - **Test:** none in the suite. No node stopped in the later [runs at that size](../docs/scale.md), overloaded ones included.
+
+## A low rate for copies made catching up by log crawl
+
+- **Symptom:** seed 1000383 at `efaef8d`. A new member of a ledger shard needed 78 s after healing to catch up.
+- **Cause:** once writes stop, a busy loop sends old entries at a tenth of its rate for copies. That was 1.6 KB a second, and one
+  message waited 43 s.
+- **Fix:** never less than 1 MB a second for each loop. The default rate is above that up to six loops.
+- **Test:** `landfall simulate`, 1 seed in 6,000.

@@ -85,3 +85,5 @@ from a page of the feed that a limited token read during the load. The check rea
 that one. The check is unchanged, and the same record was judged again. The lies of `true-reasons`, `needs-a-majority` and
 `no-partial-by-default` could miss in a like way, and were mended before they did. That of `closed-once` is now the bug
 that it found. `kept-long-enough` gained two conditions from `docs/ageing.md`: repairs and the feed are never pruned.
+
+The later changes to tests and to the torture, up to `efaef8d`, rename or move code and loosen nothing.

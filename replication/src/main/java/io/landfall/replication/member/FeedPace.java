@@ -10,6 +10,9 @@ import java.util.Map;
 /// its leaders write, which is always enough to catch up in the end. A loop with time to spare does not hold back.
 final class FeedPace {
     private static final double TIMES_THE_WRITES = 1.3;
+    /// A megabyte a second costs a loop next to nothing, however little the operator allows for copies.
+    private static final double SLOWEST_BYTES_PER_NANO = 1e-3;
+
     private static final double EASY_STRAIN = 0.3;
     private static final double FULL_STRAIN = 0.5;
 
@@ -23,7 +26,7 @@ final class FeedPace {
 
     FeedPace(Loop loop, double leastBytesPerNano) {
         this.loop = loop;
-        this.leastBytesPerNano = leastBytesPerNano;
+        this.leastBytesPerNano = Math.max(leastBytesPerNano, SLOWEST_BYTES_PER_NANO);
     }
 
     void written(int bytes) {
