@@ -10,3 +10,60 @@ The first run reported effects that none of its outcomes explained. A second ben
 
 A node's memory went from 3.1 to 3.4 GiB as RocksDB's cache filled, and its live heap stayed under 270 MiB. An outcome took 60 bytes and its
 change 45. Killed under load with 15 GB of state and a full log, a node served again after 4.3 s, and 3.9 s with the page cache emptied.
+
+## Old IDs
+
+`experiments/ageing/OldIds.java` had a p99 of 19.2 ms when idle, and 55 ms beside more bookings than those machines could take. The guess was the disk.
+But a lookup also waited for a round, to confirm the leader. A stored commit of an untimed name can never change, so it is now answered at once.
+On the second cluster the p99 was 7.6 ms idle, and 11.9 ms under a lighter load. Other changes came between the two, so the gain is not separated.
+
+## Is this key new?
+
+Half of a booking's lookups find nothing, and RocksDB asks a filter in each sorted run to learn that. `experiments/ageing/StoreLoad.java` gave these,
+in µs for an absent key after 3 and 6 million bookings. Each pair ran side by side on one machine.
+
+| Change | Without | With | Kept? |
+| --- | --- | --- | --- |
+| Direct buffers, in place of arrays | 4.7, 7.0 | 4.4, 6.8 | Yes |
+| Huge pages for `malloc` | 4.8, 7.5 | 4.9, 7.1 | No |
+| 14 bits a key in the filters | 4.6, 7.0 | 4.5, 6.8 | No |
+| Filters in pieces of 8 KiB | 5.2, 7.3 | 5.1, 7.4 | No |
+| A hash index in each block | 5.2, 7.3 | 5.3, 7.3 | No |
+| Whole filters | 4.6, 7.0 | 3.6, 5.6 | No: once they pass the cache, a miss reads megabytes |
+| **One filter in Java for each group that is led here** | 4.1, 5.9 | **0.4, 0.6** | Yes |
+
+In the aged cluster at 25,000 bookings a second, lookups took 17% of the loops' time on a node without that filter, and 11 and 12% on two with it.
+
+**It does not last.** It has an eighth of the heap. By calculation that is two to four hours of peak on five nodes, after which groups lose their
+filters one by one and cost what they did before. It lasts longer with more nodes or less load. A new leader fills its filter in the background.
+The simulator's store has none, so only `RocksStoreTest` and real clusters exercise it.
+
+Writing rows was not made cheaper: a booking costs each replica about 7 µs to insert, 2.5 to flush and 2 to 6 to compact.
+
+## A wiped node filled its disk
+
+The first wiped node had 15 GB to copy. After 340 s, with 35 of 341 groups to go, its 24 GB disk was full. Two things had gone wrong.
+
+- The copy's flushes took two thirds of the 96 MiB/s that background writes may use, so a merge of the keys ran for minutes. A merge needs room for its
+  output. Hundreds of small files piled up too, as RocksDB deletes none that was made after a running job began.
+- Only two compactions could run at once, and 58 new files waited until writes stalled.
+
+Now background writes may go four times as fast during a copy, and more compactions may run. The second try, with 10.4 GiB in 41 groups, took 139 s
+with no stall, but still peaked at 18 GiB. Levelled compaction would need little spare room. By estimate it would write three or four times as much,
+and it was not tried at this size.
+
+## Giving space back
+
+Blob files mix all groups' history, and RocksDB drops one only when all of it is dead. Its own collection rewrites the oldest quarter at every
+compaction, dead or not. So `Reclaimer` turns that on only when a fifth of the history is dead, a slice at a time. In its test, dropping two thirds of
+72 MB leaves under 27.
+
+## The log that a copy pins
+
+It had no bound, so a copy that could not keep up would have filled its healthy sender's disk. It now ends at 8 GiB and starts again. That weakens "a copy
+must finish however long it takes". The other way, writing that one group's entries again at the log's head, was not built.
+
+## The second 106 million
+
+[The figures](../docs/ageing.md#measured) are from a second cluster, with all of the above. It kept up with 200,000 small transactions a second to the end.
+One of its five nodes had the Java filter turned off during the aged bookings, and one had just been rebuilt by copy.

@@ -83,5 +83,5 @@ booking makes seven round trips, so that is 40 of its 65 ms, and the hottest key
 - **Answering the next reader when COMMIT arrives, before it commits.** It would take one of two rounds out of the cycle.
   But only a committed entry is an answer, and after a change of leader the revision could belong to another write.
 - **A filter of all keys in Java,** in front of RocksDB. It would save about a tenth of the CPU until it filled, which at peak
-  is within the hour. That helps a benchmark more than a user.
+  is within the hour. That helps a benchmark more than a user. It was [built and measured](ageing.md#is-this-key-new) all the same.
 - **Last in, first out on a saturated key.** Fewer would be late, and some would starve while the key still had room.
