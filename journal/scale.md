@@ -75,9 +75,11 @@ give more than 75% while that is the limit. At 100 that leader also passes other
 ## Wrong guesses
 
 - That forming would be hard. It took 32 s the first time.
-- That 16 lone watermarks a period were few. For minutes after a load they kept every node at 3.8% of a core.
+- That 16 lone watermarks a period were few. For minutes after a load they kept every node at 3.8% of a core. With
+  two it is 2.0%, and 1.5% with none owed.
 - That a crowded node's gate should close at a quarter of the usual calls. Its usual wait then passed for overload, and
-  40 s after a partition had healed, two of eight clients were still held back.
+  40 s after a partition had healed, two of eight clients were still held back. With the gate's patience scaled to the
+  beat, a cut-off zone left 24,200 a second in place of about 12,000, and the rate came back at once.
 - That the usual resend timers would do. With waits of a second they fire for what is only slow, so they now stretch with
   the beat. The cost is that a dead leader is noticed later.
 - That `SCHED_BATCH` would save context switches. It changed nothing.
