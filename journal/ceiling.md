@@ -60,6 +60,14 @@ It took back all its groups three seconds after catching up in each, while it wa
 uncompiled code. Busy groups now wait until the loop has stopped feeding that node, and go home over 30 s. A checkpoint
 also stopped each loop for about 40 ms, to save all its members at once. Those saves are now spread over half a second.
 
+That was not enough. For five seconds of catching up, p99 was 1 to 4 s. Our first guess was that rare branches threw away
+compiled code, but forbidding the compiler to prune them changed nothing, and cost 3 to 7% of the CPU. It was the catching up
+itself. Held to a little more than the rate of new writes, its worst second had a p99 of 208 ms. So `FeedPace` does that
+while a loop is busy. **The price is that a node is behind for about twice as long as it was down.**
+
+Moves for load also showed: a second with a p99 of 320 to 1,100 ms, some 20 s into a run. A ledger shard's hand-over holds
+back a twentieth of all bookings, so shards now move only as a last resort, and busy groups move one at a time.
+
 ## What did not help
 
 | Tried | Result |
@@ -70,6 +78,7 @@ also stopped each loop for about 40 ms, to save all its members at once. Those s
 | The store's threads in the idle class | Loops waited for a core 5% of the time instead of 15%, but stalled on those threads' locks, and a node grew by 1 GiB |
 | Six loops on EPYC; three or two in zones | Six waited for a core a quarter of the time. Fewer were slower: p50 104 and 82, against 64 to 68 |
 | Seven machines in zones, for five | p50 68 against 64 to 70 |
+| 40 ledger shards, for 20; twice the threads for the collector and the compiler | EPYC, 40,000/s: p50 36 and 37, with no clear change in p99 |
 | Syncing every 0.6 ms, for 1.2 | No change |
 
 ## Three zones: the network is not 2 ms under this load
@@ -82,6 +91,6 @@ booking makes seven round trips, so that is 40 of its 65 ms, and the hottest key
 
 - **Answering the next reader when COMMIT arrives, before it commits.** It would take one of two rounds out of the cycle.
   But only a committed entry is an answer, and after a change of leader the revision could belong to another write.
-- **A filter of all keys in Java,** in front of RocksDB. It would save about a tenth of the CPU until it filled, which at peak
-  is within the hour. That helps a benchmark more than a user. It was [built and measured](ageing.md#is-this-key-new) all the same.
 - **Last in, first out on a saturated key.** Fewer would be late, and some would starve while the key still had room.
+
+A filter of a leader's keys in Java was on this list, because it fills within hours at peak. [It was built after all](ageing.md).
