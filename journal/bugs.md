@@ -315,3 +315,11 @@ Each was found by a test, a fuzzer, a model or a simulation.
   message waited 43 s.
 - **Fix:** never less than 1 MB a second for each loop. The default rate is above that up to six loops.
 - **Test:** `landfall simulate`, 1 seed in 6,000.
+
+## Leaders were moved between loops that had nothing to do
+
+- **Symptom:** `RollingRestartTest` waited 90 s in vain for the leaders to be spread evenly again, twice.
+- **Cause:** our first guess was that one late heartbeat restarted a returning node's warming up. That was so, and was fixed, but
+  was not why. The directory evened out loops that led 1,500 messages a second, a thirtieth of what they can.
+- **Fix:** a lane is evened out only once its busiest loop leads 3,000. The test is unchanged.
+- **Test:** that one, and `StewardTest.loopsWithTimeToSpareAreLeftUneven`.

@@ -18,6 +18,9 @@ final class Homes {
     /// A collection is hot at this many times the average one's load.
     private static final double HOT = 4;
 
+    /// As a multiple of the least load that counts. A loop below this has time to spare, however uneven its lane is.
+    private static final double LOOP_BUSY_AT = 10;
+
     private final Layout layout;
     private final Restraint restraint;
     private final List<Lane> lanes = new ArrayList<>();
@@ -52,7 +55,10 @@ final class Homes {
         }
         makeIfLasting("heat", separateHot());
         for (int loop = 0; loop < lanes.size(); loop++) {
-            makeIfLasting("loop " + loop, lanes.get(loop).evenOut());
+            Lane lane = lanes.get(loop);
+            if (restraint.isBusy(lane.peak() / LOOP_BUSY_AT)) {
+                makeIfLasting("loop " + loop, lane.evenOut());
+            }
         }
     }
 

@@ -60,14 +60,14 @@ final class Lane {
 
     /// The moves that would relieve the busiest nodes, or none if they would gain little.
     List<Move> evenOut() {
-        if (totalOf(busiest()) <= UNEVEN * average) {
+        if (peak() <= UNEVEN * average) {
             return List.of();
         }
         List<Move> moves = new ArrayList<>();
         double excess = excess();
-        while (moves.size() < MOST_MOVES && totalOf(busiest()) > EVEN * average) {
+        while (moves.size() < MOST_MOVES && peak() > EVEN * average) {
             Optional<Move> best = bestRelief(collections);
-            if (best.isEmpty() && totalOf(busiest()) > UNEVEN * average) {
+            if (best.isEmpty() && peak() > UNEVEN * average) {
                 best = bestRelief(shards);
             }
             if (best.isEmpty()) {
@@ -78,6 +78,10 @@ final class Lane {
             moves.add(count(best.get()));
         }
         return excess - excess() < LEAST_GAIN * average ? List.of() : moves;
+    }
+
+    double peak() {
+        return totalOf(busiest());
     }
 
     double totalOf(int node) {

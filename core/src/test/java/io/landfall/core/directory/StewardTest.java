@@ -237,6 +237,15 @@ class StewardTest {
     }
 
     @Test
+    void loopsWithTimeToSpareAreLeftUneven() {
+        Fleet fleet = fleet(5, 12);
+        fleet.useLoops(2);
+        fleet.load = group -> fleet.catalog().isCollection(group.id()) ? 500 : 300;
+        fleet.runMinutes(10);
+        assertThat(fleet.homeChanges).isZero();
+    }
+
+    @Test
     void hotCollectionsInOneCellArePartedOnce() {
         Fleet fleet = fleet(15, 45);
         List<String> hot = fleet.catalog().collections().stream()

@@ -48,9 +48,9 @@ final class FeedPace {
         loop.schedule(waitNanos, task);
     }
 
-    /// Whether the node has been sent old entries within this long.
+    /// Whether the node has been sent old entries within this long, or within less if the loop has time to spare.
     boolean hasFedWithin(int node, long nanos) {
         Long freeAt = freeAtNanos.get(node);
-        return freeAt != null && loop.nanoTime() - freeAt < nanos;
+        return freeAt != null && loop.nanoTime() - freeAt < nanos - loop.hasteNanos(nanos, EASY_STRAIN, FULL_STRAIN);
     }
 }
