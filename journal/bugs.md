@@ -282,7 +282,8 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Symptom:** the audit, with tokens. `N~2` was partial and `N` had never reached the ledger. A token that could write all the
   partial's collections was refused its repair, with "no partial was found".
 - **Cause:** the check of grants found the partial by following losses from the first attempt, and an unknown ID led nowhere.
-- **Fix:** the answer for an unknown ID names the attempt that landed.
+- **Fix:** the answer for an unknown ID names the attempt that landed. So does that for an expired one, if the attempt is an open
+  partial; a reader found that second case.
 - **Test:** `OutcomeRetentionTest.anUnknownIdNamesTheAttemptThatLanded`, and `audit/run --secure`.
 
 ## The repair of an expired name was expired, then unknown, then lost

@@ -140,7 +140,16 @@ class OutcomeRetentionTest {
         finish(submit("booking", 2), DROPPED);
         rig.receive(new ToLedger.Lookup(id("booking", 1), false, 0));
         assertThat(rig.answers.getLast())
-                .isEqualTo(new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_BUT_OTHER_LANDED, "booking~2"));
+                .isEqualTo(new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, "", "booking~2"));
+    }
+
+    @Test
+    void anExpiredIdNamesTheOpenPartialOfItsName() {
+        finish(submit(OLD, 2), DROPPED);
+        rig.age(AN_HOUR, NOW, 2);
+        assertThat(ask(new ToLedger.Lookup(id(OLD, 1), false, 0)))
+                .isEqualTo(new ToGateway.Declined(
+                        ToGateway.Declined.Why.EXPIRED, "'" + OLD + "' has expired", OLD + "~2"));
     }
 
     private static String named(long millis) {

@@ -19,7 +19,6 @@ import io.landfall.core.model.Reason;
 import io.landfall.core.model.Retention;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
-import io.landfall.core.model.TransactionId;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -163,15 +162,7 @@ public final class Coordinator implements Leader {
                                 withOtherAttempt(
                                         outcome, entry, runs.ofName(lookup.id().name())),
                                 false)
-                        : unknown(lookup.id(), entry));
-    }
-
-    private static ToGateway.Declined unknown(TransactionId id, Entry entry) {
-        return entry.landedAttempt() == 0
-                ? new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, "")
-                : new ToGateway.Declined(
-                        ToGateway.Declined.Why.UNKNOWN_BUT_OTHER_LANDED,
-                        new TransactionId(id.name(), entry.landedAttempt()).toString());
+                        : new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, "", entry.landedId()));
     }
 
     /// A loss that is asked for again names the attempt that has gone on since, lest it be taken for the name's end.

@@ -31,7 +31,7 @@ final class Entries {
     void unlessExpired(Address from, TransactionId id, Consumer<Entry> task) {
         withEntry(id, entry -> {
             if (hasExpired(id, entry)) {
-                declineExpired(from, id);
+                declineExpired(from, id, entry);
             } else {
                 task.accept(entry);
             }
@@ -46,9 +46,12 @@ final class Entries {
                         && runs.ofName(requireNonNull(id.repairedName())) == null);
     }
 
-    private void declineExpired(Address from, TransactionId id) {
+    /// Of an expired name only an open partial is kept, so nothing else may be pointed to.
+    private void declineExpired(Address from, TransactionId id, Entry entry) {
+        String partial = entry.hasOpenPartial() ? entry.landedId() : "";
         host.mark(Mark.EXPIRED);
-        rounds.answer(from, new ToGateway.Declined(ToGateway.Declined.Why.EXPIRED, "'" + id + "' has expired"));
+        rounds.answer(
+                from, new ToGateway.Declined(ToGateway.Declined.Why.EXPIRED, "'" + id + "' has expired", partial));
     }
 
     void withEntry(TransactionId id, Consumer<Entry> task) {

@@ -52,6 +52,16 @@ public final class Entry {
         return name.outcome != null && name.outcome.landed() ? 1 : name.landedAttempt;
     }
 
+    /// The ID of [#landedAttempt], or empty.
+    public String landedId() {
+        return landedAttempt() == 0 ? "" : new TransactionId(id.name(), landedAttempt()).toString();
+    }
+
+    /// Whether an attempt of this name is a partial that nobody has dealt with.
+    public boolean hasOpenPartial() {
+        return name.closure instanceof Closure.Open;
+    }
+
     /// Null unless this very ID is a partial.
     public @Nullable Closure closure() {
         return own.outcome != null && own.outcome.kind() == Outcome.Kind.PARTIAL ? name.closure : null;

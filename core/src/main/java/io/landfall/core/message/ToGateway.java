@@ -141,11 +141,16 @@ public sealed interface ToGateway extends Message {
     }
 
     /// The request had no effect.
-    record Declined(Why why, String message) implements ToGateway {
+    ///
+    /// @param landed beside an unknown or expired ID, another attempt that can be looked up; or empty
+    record Declined(Why why, String message, String landed) implements ToGateway {
+        public Declined(Why why, String message) {
+            this(why, message, "");
+        }
+
         public enum Why {
             UNKNOWN_ID,
-            /// The ID is unknown, and the message is the attempt of its name that landed.
-            UNKNOWN_BUT_OTHER_LANDED,
+
             EXPIRED,
             OVERLOADED,
             INVALID,
@@ -157,11 +162,11 @@ public sealed interface ToGateway extends Message {
 
         @Override
         public void write(Encoder out) {
-            out.choice(why).text(message);
+            out.choice(why).text(message).text(landed);
         }
 
         static Declined read(Decoder in) {
-            return new Declined(in.choice(WHYS), in.text());
+            return new Declined(in.choice(WHYS), in.text(), in.text());
         }
     }
 

@@ -70,17 +70,17 @@ final class ClosingCheck {
         });
     }
 
-    /// A repair names a name, and any attempt of that may be the partial. A loss or an unknown ID points to it.
+    /// A repair names a name, and any attempt of that may be the partial. A lost, unknown or expired ID points to it.
     private void consider(Answer found, int count) {
         Outcome outcome = found.getOutcome();
         String next = found.getOtherAttempt().isEmpty() ? outcome.getOtherAttempt() : found.getOtherAttempt();
         boolean unknown = found.getFailure().getCode() == Status.Code.NOT_FOUND.value();
-        if (found.getFailure().getCode() == Status.Code.OUT_OF_RANGE.value() && !call.hasAcknowledge()) {
+        if (!next.isEmpty() && !call.hasAcknowledge() && count < MOST_LOOKUPS) {
+            lookUp(next, count + 1);
+        } else if (found.getFailure().getCode() == Status.Code.OUT_OF_RANGE.value() && !call.hasAcknowledge()) {
             passIfKnown(found);
         } else if (found.hasFailure() && (call.hasAcknowledge() || !unknown)) {
             answers.accept(found);
-        } else if (!next.isEmpty() && !call.hasAcknowledge() && count < MOST_LOOKUPS) {
-            lookUp(next, count + 1);
         } else {
             requireMayClose.accept(outcome);
             if (outcome.getOutcome() != Outcome.Kind.PARTIAL) {

@@ -114,9 +114,10 @@ final class Exchange {
                 .toFailure().toBuilder().setPrunedThrough(through).build());
     }
 
-    private static Answer.Builder unknownId() {
-        String advice = "the ledger has not seen this ID, but it may still arrive; send it again, or resolve it";
-        return Answer.newBuilder().setFailure(new Refusal(Status.Code.NOT_FOUND, advice).toFailure());
+    private void failBeside(String landedId, Status.Code code, String message) {
+        answer(Answer.newBuilder()
+                .setFailure(new Refusal(code, message).toFailure())
+                .setOtherAttempt(landedId));
     }
 
     private void decline(ToGateway.Declined declined) {
@@ -127,12 +128,16 @@ final class Exchange {
             case BEING_REPAIRED ->
                 fail(Status.Code.ABORTED, "the repair " + declined.message() + "; send this again once that has ended");
             case EXPIRED ->
-                fail(
+                failBeside(
+                        declined.landed(),
                         Status.Code.OUT_OF_RANGE,
                         declined.message() + ": its time is behind the retention of outcomes. It"
                                 + " will not run now, but may have landed before. Read the data to find out, and use a new ID");
-            case UNKNOWN_ID -> answer(unknownId());
-            case UNKNOWN_BUT_OTHER_LANDED -> answer(unknownId().setOtherAttempt(declined.message()));
+            case UNKNOWN_ID ->
+                failBeside(
+                        declined.landed(),
+                        Status.Code.NOT_FOUND,
+                        "the ledger has not seen this ID, but it may still arrive; send it again, or resolve it");
         }
     }
 }
