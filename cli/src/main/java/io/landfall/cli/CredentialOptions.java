@@ -44,7 +44,8 @@ final class CredentialOptions {
         Path ca = command.matchedOptionValue("--ca", null);
         Path token = command.matchedOptionValue("--token-file", null);
         Path dir = command.matchedOptionValue("--dir", null);
-        if (dir == null || ca != null) {
+        // Not every command means a cluster by it.
+        if (dir == null || ca != null || !LocalCluster.exists(dir)) {
             Credentials.setDefaults(Credentials.fromEnvironment(ca, token));
         } else if (token != null) {
             Credentials.setDefaults(

@@ -120,6 +120,13 @@ class CommandsTest {
     }
 
     @Test
+    void theTortureKeepsItsEvidenceInANewFolder() {
+        landfall("torture", "--scenario", "crashes", "--seconds", 3, "--dir", temp.resolve("evidence"))
+                .succeeded();
+        assertThat(temp.resolve("evidence")).isNotEmptyDirectory();
+    }
+
+    @Test
     void aTakenPortIsExplained() throws IOException {
         try (var _ = new ServerSocket(port + 3, 1, InetAddress.getLoopbackAddress())) {
             assertThat(landfall("cluster", "up", "--dir", dir, "--base-port", port)
