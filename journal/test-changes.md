@@ -70,13 +70,13 @@ unique name. Its fault, limits and assertions are the same. A second reader agre
 `aLeaderCountsADiskThatIsNeverIdle` failed on main, with a median of 204 ms against its limit of 200. Nothing had become
 slower. Of 24 seeds, 5 were over the limit at `1c78d2c` (129 to 234 ms) and 4 afterwards (117 to 212 ms), so any change drew
 lots again. It now takes the median of twelve runs, the failing one among them, against the same limit. With the defect that
-it is for put back, that is 314 ms. **The reader made this change and the 450 ms, so neither has been judged by another.**
+it is for put back, that is 314 ms. The reader made this change and the 450 ms, and [another](#a-third-reading) judged them.
 
 `ProceedWithoutFaultsTest` is new. Its first draft let a named node set its data aside only once, and 34 of 400 seeds broke
 that. In the two that were traced, the node had come back empty and rejoined a group while one member of it, which had gone on
 without the node, had yet to tell the others. That member did not count what the node held, so the node must go again. No document
 had promised otherwise, and [the operator's guide](../docs/operating/failures.md) now says so. The test allows it for the named nodes
-only. In 1,500 seeds nothing was lost. **That too has not been judged by another.**
+only. In 1,500 seeds nothing was lost. That too is judged [below](#a-third-reading).
 
 ## The audit's lies
 
@@ -87,3 +87,16 @@ that one. The check is unchanged, and the same record was judged again. The lies
 that it found. `kept-long-enough` gained two conditions from `docs/ageing.md`: repairs and the feed are never pruned.
 
 The later changes to tests and to the torture, up to `efaef8d`, rename or move code and loosen nothing.
+
+## A third reading
+
+By someone who wrote none of the code, the tests or the audit. The figures are from runs at `20d04b9`.
+
+| Test and change | Was it wrong? | As strict now? |
+| --- | --- | --- |
+| `aLeaderCountsADiskThatIsNeverIdle` pools twelve seeds | Yes. The same code gives medians from 133 to 211 ms, two of twelve over the limit, so one seed was a lottery. | Yes. The limit is the same, the seed that failed is kept, and none was picked. The defect's 314 ms was not measured again. |
+| `SlowRoundsTest` gains p99 under 450 ms | The test without it was too loose. | Stricter: nothing else changed, and p99 is 436 ms. It remains 15 ms looser than the first draft, which never passed. |
+| `ProceedWithoutFaultsTest` lets a named node set its data aside again | Yes. No document promised once. | For data, yes, and no other node may do it. **But it has no bound, while the guide said twice.** Of 3,636 returns in 1,500 seeds, 164 needed a second time, 33 a third, and one an eighth. A simulated restart takes no time, so real ones should be fewer; that was not measured. The guide now says so. |
+| `finishes` and the census accept `OUT_OF_RANGE` | Yes. An ID may expire. | Yes. `expiry` rejects that answer without a retention, for a name without a time, for an open partial, or if anything lands later. Only the simulator checks that it is not early. |
+| The audit's mended lies | Yes. Each could doctor a line that its check does not judge. | Yes. The checks only had code moved, but for one thing: a fault noted from outside need not say that the cluster recovered. `finishes` still judges the end. The feed's pages that are read during the load are not checked for gaps; its streams and the final feed are. |
+| The torture's `Voters` | No, and none had failed. Two copies became one. | Yes. The condition, the wait and the message are the same. |
