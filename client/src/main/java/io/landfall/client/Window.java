@@ -91,17 +91,26 @@ final class Window {
         return (backlog ? waiting.removeLast() : waiting.removeFirst()).attempts;
     }
 
+    /**
+     * While more are running than the window allows, nothing is admitted and the last cut has yet to take effect. So it
+     * is not cut again, and it reopens as soon as the refusals end: those left may be waiting seconds for a hot key.
+     */
+    static int nextSize(int size, int running, double refusedShare) {
+        // A few refusals say only that one node is full, and the others should not idle for it.
+        boolean overloaded = refusedShare > TOLERATED_SHARE;
+        if (running > size) {
+            return overloaded ? size : running;
+        }
+        return overloaded ? Math.max(LEAST_SIZE, (int) (running * (1 - refusedShare / 2))) : size + size / 10;
+    }
+
     /** Runs from the first refusal until the window is wide open again. */
     private void adjust() {
         List<Attempts> shed = new ArrayList<>();
         List<Attempts> admitted = new ArrayList<>();
         boolean again;
         synchronized (this) {
-            // A few refusals say only that one node is full, and the others should not idle for it.
-            double refusedShare = refusals / (double) (refusals + finished + 1);
-            size = refusedShare > TOLERATED_SHARE
-                    ? Math.max(LEAST_SIZE, (int) (Math.min(size, running) * (1 - refusedShare / 2)))
-                    : size + size / 10;
+            size = nextSize(size, running, refusals / (double) (refusals + finished + 1));
             refusals = 0;
             finished = 0;
             long now = System.nanoTime();
