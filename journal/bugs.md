@@ -324,3 +324,10 @@ Each was found by a test, a fuzzer, a model or a simulation.
   was not why. The directory evened out loops that led 1,500 messages a second, a thirtieth of what they can.
 - **Fix:** a lane is evened out only once its busiest loop leads 3,000. The test is unchanged.
 - **Test:** that one, and `StewardTest.loopsWithTimeToSpareAreLeftUneven`.
+
+## One burst of refusals stalled a client for seconds
+
+- **Symptom:** near its limit, a cluster committed a few hundred bookings a second for about 4 s at a time, half idle. No answer was wrong.
+- **Cause:** the Java client [cut its window again before the last cut had taken effect](scale.md#stalls-near-the-limit), and regrew it from 64.
+- **Fix:** one cut at a time, and it reopens at the number of calls running.
+- **Test:** `WindowSizeTest`.

@@ -37,6 +37,8 @@ keeps the excess at home, where it holds no turns, and serves the newest first o
 - **80 ms is slow.** On a slower machine that is close to normal at peak, and the gate closed on healthy traffic.
 - **A transaction's age starts at its call.** Released newest first, each one from the backlog was older than the last,
   so it could take its turn away. Age now starts when it leaves the window. This was argued, not measured alone.
+- **A window may be cut again and again.** One burst of refusals then shut it for seconds. See
+  [stalls near the limit](scale.md#stalls-near-the-limit).
 
 ## Left
 

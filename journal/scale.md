@@ -60,6 +60,69 @@ bookings at 25 machines and 13% at 100, and its leader's machine seems full at 8
 give more than 75% while that is the limit. At 100 that leader also passes others' messages on: the busiest node used
 0.95 cores, and the mean was 0.59. **Not tried:** routing the grid around a busy porter, and followers serving hot reads.
 
+### Repeated past the limit
+
+[These runs](../docs/scale.md#past-the-limit) had nodes at `47d9d56`, the client's fix below, and each thread's CPU sampled
+every second. A loop's strain is the share of its time spent running or waiting for a core.
+
+| Machines | Traffic | Strain of the hot leaders' loops | The next highest | The median |
+| --- | --- | --- | --- | --- |
+| 25 | Tidewell | 95% | 77% | 65% |
+| 100 | Tidewell | 92, 92 and 96% | 82% | 63% |
+| 100 | `--uniform` | | 92% | 79% |
+
+So the hot leader is the limit: the same machines carried 1.9 times as much without one. Its loop got only 0.4 to 0.6 of
+a core, and waited for one the rest of the time.
+
+**But it is not why 70% is missed.** We had reasoned that uniform traffic would give 76%, from 0.71 ms of CPU a booking
+against 0.54 with neither size at its limit. At the limit it gave 61%. A commit then costs 0.83 ms at 100 machines and
+0.55 at 25, with 35 messages against 19, and 2.9 frames against 1.5. Relays pass messages on, and a node with no more
+frames a second has fewer bookings to put in them. We did not profile how the extra CPU divides between the two.
+
+## Stalls near the limit
+
+Two runs had stalled for seconds at a time, both on clusters that earlier runs had filled. That was a false lead. A new
+cluster of five, offered 11,500 a second, stalled three times in its first minute and committed 9,580.
+
+| Suspect | During a stall |
+| --- | --- |
+| RocksDB holding writes back | Its threads were idle, and rounds were two to three times as frequent on the busiest node |
+| A full disk | 7 GB of 8 were free |
+| The collector | The longest pause was 171 ms |
+| Hand-overs | One just before the first stall, and none near the other two |
+| The host taking the CPU | Up to 30% on one machine, and about 2% or less on the others |
+| The generator's machine | Over 80% idle, and no booking started more than 7 ms late |
+
+The nodes were about half idle, so work was not reaching them. A trace of the client's [`Window`](overload.md) in a later run showed why:
+
+1. A node that is nearly full falls behind, and its gate refuses calls. A flush of its store came just before each of the three.
+2. The window was cut every 100 ms, each time from its last size. But it admits nothing while more are running than it
+   allows, so the later cuts did no good. It went from 37,757 to 64 in 1.4 s, with 10,875 calls still running.
+3. The refusals ended. 7,658 calls were left, and drained slowly, as those queued on hot keys do. The window grew by a tenth
+   every 100 ms, and needed about 4 s to pass them. Until then it admitted nothing.
+
+Now it is not cut again until the last cut has taken effect, and it reopens at the number running when refusals end.
+`WindowSizeTest` checks both. Five clusters each ran both clients, three with the new one first:
+
+```sh
+landfall bench --collections 15 --rate 14000 --ramp 5 --seconds 50 --warmup 10
+```
+
+| Client | Committed/s on each | Shed, of 3.3 million | Starved |
+| --- | --- | --- | --- |
+| Old | 10,034, 9,448, 11,493, 8,465, 7,804 | 671,927 | 68,222 |
+| New | 10,247, 10,812, 11,287, 13,442, 9,530 | 296,814 | 190,223 |
+
+The stalls are gone in all five. The gain in rate is less sure, since the second run on a cluster tended to be the faster.
+Fewer bookings go unserved, but more of those starve, because they are let in.
+
+On five 8-core machines offered 70,000 a second, the new client gave 29,100 and 30,500, and the old about 33,700 and 31,600.
+Only the first of those was checked. So it may cost a little far past the limit. Started cold at 30,000, both caught up in 9 s.
+Keeping the repeated cuts and only reopening faster gave 31,400 there, and was not tried on small machines.
+
+**Left:** one window serves all nodes, and calls that wait for a hot key keep their places in it. Under lasting overload they
+can fill it, and the rate then sags to 2,000 to 5,000 for several seconds. That reading was not confirmed.
+
 ## Other costs that grew with the cluster
 
 | Cost | Now |
