@@ -19,6 +19,7 @@ class Network:
         self.pids = context.RawArray("i", MOST_NODES)
         self.cuts = context.RawArray("b", MOST_NODES * MOST_NODES)
         self.drops_held_bytes = context.RawValue("b", 0)
+        self.looking, self.looked_at, self.owners = threading.Lock(), 0, {}
         listeners = [socket.create_server((outer_host, first_port + node)) for node in range(MOST_NODES)]
         self.process = context.Process(target=self._serve, args=(listeners, os.getpid()), daemon=True)
         self.process.start()
@@ -76,22 +77,34 @@ class Network:
                 end.shutdown(socket.SHUT_RDWR)
 
     def _owner(self, connection):
-        """The node whose process holds the other end of this connection."""
-        local = f":{connection.getpeername()[1]:04X}"
+        """The node whose process holds the other end of this connection.
+
+        All who wait share one look at /proc. With a look each, a burst of connections makes the looks slower than the
+        nodes' patience, and their retries keep it so: a cut that nobody asked for, and that never heals.
+        """
         host, port = connection.getsockname()
-        remote = f"{socket.inet_aton(host)[::-1].hex().upper()}:{port:04X}"
+        ends = f"{connection.getpeername()[1]:04X}", f"{socket.inet_aton(host)[::-1].hex().upper()}:{port:04X}"
+        asked_at = time.monotonic()
+        with self.looking:
+            if self.looked_at <= asked_at:
+                self.looked_at = time.monotonic()
+                self.owners = self._owners()
+            return self.owners.get(ends)
+
+    def _owners(self):
+        """The node of each socket, by its local port and its remote address, as /proc spells them."""
+        nodes = {file: node for node, pid in enumerate(self.pids) if pid for file in open_files(pid)}
+        owners = {}
         for table in ("/proc/net/tcp6", "/proc/net/tcp"):
             with contextlib.suppress(FileNotFoundError), open(table) as rows:
-                for row in rows:
-                    if remote in row and (fields := row.split())[1].endswith(local) and fields[9] != "0":
-                        return next((node for node, pid in enumerate(self.pids) if pid and holds(pid, fields[9])), None)
-        return None
+                for fields in map(str.split, rows):
+                    if (node := nodes.get(f"socket:[{fields[9]}]")) is not None:
+                        owners[fields[1][-4:], fields[2][-13:]] = node
+        return owners
 
 
-def holds(pid, inode):
+def open_files(pid):
     with contextlib.suppress(OSError):
         for descriptor in os.listdir(f"/proc/{pid}/fd"):
             with contextlib.suppress(OSError):
-                if os.readlink(f"/proc/{pid}/fd/{descriptor}") == f"socket:[{inode}]":
-                    return True
-    return False
+                yield os.readlink(f"/proc/{pid}/fd/{descriptor}")
