@@ -19,7 +19,8 @@ to acknowledge or repair it. It needs no fault. Seen at `696851f` and `431df18`.
 
 Two more came from features that meet. Under a retention, the repair ID of an expired name was expired only to a submit.
 With a token for a prefix, a partial could not be repaired if its first attempt had never arrived. Both were seen at
-`99cd0c2`, after runs that passed: the first once the load repaired old partials, the second once in 2,973 cases.
+`99cd0c2`, after runs that passed: the first once the load repaired old partials, the second once in 2,973 cases. They failed Pruned
+and Secure, and `7e9014a` fixed both.
 
 **Retention needs a run of its own.** The other checks compare with the full list of changes, which pruning takes away. So
 there each part adds 1 to a key that is named for its transaction, and a scan at the end shows how often it ran.
@@ -38,3 +39,14 @@ reads. Each now picks its case as its check does. No check was loosened.
 
 **A wrong guess.** Two paused nodes exited with code 0 and no log line, which looked like a bug. The shell that had started
 the audit ended during the pause. Two `sleep` processes, one of them stopped, showed that the stopped one gets SIGHUP then.
+
+**The last check** was at `d15b91a`, by someone who had written neither the code nor the audit. All four runs passed, each
+made once on machines of 8 cores. So did three scenarios of the torture, and 10,000 new seeds.
+[Verification](../docs/verification.md) has the figures. Peak was slower than before, and its benchmark had 15 partials at the default hold.
+
+**A drain that stuck, and another wrong guess.** In the rehearsal at `20d04b9`, Pruned with seed 991935 left seven groups
+unmoved for 106 s. The first guess was the new pacing of catch-up. Sixteen drains alone all finished. One of four replays of
+the whole seed stuck, and there some pairs of nodes heard nothing from each other, with no fault in force. It was the proxies.
+Each new connection read `/proc/net/tcp` to learn who was calling. 122 threads were doing that at once, and 221 connections
+held bytes that no proxy had read. The nodes had given up on 182 of them and called again, which kept the queue full.
+Now all who wait share one look. The first failure left no such dump, so that it had the same cause is an inference.

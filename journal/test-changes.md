@@ -100,3 +100,11 @@ By someone who wrote none of the code, the tests or the audit. The figures are f
 | `finishes` and the census accept `OUT_OF_RANGE` | Yes. An ID may expire. | Yes. `expiry` rejects that answer without a retention, for a name without a time, for an open partial, or if anything lands later. Only the simulator checks that it is not early. |
 | The audit's mended lies | Yes. Each could doctor a line that its check does not judge. | Yes. The checks only had code moved, but for one thing: a fault noted from outside need not say that the cluster recovered. `finishes` still judges the end. The feed's pages that are read during the load are not checked for gaps; its streams and the final feed are. |
 | The torture's `Voters` | No, and none had failed. Two copies became one. | Yes. The condition, the wait and the message are the same. |
+
+## The audit's proxies
+
+`five-voters-again` failed at `20d04b9`, and the test was wrong: its proxies had cut links that no fault had asked to cut.
+While a replay was stuck, 122 of their threads had `/proc/net/tcp` open, 221 connections held unread bytes, and no node's
+count of opened connections moved in 10 s. [The audit's journal](audit.md) has the rest. The proxies now share one look at
+`/proc` (`d15b91a`). No limit, load, seed or check changed, and the seed that failed then passed, at its first run. A second reader,
+who did not write the change, agrees on both counts.
