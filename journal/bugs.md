@@ -331,3 +331,12 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause:** the Java client [cut its window again before the last cut had taken effect](scale.md#stalls-near-the-limit), and regrew it from 64.
 - **Fix:** one cut at a time, and it reopens at the number of calls running.
 - **Test:** `WindowSizeTest`.
+
+## Catching up was held back while nothing could commit without it
+
+- **Symptom:** the audit at peak load, at `d15b91a`. After an old and an empty disk returned beside two nodes that were behind, at most
+  1,607 bookings a second committed for 33 s. No answer was wrong.
+- **Cause, by reading:** a busy loop feeds a node a little faster than its leaders write. With no majority they write nothing, and
+  retries keep the loop busy, so the feed ran at its slowest just when it was needed.
+- **Fix:** a group is paced only while it commits and has a voter to spare.
+- **Test:** that run of the audit. None in the suite.

@@ -63,7 +63,7 @@ also stopped each loop for about 40 ms, to save all its members at once. Those s
 That was not enough. For five seconds of catching up, p99 was 1 to 4 s. Our first guess was that rare branches threw away
 compiled code, but forbidding the compiler to prune them changed nothing, and cost 3 to 7% of the CPU. It was the catching up
 itself. Held to a little more than the rate of new writes, its worst second had a p99 of 208 ms. So `FeedPace` does that
-while a loop is busy. **The price is that a node is behind for about twice as long as it was down.**
+while a loop is busy and the group has a voter to spare. **The price is that a node is behind for about twice as long as it was down.**
 
 Moves for load also showed: a second with a p99 of 320 to 1,100 ms, some 20 s into a run. A ledger shard's hand-over holds
 back a twentieth of all bookings, so shards now move only as a last resort, and busy groups move one at a time.

@@ -39,9 +39,14 @@ final class FeedPace {
         written = 0;
     }
 
-    /// Runs the task once these bytes may be sent to the node.
-    void whenFree(int node, long bytes, Runnable task) {
+    /// Runs the task once these bytes may be sent to the node, which is at once unless their group can wait.
+    void whenFree(int node, long bytes, boolean canWait, Runnable task) {
         long now = loop.nanoTime();
+        if (!canWait) {
+            freeAtNanos.merge(node, now, Math::max);
+            task.run();
+            return;
+        }
         long waitNanos = Math.max(0, freeAtNanos.getOrDefault(node, now) - now);
         long costNanos = (long) (bytes / Math.max(leastBytesPerNano, TIMES_THE_WRITES * writtenPerNano));
         freeAtNanos.put(node, now + waitNanos + costNanos - loop.hasteNanos(costNanos, EASY_STRAIN, FULL_STRAIN));

@@ -164,10 +164,17 @@ final class Feeder {
                     .whenFree(
                             feed.follower.node(),
                             bytes,
+                            canWait(),
                             () -> host.await(
                                     all.handle((_, error) -> error == null),
                                     readable -> finishReading(feed, held, reads, readable)));
         }
+    }
+
+    /// Whether the group commits without the one who is behind, and has a voter to spare even so.
+    private boolean canWait() {
+        return followers.committedInLastBeat() > 0
+                && followers.haveSpareVoter(member.log().latestMembers());
     }
 
     private void finishReading(Feed feed, long held, List<CompletableFuture<LogEntry>> reads, boolean readable) {

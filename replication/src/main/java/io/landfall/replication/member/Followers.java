@@ -51,6 +51,15 @@ final class Followers {
         return answering > members.voters().size() / 2;
     }
 
+    /// Whether the leader and the voters that keep up are more than a majority.
+    boolean haveSpareVoter(Configuration members) {
+        long keepingUp = 1
+                + members.voters().stream()
+                        .filter(voter -> goodBeats(voter) > 0)
+                        .count();
+        return keepingUp > members.voters().size() / 2 + 1;
+    }
+
     /// Call at each heartbeat.
     void review(long committed) {
         goodBeats.keySet().removeIf(node -> get(new Peer(node)) == null);
