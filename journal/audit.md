@@ -40,9 +40,16 @@ reads. Each now picks its case as its check does. No check was loosened.
 **A wrong guess.** Two paused nodes exited with code 0 and no log line, which looked like a bug. The shell that had started
 the audit ended during the pause. Two `sleep` processes, one of them stopped, showed that the stopped one gets SIGHUP then.
 
-**The last check** was at `d15b91a`, by someone who had written neither the code nor the audit. All four runs passed, each
+**The check before the last** was at `d15b91a`, by someone who had written neither the code nor the audit. All four runs passed, each
 made once on machines of 8 cores. So did three scenarios of the torture, and 10,000 new seeds.
 [Verification](../docs/verification.md) has the figures. Peak was slower than before, and its benchmark had 15 partials at the default hold.
+It also committed at most 1,607 bookings a second for 33 s, while an old and an empty disk caught up.
+
+**The last check** was at `203f08f`, after the fix for that, again by someone who had written none of it. All four runs passed,
+each made once, with new seeds. So did 90 s of `mixed` and 2,000 new seeds. `resizing` and `coordinator-crash` were not repeated.
+Peak committed 2,290,879 with no partial. In the 32 s from the first commit after the heal to the power cut, it committed 344,494,
+against 16,060 before. That is still under half of what was offered. Both runs had one second with no commit and no fault in force,
+about 15 s after commits resumed from the power cut. The cause was not found.
 
 **A drain that stuck, and another wrong guess.** In the rehearsal at `20d04b9`, Pruned with seed 991935 left seven groups
 unmoved for 106 s. The first guess was the new pacing of catch-up. Sixteen drains alone all finished. One of four replays of
