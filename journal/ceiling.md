@@ -22,6 +22,7 @@ About 3% of bookings are urgent at 40,000 a second.
 | EPYC, 40,000/s: p50, p99, starved, shed | 54, 230, 1,238, 13,387 | 44, 145, 143, 0 |
 | Zones, 30,000/s: p50, p99, starved | 76, 167, 1,202 | 64, 125, 312 |
 
+Three alternating pairs later ran on a host so busy that [they showed nothing](../docs/performance.md#single-gains).
 An urgent submit is only 5 ms faster than the rest (25 against 31 ms). We had expected 10. Most of a cycle is the thirteen
 times that a message waits for a busy loop's next turn, and urgency cannot shorten those.
 
@@ -66,7 +67,9 @@ itself. Held to a little more than the rate of new writes, its worst second had 
 while a loop is busy and the group has a voter to spare. **The price is that a node is behind for about twice as long as it was down.**
 
 Moves for load also showed: a second with a p99 of 320 to 1,100 ms, some 20 s into a run. A ledger shard's hand-over holds
-back a twentieth of all bookings, so shards now move only as a last resort, and busy groups move one at a time.
+back a twentieth of all bookings, so shards now move only as a last resort, and busy groups move one at a time. Two seconds with a p99
+near 200 remain, and we have not shown that the moves gain more than that on Tidewell. Parting hot collections only when they share
+a loop is the next thing to try.
 
 ## What did not help
 

@@ -20,7 +20,7 @@ have the alternating runs.
    | Later: beat 1.5 ms, pace 8 ms | 50 | 109 | 0.54 |
 
    **The price is paid at low load.** At 5,000 a second the median went from 11-24 ms to 25 ms, for 2.2 ms of CPU in
-   place of 3.4. A pace that follows the load should win that back, and was not built.
+   place of 3.4. A pace that follows the load [later won that back](ceiling.md).
 3. **Hops.** The client learns leaders and sends straight to them, and a loop hands its own messages over in the same turn.
 4. **Lookups.** Handing a key to another thread took 1 to 4 ms, three times a booking. RocksDB can say from memory that
    most keys are absent, so the loop now asks that first, and about 1 in 200 goes to a thread. It costs the loops 12 µs a
@@ -45,7 +45,9 @@ have the alternating runs.
   tasks. Averages over a node hid the one slow loop, and only each thread's own times showed it. The limit was
   removed anyway, to no measured effect.
 
-## What is in the way now
+## What was in the way then
+
+[The next entry](ceiling.md) goes on from here.
 
 - **The hottest key.** It is read and then written 31 times a second at peak, and one such cycle is a whole submit plus
   the client's hops. Above about 30 ms its queue only grows. So 75,000 a second needs a cycle under 13 ms.
