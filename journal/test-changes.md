@@ -37,7 +37,7 @@ The other committed changes to the simulator, its checks and the tests add fault
 lenient from their first commit, and still are:
 
 - The simulator's last write to each collection may take three attempts.
-- `coordinator-crash` reports the time to the last outcome, but does not fail above 5 s.
+- `coordinator-crash` reports the time to the last outcome, but does not fail above 5 s. `CoordinatorCrashTest` has since been made to.
 
 ## With repairs and streams
 

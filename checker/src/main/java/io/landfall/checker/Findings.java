@@ -24,7 +24,7 @@ public final class Findings {
 
     /// Counts one case, and returns whether it holds. Each `%s` in `otherwise` stands for one of the details.
     @SuppressWarnings("AnnotateFormatMethod")
-    public boolean require(boolean holds, String otherwise, Object... details) {
+    public synchronized boolean require(boolean holds, String otherwise, Object... details) {
         checked++;
         if (!holds && ++violations <= MAX_EXAMPLES) {
             examples.add(otherwise.formatted(
@@ -33,7 +33,7 @@ public final class Findings {
         return holds;
     }
 
-    public Verdict verdict() {
+    public synchronized Verdict verdict() {
         return new Verdict(promise, claim, checked, violations, List.copyOf(examples));
     }
 

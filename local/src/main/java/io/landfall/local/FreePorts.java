@@ -14,7 +14,8 @@ public final class FreePorts {
     private static final int FIRST = 15_000;
     private static final int RANGE = 200;
     private static final int RANGES = 88;
-    private static final int NODES_CHECKED = 16;
+    private static final int USUAL_NODES = 16;
+    private static final int MOST_NODES = 99;
 
     /// A range's last port stays bound until this process ends, which keeps other processes from picking the range.
     private static final List<ServerSocket> claims = new ArrayList<>();
@@ -26,7 +27,7 @@ public final class FreePorts {
         int start = ThreadLocalRandom.current().nextInt(RANGES);
         for (int i = 0; i < RANGES; i++) {
             int base = FIRST + (start + i) % RANGES * RANGE;
-            if (claim(base)) {
+            if (claim(base, MOST_NODES)) {
                 return base;
             }
         }
@@ -35,7 +36,7 @@ public final class FreePorts {
 
     /// The preferred base if its ports are free, and otherwise any free one.
     public static synchronized int base(int preferred) {
-        return claim(preferred) ? preferred : base();
+        return claim(preferred, USUAL_NODES) ? preferred : base();
     }
 
     /// Checked before a node starts, or whoever has its port might be taken for it.
@@ -50,14 +51,17 @@ public final class FreePorts {
         }
     }
 
-    private static boolean claim(int base) {
-        if (!IntStream.range(0, NODES_CHECKED)
-                .allMatch(i -> isFree(base + i) && isFree(base + Settings.PEER_OFFSET + i))) {
-            return false;
-        }
+    /// The range is claimed before its ports are tried. Trying a port binds it for a moment, which in another process's
+    /// range could be the moment in which one of its nodes starts.
+    private static boolean claim(int base, int nodes) {
         try {
-            claims.add(bind(base + RANGE - 1));
-            return true;
+            ServerSocket claim = bind(base + RANGE - 1);
+            if (IntStream.range(0, nodes).allMatch(i -> isFree(base + i) && isFree(base + Settings.PEER_OFFSET + i))) {
+                claims.add(claim);
+                return true;
+            }
+            claim.close();
+            return false;
         } catch (IOException taken) {
             return false;
         }

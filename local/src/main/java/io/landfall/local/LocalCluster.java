@@ -107,7 +107,12 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /// Starts the node unless it is running, and does not wait.
-    public synchronized void launch(int index) {
+    public void launch(int index) {
+        launchWith(index, List.of());
+    }
+
+    /// The same, with more arguments for `landfall node`, which hold for this start alone.
+    public synchronized void launchWith(int index, List<String> options) {
         file.update(content -> {
             LocalNode old = content.node(index);
             if (processes.find(old).isPresent()) {
@@ -115,9 +120,25 @@ public final class LocalCluster implements AutoCloseable {
             }
             LocalNode node = file.describe(index, content.settings()).withId(old.id());
             FreePorts.require(node);
-            node = node.withPid(processes.launch(node, content.cluster(), content.settings()));
+            Settings settings = content.settings().withNodeOptions(options.toArray(String[]::new));
+            node = node.withPid(processes.launch(node, content.cluster(), settings));
             return content.with(old.retired() ? node.asRetired() : node);
         });
+    }
+
+    /// Describes one more node and returns its index. It is not started, and is no member until [#enrol].
+    public int addSpare() {
+        return file.update(content -> content.with(file.describe(content.nodes().size(), content.settings())
+                        .asRetired()))
+                .nodes()
+                .getLast()
+                .index();
+    }
+
+    /// Counts a spare or retired node among the [#members], and notes the ID that it now has. It must be running.
+    public void enrol(int index) {
+        startup.awaitAnswer(index);
+        file.update(content -> content.with(content.node(index).asMember()));
     }
 
     /// Starts one more node, which is empty and can replace a dead one. Returns its index.
@@ -152,11 +173,12 @@ public final class LocalCluster implements AutoCloseable {
             throw e;
         }
         awaitServing(index);
+        // Until the directory has heard from it, it does not count towards the five that a drain must leave.
         var _ = Poll.until(
                 Duration.ofMinutes(1),
-                () -> status(index)
-                        .filter(status -> !status.getSelf().getAbsent())
-                        .isPresent());
+                () -> status(index).stream()
+                        .flatMap(status -> status.getNodesList().stream())
+                        .anyMatch(known -> known.getId() == node(index).id() && !known.getAbsent()));
         return index;
     }
 
@@ -272,16 +294,36 @@ public final class LocalCluster implements AutoCloseable {
     /// Forgets what a stopped node noted in the machine's memory, as a power cut does. It will start unconfirmed.
     public void forgetPosition(int index) {
         requireStopped(index);
-        ClusterFile.Content content = file.read();
         try {
-            Files.deleteIfExists(Path.of("/dev/shm/landfall-" + content.cluster() + "@"
-                    + content.node(index).id()));
+            Files.deleteIfExists(positionNote(index));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
+    /// Starts a spare as a second process of a node, as on a machine that has taken over the node's addresses. It
+    /// uses the spare's folder, and listens on the node's ports at another loopback host. Does not wait.
+    public synchronized void launchAsDuplicate(int spare, int of, String listenHost) {
+        file.update(content -> {
+            LocalNode node = content.node(spare)
+                    .withAddressesOf(content.node(of))
+                    .withId(content.node(of).id());
+            Settings settings = content.settings().withNodeOptions("--listen", listenHost);
+            return content.with(node.withPid(processes.launch(node, content.cluster(), settings)));
+        });
+    }
+
     // Looking
+
+    /// The ID that its nodes were given with `--cluster-id`.
+    public String id() {
+        return file.read().cluster();
+    }
+
+    /// Where the node notes, in its machine's memory, how far its log has reached.
+    public Path positionNote(int index) {
+        return Path.of("/dev/shm/landfall-" + id() + "@" + node(index).id());
+    }
 
     public Path dir() {
         return dir;

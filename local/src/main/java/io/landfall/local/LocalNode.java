@@ -15,7 +15,15 @@ public record LocalNode(
         return new LocalNode(index, pid, api, peer, data, log, newId, retired);
     }
 
+    LocalNode withAddressesOf(LocalNode other) {
+        return new LocalNode(index, pid, other.api, other.peer, data, log, id, retired);
+    }
+
     LocalNode asRetired() {
         return new LocalNode(index, pid, api, peer, data, log, id, true);
+    }
+
+    LocalNode asMember() {
+        return new LocalNode(index, pid, api, peer, data, log, id, false);
     }
 }

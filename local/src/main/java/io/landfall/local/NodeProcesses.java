@@ -45,6 +45,9 @@ final class NodeProcesses {
         if (Files.exists(LocalCluster.authorityIn(dir))) {
             options.addAll(List.of("--security", keys.toString()));
         }
+        if (settings.zones() > 0) {
+            options.addAll(List.of("--zone", "zone-" + node.index() % settings.zones()));
+        }
         options.addAll(settings.nodeOptions());
         return launch(
                 node,

@@ -7,11 +7,13 @@ import java.util.stream.Stream;
 ///
 /// @param basePort node i has its API on `basePort + i` and meets its peers on `basePort + 100 + i`
 /// @param ledgerShards 0 for the default
+/// @param zones node i is in zone `i % zones`; 0 gives no node a zone
 /// @param jvms how many node JVMs share the machine; 0 for just this cluster's
 public record Settings(
         int nodes,
         int basePort,
         int ledgerShards,
+        int zones,
         boolean testFaults,
         int jvms,
         List<String> jvmOptions,
@@ -28,7 +30,7 @@ public record Settings(
     }
 
     public static Settings of(int nodes, int basePort) {
-        return new Settings(nodes, basePort, 0, false, 0, List.of(), List.of());
+        return new Settings(nodes, basePort, 0, 0, false, 0, List.of(), List.of());
     }
 
     /// On free ports, and accepting injected faults.
@@ -37,25 +39,31 @@ public record Settings(
     }
 
     public Settings withTestFaults(boolean on) {
-        return new Settings(nodes, basePort, ledgerShards, on, jvms, jvmOptions, nodeOptions);
+        return new Settings(nodes, basePort, ledgerShards, zones, on, jvms, jvmOptions, nodeOptions);
     }
 
     public Settings withLedgerShards(int shards) {
-        return new Settings(nodes, basePort, shards, testFaults, jvms, jvmOptions, nodeOptions);
+        return new Settings(nodes, basePort, shards, zones, testFaults, jvms, jvmOptions, nodeOptions);
+    }
+
+    public Settings withZones(int count) {
+        return new Settings(nodes, basePort, ledgerShards, count, testFaults, jvms, jvmOptions, nodeOptions);
     }
 
     /// Sizes each JVM for a machine that runs this many of them, as when several clusters share it.
     public Settings withJvms(int count) {
-        return new Settings(nodes, basePort, ledgerShards, testFaults, count, jvmOptions, nodeOptions);
+        return new Settings(nodes, basePort, ledgerShards, zones, testFaults, count, jvmOptions, nodeOptions);
     }
 
     public Settings withJvmOptions(String... more) {
-        return new Settings(nodes, basePort, ledgerShards, testFaults, jvms, plus(jvmOptions, more), nodeOptions);
+        return new Settings(
+                nodes, basePort, ledgerShards, zones, testFaults, jvms, plus(jvmOptions, more), nodeOptions);
     }
 
     /// Adds arguments to `landfall node`.
     public Settings withNodeOptions(String... more) {
-        return new Settings(nodes, basePort, ledgerShards, testFaults, jvms, jvmOptions, plus(nodeOptions, more));
+        return new Settings(
+                nodes, basePort, ledgerShards, zones, testFaults, jvms, jvmOptions, plus(nodeOptions, more));
     }
 
     private static List<String> plus(List<String> list, String[] more) {

@@ -5,6 +5,7 @@ import io.landfall.api.Faults;
 import io.landfall.checker.Findings;
 import io.landfall.local.ClusterException;
 import io.landfall.local.LocalCluster;
+import io.landfall.local.LocalNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +27,8 @@ final class Nodes {
     private final Set<Integer> killed = ConcurrentHashMap.newKeySet();
     private final Set<Integer> dead = ConcurrentHashMap.newKeySet();
     private final Set<Integer> paused = ConcurrentHashMap.newKeySet();
+    /// What a node is started with besides the cluster's settings, as if from its service file.
+    private final Map<Integer, List<String>> options = new ConcurrentHashMap<>();
     /// By whoever injected them, so that faults can overlap.
     private final Map<Object, Map<Integer, Faults>> injected = new ConcurrentHashMap<>();
 
@@ -74,6 +77,21 @@ final class Nodes {
         }
     }
 
+    /// Stops the nodes with SIGTERM, as an operator would.
+    void stop(List<Integer> nodes) {
+        noticeExits();
+        run.note("stop " + nodes);
+        killed.addAll(nodes);
+        Crowd.forEach(nodes, cluster::stop);
+    }
+
+    /// Kills the nodes, and their machines forget what they had noted in memory.
+    void cutPower(List<Integer> nodes) {
+        kill(nodes);
+        run.note("lose the position notes of " + nodes);
+        nodes.forEach(cluster::forgetPosition);
+    }
+
     /// The node stays down until it is replaced.
     void killForGood(int node) {
         dead.add(node);
@@ -81,17 +99,36 @@ final class Nodes {
         killed.remove(node);
     }
 
+    /// Takes in a running node that has joined the cluster, perhaps on the machine of one that had left.
+    void enrol(int node, List<String> itsOptions) {
+        cluster.enrol(node);
+        options.put(node, itsOptions);
+        dead.remove(node);
+    }
+
+    /// The members that have been neither killed nor paused.
+    List<Integer> awake() {
+        return all().stream()
+                .filter(node -> !killed.contains(node) && !paused.contains(node))
+                .toList();
+    }
+
     /// Starts whichever nodes are down, and returns when they answer.
     void restart() {
         noticeExits();
-        List<Integer> down = List.copyOf(killed);
+        start(List.copyOf(killed));
+    }
+
+    /// Starts these killed nodes, and returns when they answer.
+    void start(List<Integer> down) {
         if (down.isEmpty()) {
             return;
         }
         run.note("start " + down);
-        killed.clear();
+        down.forEach(killed::remove);
         Crowd.forEach(down, node -> {
             try {
+                cluster.launchWith(node, options.getOrDefault(node, List.of()));
                 cluster.start(node);
             } catch (ClusterException e) {
                 run.note(String.valueOf(e.getMessage()));
@@ -165,6 +202,7 @@ final class Nodes {
     /// Returns whether all took their faults. One that is down or paused gets them when it is back.
     private boolean push(List<Integer> nodes, boolean stepDown) {
         synchronized (pushing) {
+            List<LocalNode> known = cluster.nodes();
             var missed = new CopyOnWriteArrayList<Integer>();
             Crowd.forEach(
                     nodes.stream()
@@ -175,6 +213,10 @@ final class Nodes {
                         injected.values()
                                 .forEach(byNode ->
                                         faults.mergeFrom(byNode.getOrDefault(node, Faults.getDefaultInstance())));
+                        // The torture names a node by its index, which for a later node need not be its ID.
+                        faults.getLinksBuilderList()
+                                .forEach(link ->
+                                        link.setNode(known.get(link.getNode()).id()));
                         try {
                             var _ = cluster.admin(node)
                                     .withDeadlineAfter(FAULTS_DEADLINE_SECONDS, TimeUnit.SECONDS)

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -25,7 +26,7 @@ final class Run implements AutoCloseable {
     private final SplittableRandom random;
     private final Watch watch = new Watch();
     private final Recorder recorder;
-    private final List<String> collections = new ArrayList<>();
+    private final List<String> collections = new CopyOnWriteArrayList<>();
     private final List<Findings> findings = new ArrayList<>();
     private final Map<String, Long> figures = new TreeMap<>();
 
@@ -64,7 +65,7 @@ final class Run implements AutoCloseable {
         return watch;
     }
 
-    SplittableRandom splitRandom() {
+    synchronized SplittableRandom splitRandom() {
         return random.split();
     }
 

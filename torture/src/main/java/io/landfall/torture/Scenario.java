@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-/// What is done to a local cluster.
 
+/// What is done to a local cluster.
 public enum Scenario {
     /// Every kind of fault, two at a time.
     MIXED,
@@ -19,6 +19,10 @@ public enum Scenario {
     REPLACEMENTS,
     /// Nodes join, are drained and die unreported, together with the network's faults.
     RESIZING,
+    /// An operator runs 5 to 30 nodes by the manual, through every promised fault, until no founder is left.
+    LIFETIME,
+    /// Faults beyond the promised ones on 5 to 30 nodes, where the only right answers are the truth or a refusal.
+    DISASTERS,
     COORDINATOR_CRASH,
     SUCCESSOR_DIES,
     COORDINATOR_PAUSED,
@@ -31,7 +35,11 @@ public enum Scenario {
     }
 
     Conditions conditions() {
-        return this == CRASHES ? Conditions.ONLY_CRASHES : Conditions.ANY_FAULTS;
+        return this == CRASHES ? Conditions.ONLY_CRASHES : Conditions.ANY_FAULTS.withRetention(this == LIFETIME);
+    }
+
+    boolean lastsALifetime() {
+        return this == LIFETIME || this == DISASTERS;
     }
 
     /// 0 for the default.
@@ -54,10 +62,21 @@ public enum Scenario {
             case DAMAGED_DISKS -> deal(run, random -> new DiskDamage(run, nodes, random).all(), network);
             case REPLACEMENTS -> deal(run, random -> new Replacements(run, nodes, random).all(), network);
             case RESIZING -> deal(run, random -> new Resizings(run, nodes, random).all(), network);
+            case LIFETIME -> new Lifetime(run, nodes).playByTheManual();
+            case DISASTERS -> new Lifetime(run, nodes).playDisasters();
             case COORDINATOR_CRASH -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.KILLED).play();
             case SUCCESSOR_DIES -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.SUCCESSOR_DIES).play();
             case COORDINATOR_PAUSED -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.PAUSED).play();
             case DISGUISED_SUCCESSES -> new DisguisedSuccesses(run, nodes).play();
+        }
+    }
+
+    /// Does the harm from which a cluster need not recover, once the history holds its whole final state.
+    void playAfterCensus(Run run, Nodes nodes) {
+        if (this == DISASTERS
+                && run.plan().includes(StoreRot.EVERYWHERE)
+                && run.report().passed()) {
+            new StoreRot(run, nodes, run.splitRandom()).rotOneGroupEverywhere();
         }
     }
 

@@ -6,6 +6,7 @@ import io.landfall.checker.History;
 import io.landfall.checker.HistoryFile;
 import io.landfall.checker.Report;
 import io.landfall.local.LocalCluster;
+import io.landfall.local.LocalNode;
 import io.landfall.local.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,9 +23,11 @@ public record Torture(Plan plan, Path evidence, boolean keep, Consumer<String> p
 
     /// Starts a cluster of its own, and removes it afterwards.
     public Report local(Scenario scenario) throws IOException {
-        Settings settings = Settings.forTests(NODES)
-                .withLedgerShards(scenario.ledgerShards())
-                .withNodeOptions(scenario.nodeOptions());
+        Settings settings = scenario.lastsALifetime()
+                ? Lifetime.settings(plan, scenario)
+                : Settings.forTests(NODES)
+                        .withLedgerShards(scenario.ledgerShards())
+                        .withNodeOptions(scenario.nodeOptions());
         Files.createDirectories(evidence);
         LocalCluster cluster = LocalCluster.create(Files.createTempDirectory(evidence, "cluster"), settings);
         var onInterrupt = new Thread(cluster::destroy);
@@ -39,6 +42,7 @@ public record Torture(Plan plan, Path evidence, boolean keep, Consumer<String> p
                 nodes.heal();
                 new Ending(run).finish();
                 nodes.noticeExits();
+                scenario.playAfterCensus(run, nodes);
                 cluster.killAll();
                 Report report = judge(run);
                 passed = report.passed();
@@ -87,8 +91,8 @@ public record Torture(Plan plan, Path evidence, boolean keep, Consumer<String> p
     }
 
     private void keepLogs(LocalCluster cluster) throws IOException {
-        for (int node : cluster.members()) {
-            Path log = Path.of(cluster.node(node).log());
+        for (LocalNode node : cluster.nodes()) {
+            Path log = Path.of(node.log());
             if (Files.exists(log)) {
                 Files.copy(log, evidence.resolve(log.getFileName()), StandardCopyOption.REPLACE_EXISTING);
             }

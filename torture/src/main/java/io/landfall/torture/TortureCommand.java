@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,18 @@ public final class TortureCommand implements Callable<Integer> {
     private int seconds;
 
     @Option(
+            names = "--nodes",
+            description = "The founders of lifetime and disasters, from 5 to 30. By default the seed decides.")
+    private int nodes;
+
+    @Option(
+            names = "--episodes",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Makes lifetime or disasters play only these, as their progress names them.")
+    private Set<String> episodes = new HashSet<>();
+
+    @Option(
             names = "--heal-seconds",
             defaultValue = "" + Plan.DEFAULT_PATIENCE_SECONDS,
             description = "How long the cluster may take to recover. Default: ${DEFAULT-VALUE}.")
@@ -68,11 +82,14 @@ public final class TortureCommand implements Callable<Integer> {
         if (rate < 1 || seconds < 1 || healSeconds < 1) {
             throw new ParameterException(spec.commandLine(), "--rate, --seconds and --heal-seconds must be at least 1");
         }
+        if (nodes != 0 && (nodes < Lifetime.MIN_NODES || nodes > Lifetime.MAX_NODES)) {
+            throw new ParameterException(spec.commandLine(), "--nodes must be from 5 to 30");
+        }
         if (cluster != null && scenario != null) {
             throw new ParameterException(
                     spec.commandLine(), "a scenario needs a cluster of its own; leave out --cluster");
         }
-        var plan = new Plan(seed, rate, Duration.ofSeconds(seconds), Duration.ofSeconds(healSeconds));
+        var plan = new Plan(seed, rate, Duration.ofSeconds(seconds), Duration.ofSeconds(healSeconds), nodes, episodes);
         Path evidence = dir != null ? dir : Files.createTempDirectory("landfall-torture");
         var torture =
                 new Torture(plan, evidence, dir != null, spec.commandLine().getErr()::println);

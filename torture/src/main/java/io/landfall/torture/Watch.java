@@ -2,6 +2,8 @@ package io.landfall.torture;
 
 import io.landfall.api.NodeStatus;
 import io.landfall.local.Admins;
+import io.landfall.local.Health;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,11 @@ final class Watch implements AutoCloseable {
     /// Of the nodes that answer.
     List<NodeStatus> statuses() {
         return List.copyOf(admins.statuses(addresses, true).values());
+    }
+
+    /// Of the nodes that answer, as `landfall status` puts it together.
+    Health health() {
+        return new Health(admins.statuses(addresses, true));
     }
 
     Map<Integer, String> addressesById() {
@@ -57,18 +64,22 @@ final class Watch implements AutoCloseable {
     }
 
     String describe() {
-        return statuses().stream()
-                .map(status ->
-                        "node %d %s: %d of %d groups without a leader, %d catching up, %d open transactions, %d open parts"
-                                .formatted(
-                                        status.getSelf().getId(),
-                                        status.getState(),
-                                        status.getGroupsWithoutLeader(),
-                                        status.getGroupsHeld(),
-                                        status.getGroupsCatchingUp(),
-                                        status.getOpenTransactions(),
-                                        status.getOpenParts()))
-                .collect(Collectors.joining("; "));
+        List<NodeStatus> all = statuses();
+        // In a large cluster the healthy nodes would crowd the others out of a report.
+        return all.size() + " of " + addresses.size() + " nodes answer: "
+                + all.stream()
+                        .sorted(Comparator.comparing(Watch::serves))
+                        .map(status ->
+                                "node %d %s: %d of %d groups without a leader, %d catching up, %d open transactions, %d open parts"
+                                        .formatted(
+                                                status.getSelf().getId(),
+                                                status.getState(),
+                                                status.getGroupsWithoutLeader(),
+                                                status.getGroupsHeld(),
+                                                status.getGroupsCatchingUp(),
+                                                status.getOpenTransactions(),
+                                                status.getOpenParts()))
+                        .collect(Collectors.joining("; "));
     }
 
     @Override
