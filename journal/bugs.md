@@ -340,3 +340,11 @@ Each was found by a test, a fuzzer, a model or a simulation.
   retries keep the loop busy, so the feed ran at its slowest just when it was needed.
 - **Fix:** a group is paced only while it commits and has a voter to spare.
 - **Test:** that run of the audit. None in the suite.
+
+## A message that was too large made the next one be dropped
+
+- **Symptom:** `theLargestMessageArrivesWholeAndALargerOneIsDropped` timed out once, on a busy machine.
+- **Cause:** the refused message left its frame empty, but with 16 MB of capacity. A frame that waits for a connection is
+  charged for its capacity, so the link was full until it had connected.
+- **Fix:** the frame gives that room back.
+- **Test:** `aMessageThatIsTooLargeTakesNoRoomFromThoseThatWaitForAConnection`, which failed before the fix.

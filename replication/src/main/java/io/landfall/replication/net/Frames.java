@@ -40,7 +40,7 @@ final class Frames {
         writer.accept(frame.writeByte(channel.ordinal()).writeInt(key).writeInt(0));
         int length = frame.writerIndex() - start - MESSAGE_HEADER_BYTES;
         if (length > MAX_MESSAGE_BYTES) {
-            frame.writerIndex(start);
+            frame.writerIndex(start).capacity(start); // A waiting frame is charged for its capacity.
             return false;
         }
         frame.setInt(start + 5, length);

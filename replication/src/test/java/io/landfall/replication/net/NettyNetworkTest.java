@@ -161,6 +161,22 @@ class NettyNetworkTest {
     }
 
     @Test
+    void aMessageThatIsTooLargeTakesNoRoomFromThoseThatWaitForAConnection() throws Exception {
+        try (ServerSocket silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            a.network.locate(2, "127.0.0.1:" + silent.getLocalPort());
+            a.send(2, 0, new byte[Frames.MAX_MESSAGE_BYTES + 1]);
+            try (Socket _ = silent.accept()) {
+                AtomicInteger accepted = new AtomicInteger();
+                Loop loop = a.loops.get(1);
+                CompletableFuture.runAsync(
+                                () -> a.network.send(loop, 2, RAFT, 0, _ -> accepted.incrementAndGet()), loop)
+                        .get(30, SECONDS);
+                assertThat(accepted).hasValue(1);
+            }
+        }
+    }
+
+    @Test
     void aStoppedPeerIsReportedAndReachedAgainWhenItReturns() throws Exception {
         a.sendUntil(1, b.received);
         b.close();
