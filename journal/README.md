@@ -7,6 +7,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | --- | --- |
 | [The job and the target](job-and-target.md) | Whose traffic, which number, and what etcd and Ignite reach on it |
 | [The commit protocol](protocol.md) | Why two rounds and holds; what the models check, and how far |
+| [One serial order](serializable.md) | Why a revoked part is overtaken, how long a hold really is, and going round a broken link |
 | [The Raft library](raft-library.md) | Three libraries measured; MicroRaft's 14 defects and their guards |
 | [Old and empty disks](old-disks.md) | The rule for a member that may have forgotten, and its model |
 | [The shared log](shared-log.md) | One log, a few loops and the peer network for all groups |

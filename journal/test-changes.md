@@ -108,3 +108,13 @@ While a replay was stuck, 122 of their threads had `/proc/net/tcp` open, 221 con
 count of opened connections moved in 10 s. [The audit's journal](audit.md) has the rest. The proxies now share one look at
 `/proc` (`d15b91a`). No limit, load, seed or check changed, and the seed that failed then passed, at its first run. A second reader,
 who did not write the change, agrees on both counts.
+
+## With the whole hold
+
+Three tests in `CollectionTest` waited one hold of 1 s for a part to be revoked. A part is now [protected for 1.75 s](serializable.md#the-whole-hold)
+on purpose, so two of them failed, and the third passed without any revocation. They now wait 1.75 s, with the same margins
+before and after, and the third asserts that the rival was staged.
+
+`partials-need-rival` and the audit's `partials-need-a-rival` wanted a rival to have made a part's own checks fail. They now
+also accept a part that is reported as `OVERTAKEN`, if a rival that conflicts on the named key can have committed after the
+hold. `SerialOrderTest` and `audit/test_serial.py` show that a rival within the hold, or on another key, is still no excuse.

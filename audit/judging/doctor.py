@@ -1,7 +1,7 @@
 """One lie for each promise. Each is told in a copy of a real record, and that promise's check must catch it."""
 
-from judging.partials import hold_of, undisturbed
-from judging.record import end_of, is_up_to_date_read, name_of, revision_of
+from judging.partials import undisturbed
+from judging.record import end_of, hold_of, is_up_to_date_read, name_of, revision_of
 from judging.recovery import calls_without_majority, is_new_work
 from judging.retention import closing_times, expired_at, is_pruned
 
@@ -87,6 +87,22 @@ def checks_held(record):
     tx = next(tx for tx in record.ended("COMMITTED") if tx.content["parts"][0].get("checks"))
     check = tx.content["parts"][0]["checks"][0]
     check["revision"] = str(revision_of(check) + 1)
+
+
+@lie
+def serializable(record):
+    """Two transactions that wrote the same keys in two collections land in one of them the other way round."""
+    first_to_write = {}
+    for tx in record.ended("COMMITTED"):
+        written = sorted((sent["collection"], sent["actions"][0]["put"]["key"]) for sent, _ in tx.parts()
+                         if "put" in sent.get("actions", [{}])[0])
+        rival = first_to_write.setdefault(tuple(written), tx)
+        if len(written) > 1 and rival is not tx:
+            ours, theirs = (next(said for _, said in each.parts() if said["collection"] == written[0][0])
+                            for each in (tx, rival))
+            ours["revision"], theirs["revision"] = theirs["revision"], ours["revision"]
+            return
+    raise StopIteration
 
 
 @lie

@@ -4,8 +4,9 @@ from collections import Counter, defaultdict
 
 from judging.promise import expect, promise
 from judging.record import name_of, revision_of, value_of
+from judging.serial import Rivals
 
-RETRYABLE = {"STALE", "EXISTS", "BUSY", "TIMED_OUT", "INTERRUPTED", "RESOLVED"}
+RETRYABLE = {"STALE", "EXISTS", "BUSY", "OVERTAKEN", "TIMED_OUT", "INTERRUPTED", "RESOLVED"}
 ABOUT_DATA = {"STALE", "EXISTS", "OUT_OF_BOUNDS", "NOT_AN_INTEGER", "OVERFLOW"}
 
 
@@ -141,6 +142,7 @@ def checks_held(record):
 @promise
 def true_reasons(record):
     """A loss's reason was true while it was open, so busy is never called sold out. It says if a retry can help."""
+    rivals = Rivals(record)
     for tx in record.ended("LOST", "PARTIAL"):
         for sent, said in tx.parts():
             if said.get("reason") in ABOUT_DATA:
@@ -149,6 +151,8 @@ def true_reasons(record):
                 yield expect(any(reason == said["reason"] and said.get("key", key) == key
                                  for revision in when for reason, key in collection.obstacles(sent, revision)),
                              f"{tx.id} was never {said['reason']} at {when}", sent, tx.finals[0][0])
+            elif said.get("reason") == "OVERTAKEN":
+                yield expect(rivals.overtook(tx, sent, said), f"no rival overtook {tx.id}", sent, tx.finals[0][0])
         if tx.kind == "LOST":
             reason = tx.outcome.get("reason")
             yield expect(has_cause(record, tx, reason) and tx.outcome.get("retryable", False) == (reason in RETRYABLE),
@@ -156,7 +160,7 @@ def true_reasons(record):
 
 
 def has_cause(record, tx, reason):
-    if reason in ABOUT_DATA:
+    if reason in ABOUT_DATA or reason == "OVERTAKEN":
         return any(part.get("reason") == reason for part in tx.outcome.get("parts", []))
     if reason == "RESOLVED":
         return any(line["call"] == "resolve" and line["start"] < tx.known for line in tx.questions)

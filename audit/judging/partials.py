@@ -3,30 +3,27 @@
 from collections import Counter, defaultdict
 
 from judging.promise import expect, promise
-from judging.record import end_of, name_of, outcomes_in
+from judging.record import DEFAULT_HOLD_SECONDS, end_of, hold_of, name_of, outcomes_in
+from judging.serial import Rivals
 
-DEFAULT_HOLD_SECONDS = 10
 # Faults that leave every group a majority that can talk.
 MERE_CRASHES = ("kill", "restart", "lose_disks", "join_and_drain", "replace", "replace_automatically", "revoke_token")
 
 
-def hold_of(tx):
-    return float(tx.content.get("hold", f"{DEFAULT_HOLD_SECONDS}s")[:-1])
-
-
 @promise
 def partials_need_a_rival(record):
-    """A part that did not land was still valid when its hold ended, and a rival's write then made it invalid."""
+    """A part that did not land was still valid when its hold ended, and a rival then made it invalid or overtook it."""
+    rivals = Rivals(record)
     for tx in record.ended("PARTIAL"):
         hold_ended = tx.sent + hold_of(tx) * 0.999
         failed = [(sent, said) for sent, said in tx.parts()
                   if said["state"] == "NOT_LANDED" and said.get("reason") != "NO_ACTIONS"]
         yield expect(failed and hold_ended <= tx.known, f"{tx.id} was partial within its hold", tx.finals[0][0])
-        for sent, _ in failed:
+        for sent, said in failed:
             collection = record.collections[sent["collection"]]
             when = collection.turning_points(sent, hold_ended, tx.known)
             valid = [not collection.obstacles(sent, revision) for revision in when]
-            yield expect(True in valid and False in valid[valid.index(True):],
+            yield expect(True in valid and False in valid[valid.index(True):] or rivals.overtook(tx, sent, said),
                          f"no rival took the keys of {tx.id} after its hold, at {when}", sent, tx.finals[0][0])
 
 

@@ -9,6 +9,8 @@ from collections import defaultdict
 from itertools import accumulate
 
 FINAL = ("COMMITTED", "LOST", "PARTIAL")
+DEFAULT_HOLD_SECONDS = 10
+WHOLE = ""  # Stands for a collection's own revision, as if that were a key to which every writer adds.
 INT64 = range(-2**63, 2**63)
 
 
@@ -33,6 +35,19 @@ def value_of(message):
 
 def name_of(id):
     return re.sub(r"~\d+$", "", id)
+
+
+def hold_of(tx):
+    return float(tx.content.get("hold", f"{DEFAULT_HOLD_SECONDS}s")[:-1])
+
+
+def uses(part):
+    """Key -> "check", "add" (with no check) or "write"."""
+    checked = [check["key"] for check in part.get("checks", [])] + [WHOLE] * ("revision" in part)
+    changed = [(body["key"], verb) for action in part.get("actions", []) for verb, body in action.items()]
+    changed += [(WHOLE, "add")] * bool(changed)
+    return {**dict.fromkeys(checked, "check"),
+            **{key: "add" if verb == "add" and key not in checked else "write" for key, verb in changed}}
 
 
 def outcomes_in(line):

@@ -4,7 +4,7 @@ import json
 import multiprocessing
 from collections import Counter
 
-from judging import outcomes, partials, reads, recovery, retention, tokens  # noqa: F401 (they register the promises)
+from judging import outcomes, partials, reads, recovery, retention, serial, tokens  # noqa: F401 (they register promises)
 from judging.doctor import LIES
 from judging.promise import PROMISES
 from judging.record import FINAL, Record, load, load_notes

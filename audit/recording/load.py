@@ -14,6 +14,7 @@ ACCOUNTS = [f"account/{n}" for n in range(4)] + ["account/é", "account/\uff5e",
 QUIET_ACCOUNTS = [f"account/quiet-{n}" for n in range(200)]
 DOCUMENTS = [f"document/{n}" for n in range(3)]
 ODD_KEY = "odd"
+CONTESTED_KEY = "contested"
 # None is the default. The short ones let rivals make partials.
 HOLDS = [None] * 6 + ["0s", "0s", "0.005s", "0.2s", "1s"]
 
@@ -55,7 +56,7 @@ class Load:
             self.book: 20, self.restock: 8, self.read_then_write: 22, self.write_long_value: 2, self.write_oddly: 3,
             self.race_resends: 4, self.race_other_content: 3, self.race_attempts: 4, self.race_resolve: 4,
             self.read: 14, self.scan: 4, self.list_changes: 4, self.ask_again: 8, self.send_bad_input: 0.5,
-            self.create_collection: 0.1,
+            self.create_collection: 0.1, self.race_for_an_order: 3,
         }
 
     async def prepare(self):
@@ -240,6 +241,22 @@ class Load:
     async def race_attempts(self):
         name = self.new_name()
         await self.race([self.booking(attempt_id(name, attempt)) for attempt in (1, 2, 3)])
+
+    async def race_for_an_order(self):
+        """Rivals with no hold, which only check or blindly write. Their own checks cannot keep them in one order."""
+        collections = self.some_collections(2)
+        replies = await asyncio.gather(*(self.read_keys(each, [CONTESTED_KEY], None) for each in collections))
+        if not all(reply.ok for reply in replies):
+            return
+
+        def rival(checked):
+            id, whole = self.new_name(), chance(0.1)
+            return {"id": id, "hold": "0s", "parts": [
+                self.part_from(collection, reply.body, whole, checks_alone=True) if collection == checked
+                else {"collection": collection, "actions": [put(CONTESTED_KEY, text=id)]}
+                for collection, reply in zip(collections, replies)]}
+
+        await self.race([rival(checked) for checked in random.choice([collections, [None] * 3])])
 
     async def race_resolve(self):
         tx = self.booking(self.new_name())

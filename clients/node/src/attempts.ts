@@ -83,7 +83,7 @@ export class Attempts {
       this.#number++;
       return this.#settle({ ...outcome, retryable: false });
     }
-    if (outcome.retryable && outcome.reason !== Reason.STALE) {
+    if (outcome.retryable && outcome.reason !== Reason.STALE && outcome.reason !== Reason.OVERTAKEN) {
       await backOff(this.#number, 32);
     }
     return this.#standing(verdict);

@@ -134,6 +134,25 @@ test("a partial is followed, and of many repairs one lands", async () => {
   assert.equal((await landfall.repair(second, redo)).reason, Reason.PARTIAL_CLOSED);
 });
 
+test("a write that a rival overtook after its hold is partial, and says so", async () => {
+  const key = unique("owner");
+  const hasty = new Landfall(addresses, { deadlineMs: 90_000, holdMs: 1000 });
+  const claim = (client: Landfall, owner: bigint) =>
+    client.transact(unique("claim"), (tx) => [invoices, capacity].forEach((each) => tx.put(each, key, owner)));
+  await setFaults({ stalls: [{ step: "COMMIT", collection: capacity }] });
+  const first = claim(hasty, 1n);
+  await until(async () => (await int(key)) === 1n);
+  const second = claim(landfall, 2n);
+  await until(async () => (await int(key)) === 2n);
+  await setFaults({});
+
+  assert.equal((await second).outcome, Kind.COMMITTED);
+  const { id, outcome, parts } = await first;
+  hasty.close();
+  assert.deepEqual([outcome, parts[1]?.reason, parts[1]?.key], [Kind.PARTIAL, Reason.OVERTAKEN, key]);
+  await landfall.acknowledge(id);
+});
+
 test("bookings land once, and their stream has no gap, while two nodes die", async () => {
   const key = unique("counter");
   const start = (await landfall.read(invoices, [key])).revision;

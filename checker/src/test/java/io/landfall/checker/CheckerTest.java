@@ -90,6 +90,10 @@ class CheckerTest {
                         "linearizable",
                         "a read behind another read",
                         s -> s.moveAfter("book", "scan a").moveAfter("scan a", "early read")),
+                new Lie(
+                        "serializable",
+                        "a rival after a booking in one collection, and before it in the other",
+                        s -> s.change("rival", "{collection:'b', revision:2}", "{collection:'b', revision:0}")),
                 new Lie("right-reads", "a wrong value", s -> s.change("early read", "int:2", "int:1")),
                 new Lie("right-reads", "a wrong writer", s -> s.change("early read", "'stock'", "'book'")),
                 new Lie(

@@ -279,7 +279,7 @@ final class Attempts {
     /** A stale read needs no pause, since a rival has just finished. Nor does a busy key that it can queue for. */
     private boolean needsBackOff(Outcome.Lost loss, ReadingDraft draft) {
         return switch (loss.reason()) {
-            case STALE, EXISTS, RESOLVED, OTHER_ATTEMPT -> false;
+            case STALE, EXISTS, OVERTAKEN, RESOLVED, OTHER_ATTEMPT -> false;
             case BUSY -> settings.turns == Settings.Turns.NEVER || !draft.readWhatItLost(loss);
             default -> true;
         };

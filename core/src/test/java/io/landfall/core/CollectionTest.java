@@ -29,6 +29,9 @@ import org.junit.jupiter.api.Test;
 
 class CollectionTest {
     private static final int HOLD_MILLIS = 1_000;
+    /// The hold, and the time within which a COMMIT is sent and repeated.
+    private static final int SAFE_MILLIS = HOLD_MILLIS + 750;
+
     private static final Bytes KEY = Bytes.of("lane");
     private static final Retention TEN_SECONDS = new Retention(Retention.FOR_EVER, 10_000, 0);
 
@@ -98,7 +101,7 @@ class CollectionTest {
     void aPartIsSafeWithinItsHoldAndDroppedOnlyIfARivalTookItsKey() {
         pend(1, insert(5));
         pend(2, insert(6));
-        rig.pass(HOLD_MILLIS - 100);
+        rig.pass(SAFE_MILLIS - 100);
         assertThat(standing(2)).isEqualTo(Standing.absent());
         rig.pass(200);
         assertThat(standing(2)).isEqualTo(Standing.staged());
@@ -115,7 +118,8 @@ class CollectionTest {
     void aRevokedPartStillCommitsIfItsRivalIsCancelled() {
         pend(1, insert(5));
         pend(2, insert(6));
-        rig.pass(HOLD_MILLIS + 100);
+        rig.pass(SAFE_MILLIS + 100);
+        assertThat(standing(2)).isEqualTo(Standing.staged());
         step(Verb.COMMIT, 1, 2);
         step(Verb.CANCEL, 2, 2);
         assertThat(standing(1)).isEqualTo(new Standing.Committed(1));
@@ -304,14 +308,14 @@ class CollectionTest {
     void ofTwoThatRevokeEachOtherTheYoungerWaitsOutTheHoldTwice() {
         pend(1, put(5));
         pend(2, put(6));
-        rig.pass(HOLD_MILLIS + 100);
+        rig.pass(SAFE_MILLIS + 100);
         step(Verb.RESTAGE, 1, 2);
-        rig.pass(HOLD_MILLIS);
+        rig.pass(SAFE_MILLIS);
         rig.answers.clear();
         step(Verb.RESTAGE, 2, 2);
-        rig.pass(HOLD_MILLIS * 3 / 2);
+        rig.pass(SAFE_MILLIS * 3 / 2);
         assertThat(rig.answers).isEmpty();
-        rig.pass(HOLD_MILLIS);
+        rig.pass(SAFE_MILLIS);
         assertThat(standing(2)).isEqualTo(Standing.staged());
     }
 

@@ -84,6 +84,28 @@ class CoordinatorTest {
     }
 
     @Test
+    void partsThatAreStagedWithinASecondAreCommittedWithNoRenewal() {
+        submit(1, 7);
+        answer(A, Standing.staged());
+        rig.pass(950);
+        answer(B, Standing.staged());
+        assertThat(verbs(A)).containsExactly(Verb.COMMIT);
+    }
+
+    @Test
+    void partsThatTookLongerAreRenewedFirstAndASlowRenewalIsEnough() {
+        submit(1, 7);
+        answer(A, Standing.staged());
+        rig.pass(1_050);
+        answer(B, Standing.staged());
+        assertThat(verbs(A)).containsExactly(Verb.RESTAGE);
+        answer(A, Standing.staged());
+        rig.pass(3_000);
+        answer(B, Standing.staged());
+        assertThat(verbs(A)).containsExactly(Verb.RESTAGE, Verb.COMMIT);
+    }
+
+    @Test
     void aPartialWaitsForEveryPartAndIsKept() {
         submit(1, 7);
         answerBoth(Standing.staged());

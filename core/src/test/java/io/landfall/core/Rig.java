@@ -49,7 +49,8 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     private final Map<Table, TreeMap<Bytes, byte[]>> tables = new EnumMap<>(Table.class);
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::atNanos).thenComparingLong(Timer::order));
-    private final Replica replica;
+    private final BiFunction<Host, View, Replica> load;
+    private Replica replica;
     private final Queue<Runnable> rounds = new ArrayDeque<>();
     private Term leadership;
     private boolean hasMajority = true;
@@ -63,6 +64,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     Rig(int group, BiFunction<Host, View, Replica> load) {
         this.group = group;
+        this.load = load;
         replica = load.apply(this, this);
         leadership = new Term(this, replica, this);
     }
@@ -134,6 +136,14 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
         term++;
         replica.save(() -> leadership = new Term(this, replica, this));
         pass(5);
+    }
+
+    /// Saves the replica, and starts the next term on a new one that knows only the rows, as after a restart or a copy.
+    void reload() {
+        elect();
+        leadership.end();
+        replica = load.apply(this, this);
+        elect();
     }
 
     int open() {

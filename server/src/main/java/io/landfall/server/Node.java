@@ -18,6 +18,7 @@ import io.landfall.server.gateway.CatalogCache;
 import io.landfall.server.gateway.Gateway;
 import io.landfall.server.gateway.Requests;
 import io.landfall.server.member.Members;
+import io.landfall.server.post.Detours;
 import io.landfall.server.post.LoopServices;
 import io.landfall.server.post.Marks;
 import io.landfall.server.post.Post;
@@ -52,8 +53,9 @@ public final class Node implements Front {
         Routes routes = new Routes(catalog::get);
         stalls = new Stalls(catalog::get);
         Network relay = new Relay(identity.node(), platform.network(), catalog::get, settings.relayAbove());
+        Detours detours = new Detours(identity.node(), platform.loops().getFirst(), relay, catalog::get);
         List<LoopServices> loops = platform.loops().stream()
-                .map(loop -> new Post(identity.node(), loop, platform.loops().size(), relay, routes, stalls))
+                .map(loop -> new Post(identity.node(), loop, platform.loops().size(), relay, detours, routes, stalls))
                 .map(post -> new LoopServices(post, new Marks(), routes, stalls))
                 .toList();
         // The first loop also does the node's chores.
@@ -78,6 +80,7 @@ public final class Node implements Front {
         Inbox inbox = new Inbox(members, gateways, routes, catalog, surveyor);
         loops.forEach(services -> services.post().listen(inbox));
         relay.listen(Network.Channel.APPLICATION, inbox);
+        detours.listen(inbox);
         catalog.start(groups, gateways.getFirst());
         catalog.whenGroupMoves(routes::moved);
         routes.whenGroupIsUnknown(catalog::refreshSoon);

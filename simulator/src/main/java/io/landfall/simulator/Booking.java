@@ -50,6 +50,10 @@ final class Booking {
             Shape.CHECKED_ADD,
             Shape.CHECK_ONE_WRITE_ANOTHER);
 
+    /// The own checks of such parts cannot keep rivals in one serial order.
+    private static final List<Shape> RACING_SHAPES =
+            List.of(Shape.CHECKS_ALONE, Shape.BLIND_WRITE, Shape.BLIND_WRITE, Shape.ADD);
+
     private final World world;
     private final Plan plan;
     private final Calls calls;
@@ -57,7 +61,8 @@ final class Booking {
     private final String name;
     private final long sinceMicros;
     private final Runnable done;
-    private final List<String> collections;
+    private List<String> collections;
+    private boolean racing;
     private int attempts;
     private int firstAttempt = 1;
 
@@ -80,6 +85,13 @@ final class Booking {
         return this;
     }
 
+    /// Has it go for one key of each of these collections, with no hold.
+    Booking racingFor(List<String> contested) {
+        collections = contested;
+        racing = true;
+        return this;
+    }
+
     void attempt() {
         if (workload.hasStopped() || ++attempts > MAX_ATTEMPTS) {
             done.run();
@@ -87,7 +99,9 @@ final class Booking {
         }
         int number = firstAttempt + attempts - 1;
         Transaction.Builder transaction = Transaction.newBuilder().setId(number == 1 ? name : name + "~" + number);
-        if (world.chance(plan.shortHolds())) {
+        if (racing) {
+            transaction.setHold(Durations.ZERO);
+        } else if (world.chance(plan.shortHolds())) {
             transaction.setHold(Durations.fromMillis(world.pick(List.of(0, 0, 5, 50, 500))));
         }
         if (world.chance(0.6)) {
@@ -106,11 +120,13 @@ final class Booking {
     }
 
     private void draftPart(String collection, String id, Consumer<Part.Builder> drafted) {
-        Shape shape = world.pick(SHAPES);
+        Shape shape = world.pick(racing ? RACING_SHAPES : SHAPES);
         Part.Builder part = Part.newBuilder().setCollection(collection);
         boolean adds = shape == Shape.ADD || shape == Shape.CHECKED_ADD;
-        String key = (adds ^ world.chance(0.1) ? "stock/" : "order/")
-                + world.random().nextInt(plan.keys());
+        String key = racing
+                ? "stock/0"
+                : (adds ^ world.chance(0.1) ? "stock/" : "order/")
+                        + world.random().nextInt(plan.keys());
         if (shape == Shape.CHECK_ONE_WRITE_ANOTHER) {
             part.addActions(write("own/" + name, id));
         } else if (shape != Shape.CHECKS_ALONE) {

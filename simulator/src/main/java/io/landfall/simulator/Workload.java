@@ -66,6 +66,9 @@ final class Workload {
             world.after(world.random().nextLong(15_000_000), this::book);
         }
         world.after(world.random().nextLong(50_000_000), this::look);
+        if (collections.size() > 1 && world.chance(plan.shortHolds() / 2)) {
+            race();
+        }
     }
 
     /// A repair is booked like any other name, and may be partial in its turn.
@@ -150,6 +153,16 @@ final class Workload {
         if (!stopped && booking < 3 * plan.clients()) {
             booking++;
             new Booking(world, plan, calls, this, nextName(), () -> booking--).attempt();
+        }
+    }
+
+    /// Starts rivals that revoke each other, and so could land in one order here and in another there.
+    private void race() {
+        int first = world.random().nextInt(collections.size() - 1);
+        List<String> contested = List.copyOf(collections.subList(first, first + 2));
+        for (int rival = 0; rival < 3; rival++) {
+            Booking racer = new Booking(world, plan, calls, this, nextName(), () -> {}).racingFor(contested);
+            world.after(world.random().nextLong(5_000_000), racer::attempt);
         }
     }
 

@@ -14,6 +14,7 @@ class SimulationTest {
             "acknowledged_during_repair",
             "repaired_too_late",
             "committed_after_revocation",
+            "dropped_as_overtaken",
             "cancelled_by_successor",
             "orphan_lost",
             "hidden_pend",

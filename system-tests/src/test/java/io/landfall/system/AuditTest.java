@@ -18,9 +18,18 @@ import org.junit.jupiter.api.io.TempDir;
 class AuditTest {
     @Test
     void anOutsiderFindsEveryPromiseKept(@TempDir Path folder) throws Exception {
+        assertSucceeds(folder, "../audit/run", "--short");
+    }
+
+    @Test
+    void itFindsCyclesAcrossCollections(@TempDir Path folder) throws Exception {
+        assertSucceeds(folder, "../audit/test_serial.py");
+    }
+
+    private static void assertSucceeds(Path folder, String... command) throws Exception {
         assumeTrue(System.getenv("CI") != null || hasPython(), "the audit needs python3");
         Path output = folder.resolve("verdict.txt");
-        Process audit = new ProcessBuilder("../audit/run", "--short")
+        Process audit = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();

@@ -35,6 +35,8 @@ final class MixedClients implements Traffic.Client {
         int dice = random.nextInt(1000);
         if (dice < 750) {
             commits.addAndGet(new Booker(recorder, collections, random, prefix + number).book() ? 1 : 0);
+        } else if (dice < 760) {
+            OrderRace.run(recorder, collections, random, prefix + number);
         } else if (dice < 930) {
             recorder.ask(read(
                     collection,

@@ -1,10 +1,12 @@
 package io.landfall.checker.facts;
 
+import com.google.protobuf.util.Durations;
 import io.grpc.Status;
 import io.landfall.api.Outcome;
 import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
 import io.landfall.checker.Operation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class Dossier {
     /// An outcome that an operation reported, final or pending.
     public record Told(Operation by, Outcome outcome) {}
+
+    public static final long DEFAULT_HOLD_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final String REPAIR = "~repair";
 
@@ -113,6 +117,15 @@ public final class Dossier {
 
     public long submittedNanos() {
         return submits.isEmpty() ? Long.MAX_VALUE : submits.getFirst().startNanos();
+    }
+
+    /// The shortest hold that any of its submits asked for.
+    public long holdNanos() {
+        return submits.stream()
+                .map(submit -> submit.call().getSubmit())
+                .mapToLong(each -> each.hasHold() ? Durations.toNanos(each.getHold()) : DEFAULT_HOLD_NANOS)
+                .min()
+                .orElse(0);
     }
 
     public boolean isFinal() {

@@ -92,6 +92,11 @@ public final class Facts {
         return Rules.states(part, order, timeline.atLeast(fromNanos), Math.min(order.last(), timeline.atMost(toNanos)));
     }
 
+    /// No rival can take the transaction's keys before this moment.
+    public long safeUntilNanos(Dossier dossier) {
+        return dossier.submittedNanos() + (conditions().trueClocks() ? dossier.holdNanos() : 0);
+    }
+
     /// Where answers disagree about a revision, the first one recorded stands, and a promise reports the others.
     private void gatherOrders() {
         var changes = new HashMap<String, Map<Long, Change>>();

@@ -90,7 +90,7 @@ final class AnswersAreWellFormed extends Promise {
 
     private static boolean saysWhetherToRetry(Outcome loss) {
         return switch (loss.getReason()) {
-            case STALE, EXISTS, BUSY, TIMED_OUT, INTERRUPTED, RESOLVED -> loss.getRetryable();
+            case STALE, EXISTS, BUSY, OVERTAKEN, TIMED_OUT, INTERRUPTED, RESOLVED -> loss.getRetryable();
             case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW, PARTIAL_CLOSED -> !loss.getRetryable();
             case OTHER_ATTEMPT -> true;
             case NO_ACTIONS, REASON_UNSPECIFIED, UNRECOGNIZED -> false;

@@ -24,6 +24,7 @@ public abstract class Promise {
                 new ChecksHeld(),
                 new RefusalsWereTrue(),
                 new RealTimeOrder(),
+                new OneSerialOrder(),
                 new ReadsAreRight(),
                 new ReplicasAgree(),
                 new PartialsNeedARival(),

@@ -9,6 +9,7 @@ import io.landfall.checker.Operation;
 import io.landfall.checker.facts.CommitOrder;
 import io.landfall.checker.facts.Dossier;
 import io.landfall.checker.facts.Facts;
+import io.landfall.checker.facts.Rivals;
 import io.landfall.checker.facts.Rules;
 import java.util.EnumSet;
 import java.util.Set;
@@ -24,6 +25,7 @@ final class RefusalsWereTrue extends Promise {
 
     @Override
     public void check(Facts facts, Findings findings) {
+        var rivals = new Rivals(facts);
         for (Dossier dossier : facts.dossiers()) {
             Outcome outcome = dossier.outcome();
             for (Part part : dossier.parts()) {
@@ -32,6 +34,13 @@ final class RefusalsWereTrue extends Promise {
                     findings.require(
                             wasTrue(facts, dossier, part, refusal),
                             "%s got %s, which was never true of %s in its life",
+                            dossier.id(),
+                            refusal,
+                            part);
+                } else if (refusal.getReason() == Reason.OVERTAKEN) {
+                    findings.require(
+                            rivals.overtook(dossier, part),
+                            "%s got %s, but no rival of %s committed after its hold",
                             dossier.id(),
                             refusal,
                             part);
@@ -50,7 +59,7 @@ final class RefusalsWereTrue extends Promise {
             if (outcome.getOutcome() != Outcome.Kind.LOST) {
                 continue;
             }
-            if (ABOUT_DATA.contains(outcome.getReason())) {
+            if (ABOUT_DATA.contains(outcome.getReason()) || outcome.getReason() == Reason.OVERTAKEN) {
                 findings.require(
                         outcome.getPartsList().stream().anyMatch(part -> part.getReason() == outcome.getReason()),
                         "no part has the reason of %s",

@@ -8,6 +8,7 @@ import io.landfall.core.group.Rounds;
 import io.landfall.core.group.Settings;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Reason;
+import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -71,14 +72,20 @@ final class Admission {
         queue.subList(kept, queue.size()).clear();
     }
 
-    /// The whole of admission, for a PEND and equally for the RESTAGE or COMMIT of a revoked part.
+    /// The whole of admission, for a PEND and equally for the RESTAGE or COMMIT of a revoked part. An overtaken
+    /// part is dropped even if its checks pass, but a check that fails is the more useful reason.
     private void consider(LivePart part) {
         for (Need need : part.needs) {
             Reason obstacle = need.obstacle();
             if (obstacle != Reason.NONE) {
-                bar(part, obstacle, need);
+                bar(part, obstacle, need.slot.key);
                 return;
             }
+        }
+        if (part.overtakenAt != null) {
+            host.mark(Mark.DROPPED_AS_OVERTAKEN);
+            bar(part, Reason.OVERTAKEN, part.overtakenAt);
+            return;
         }
         Need blocked = null;
         for (Need need : part.needs) {
@@ -87,7 +94,7 @@ final class Admission {
         if (blocked == null) {
             letIn(part);
         } else if (part.isNew() && (nowNanos - part.deadlineNanos >= 0 || mustGiveWay(part))) {
-            bar(part, Reason.BUSY, blocked);
+            bar(part, Reason.BUSY, blocked.slot.key);
         } else {
             part.needs.forEach(need -> need.slot.claim(need.mode, pass));
             markBlocked(part, Mark.WAITED_FOR_RIVAL, blocked.slot);
@@ -187,7 +194,7 @@ final class Admission {
     /// younger waits out the hold twice.
     private static long holdAgainst(Waiter waiter, LivePart holder) {
         boolean younger = waiter instanceof LivePart part && !part.isNew() && holder.isOlderThan(part);
-        return holder.header.holdNanos() * (younger ? 2 : 1);
+        return holder.protectionNanos() * (younger ? 2 : 1);
     }
 
     private void letIn(LivePart part) {
@@ -201,15 +208,15 @@ final class Admission {
         }
     }
 
-    private void bar(LivePart part, Reason reason, Need cause) {
+    private void bar(LivePart part, Reason reason, Bytes key) {
         if (!part.isNew()) {
             host.mark(Mark.DROPPED_AFTER_REVOCATION);
         }
         if (reason == Reason.STALE || reason == Reason.BUSY) {
-            host.conflict(reason == Reason.STALE ? Mark.FOUND_STALE : Mark.FOUND_BUSY, cause.slot.key);
+            host.conflict(reason == Reason.STALE ? Mark.FOUND_STALE : Mark.FOUND_BUSY, key);
         }
         turns.end(part.name);
-        parts.bar(part, reason, cause.slot.key, true);
+        parts.bar(part, reason, key, true);
     }
 
     private void markBlocked(Waiter waiter, Mark mark, Slot slot) {

@@ -128,6 +128,9 @@ final class CollectionLeader implements Leader {
     }
 
     private void step(Address from, ToCollection.Step step, LivePart part) {
+        if (step.verb().renews() && step.question() < part.holdQuestion) {
+            return; // It renews nothing, so a deposed coordinator must not take the answer for a fresh hold.
+        }
         part.lastContactNanos = host.nanoTime();
         switch (step.verb()) {
             case INQUIRE -> inquire(from, step, part);
@@ -154,7 +157,7 @@ final class CollectionLeader implements Leader {
     }
 
     private void restage(Address from, ToCollection.Step step, LivePart part) {
-        boolean doneBefore = step.question() <= part.holdQuestion;
+        boolean doneBefore = step.question() == part.holdQuestion;
         if (part.isStaged() || doneBefore) {
             part.renew(step.question(), host.nanoTime());
             parts.tell(from, part.ticket, step.question(), part.standing);

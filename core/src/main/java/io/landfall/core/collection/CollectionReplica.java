@@ -17,11 +17,13 @@ import io.landfall.core.model.Header;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Watermark;
+import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// A collection as its log leaves it. It decides nothing: its leader has done that, and it needs no lookup to apply.
 public final class CollectionReplica extends Replica {
@@ -35,23 +37,38 @@ public final class CollectionReplica extends Replica {
         BAR,
         FORGET,
         /// Time has passed; see [Ages].
-        AGE;
+        AGE,
+        /// A rival's commit has ruled out a revoked part; see [RevokedParts].
+        OVERTAKE;
 
         private static final List<Decision> ALL = List.of(values());
 
         Encoder of(Ticket ticket, Rounds rounds) {
-            return ticket.write(rounds.decide().choice(this));
+            return of(ticket, rounds.decide());
+        }
+
+        Encoder of(Ticket ticket, Encoder entry) {
+            return ticket.write(entry.choice(this));
         }
     }
 
     /// A part that is staged or revoked.
-    record OpenPart(Header header, byte[] body, boolean revoked) {
+    ///
+    /// @param overtakenAt the key on which a rival overtook it, or null
+    record OpenPart(
+            Header header,
+            byte[] body,
+            boolean revoked,
+            @Nullable Bytes overtakenAt) {
         void write(Encoder out) {
-            header.write(out).array(body).flag(revoked);
+            header.write(out).array(body).flag(revoked).flag(overtakenAt != null);
+            if (overtakenAt != null) {
+                out.bytes(overtakenAt);
+            }
         }
 
         static OpenPart read(Decoder in) {
-            return new OpenPart(Header.read(in), in.array(), in.flag());
+            return new OpenPart(Header.read(in), in.array(), in.flag(), in.flag() ? in.bytes() : null);
         }
     }
 
@@ -91,10 +108,12 @@ public final class CollectionReplica extends Replica {
         }
         Ticket ticket = Ticket.read(entry);
         switch (decision) {
-            case STAGE -> open.items().put(ticket, new OpenPart(Header.read(entry), entry.array(), false));
-            case REVOKE, RESTAGE -> {
+            case STAGE -> open.items().put(ticket, new OpenPart(Header.read(entry), entry.array(), false, null));
+            case REVOKE, RESTAGE, OVERTAKE -> {
                 OpenPart part = requireNonNull(open.items().get(ticket));
-                open.items().put(ticket, new OpenPart(part.header, part.body, decision == Decision.REVOKE));
+                Bytes overtakenAt = decision == Decision.OVERTAKE ? entry.bytes() : null;
+                open.items()
+                        .put(ticket, new OpenPart(part.header, part.body, decision != Decision.RESTAGE, overtakenAt));
             }
             case COMMIT -> commit(ticket, entry.number(), entry.array());
             default -> {

@@ -12,6 +12,34 @@ import org.jspecify.annotations.Nullable;
 /// Invariant: whichever of the staged adds commit, in whatever order, each finds its bounds true. So a staged debit
 /// counts against others at once, and a staged credit helps nobody until it commits.
 final class Escrow {
+    /// The values that the staged adds can lead to, and the tightest of their bounds. It is a copy, on which further
+    /// adds can be tried.
+    static final class Range {
+        private long lowest;
+        private long highest;
+        private long floor;
+        private long ceiling;
+
+        /// Counts the add in, if the invariant then still holds.
+        boolean take(Action.Add add) {
+            if (overflows(add.delta() < 0 ? lowest : highest, add.delta())) {
+                return false;
+            }
+            long newLowest = lowest + Math.min(add.delta(), 0);
+            long newHighest = highest + Math.max(add.delta(), 0);
+            long newFloor = Math.max(floor, floor(add));
+            long newCeiling = Math.min(ceiling, ceiling(add));
+            if (newLowest < newFloor || newHighest > newCeiling) {
+                return false;
+            }
+            lowest = newLowest;
+            highest = newHighest;
+            floor = newFloor;
+            ceiling = newCeiling;
+            return true;
+        }
+    }
+
     /// The staged deltas. These sums may wrap around, but the value plus either always fits a long, and so is exact.
     private long debits;
 
@@ -41,16 +69,16 @@ final class Escrow {
 
     /// Whether the invariant still holds with this add, which has no obstacle, among the staged ones.
     boolean fits(Value value, Action.Add candidate) {
-        long lowest = number(value) + debits;
-        long highest = number(value) + credits;
-        if (overflows(candidate.delta() < 0 ? lowest : highest, candidate.delta())) {
-            return false;
-        }
-        lowest += Math.min(candidate.delta(), 0);
-        highest += Math.max(candidate.delta(), 0);
-        return lowest >= floor(candidate)
-                && highest <= ceiling(candidate)
-                && (floors.isEmpty() || (lowest >= floors.lastKey() && highest <= ceilings.firstKey()));
+        return range(value).take(candidate);
+    }
+
+    Range range(Value value) {
+        Range range = new Range();
+        range.lowest = number(value) + debits;
+        range.highest = number(value) + credits;
+        range.floor = floors.isEmpty() ? Long.MIN_VALUE : floors.lastKey();
+        range.ceiling = ceilings.isEmpty() ? Long.MAX_VALUE : ceilings.firstKey();
+        return range;
     }
 
     void reserve(Action.Add add) {

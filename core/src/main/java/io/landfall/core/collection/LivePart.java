@@ -4,6 +4,7 @@ import io.landfall.core.group.RowCache;
 import io.landfall.core.message.Address;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Hold;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
@@ -25,6 +26,9 @@ final class LivePart extends Waiter {
     Standing standing = Standing.absent();
     /// Whether an earlier leader staged it.
     boolean inherited;
+    /// The key on which a rival's commit overtook it while it was revoked, or null. See [RevokedParts].
+    @Nullable
+    Bytes overtakenAt;
     /// While it waits: whether admitting it also commits it, when to stop waiting, and whom to tell.
     boolean commitOnAdmission;
 
@@ -38,6 +42,8 @@ final class LivePart extends Waiter {
     long holdStartNanos;
     /// The last question that started the hold.
     long holdQuestion;
+    /// Whether the hold was started by anything but the part's PEND. A new leader must assume so.
+    private boolean renewed;
 
     long lastContactNanos;
     long nextWoundNanos;
@@ -75,6 +81,7 @@ final class LivePart extends Waiter {
 
     void reserve(long nowNanos) {
         needs.forEach(need -> need.slot.reserve(need));
+        renewed = !isNew();
         standing = Standing.staged();
         holdStartNanos = nowNanos;
         holdQuestion = Math.max(holdQuestion, question);
@@ -87,7 +94,13 @@ final class LivePart extends Waiter {
         if (byQuestion > holdQuestion) {
             holdQuestion = byQuestion;
             holdStartNanos = nowNanos;
+            renewed = true;
         }
+    }
+
+    /// How long after [#holdStartNanos] a rival may revoke it.
+    long protectionNanos() {
+        return Hold.protectionNanos(header.holdNanos(), renewed);
     }
 
     void release() {

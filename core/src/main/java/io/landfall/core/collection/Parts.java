@@ -35,6 +35,7 @@ final class Parts {
     private final Slot whole;
     private final Map<Ticket, LivePart> live = new LinkedHashMap<>();
     private final Map<Integer, Map<Ticket, Receipt>> receiptsByShard = new HashMap<>();
+    private final RevokedParts revoked = new RevokedParts();
     private final Watermarks watermarks = new Watermarks();
     private long liveBytes;
     private int open;
@@ -52,8 +53,11 @@ final class Parts {
             LivePart part = add(ticket, logged.header(), logged.body());
             part.inherited = true;
             part.standing = Standing.revoked();
+            part.overtakenAt = logged.overtakenAt();
             if (!logged.revoked()) {
                 part.reserve(host.nanoTime());
+            } else if (part.overtakenAt == null) {
+                revoked.add(part);
             }
         });
     }
@@ -110,21 +114,29 @@ final class Parts {
             CollectionReplica.Decision.RESTAGE.of(part.ticket, rounds);
             host.mark(Mark.RESTAGED);
         }
-        part.reserve(host.nanoTime());
+        reserve(part);
         tellAsker(part, part.standing);
     }
 
     void revoke(LivePart part) {
         CollectionReplica.Decision.REVOKE.of(part.ticket, rounds);
         part.release();
+        revoked.add(part);
         host.mark(Mark.REVOKED);
     }
 
     /// The part must be staged, or have just passed admission.
     void commit(LivePart part) {
+        if (!part.isStaged()) {
+            reserve(part);
+        }
+        // A commit and what it overtakes go into one log entry, so that no later leader has one without the other.
+        Encoder decision = rounds.decide();
+        for (Map.Entry<LivePart, Bytes> loser : revoked.overtakenBy(part).entrySet()) {
+            overtake(loser.getKey(), loser.getValue(), decision);
+        }
         long revision = part.writes ? whole.state.revision() + 1 : 0;
-        Encoder decision =
-                CollectionReplica.Decision.COMMIT.of(part.ticket, rounds).number(revision);
+        CollectionReplica.Decision.COMMIT.of(part.ticket, decision).number(revision);
         Encoder sums = new Encoder(0);
         Bytes transaction = part.header.id().bytes();
         for (Need need : part.needs) {
@@ -175,6 +187,19 @@ final class Parts {
         rounds.answer(to, new ToLedger.Stands(ticket, host.group(), question, standing));
     }
 
+    private void reserve(LivePart part) {
+        revoked.remove(part);
+        part.reserve(host.nanoTime());
+    }
+
+    /// The part stays open until its coordinator asks. If its BEGIN was lost, only an open part gives its ID an
+    /// outcome.
+    private void overtake(LivePart part, Bytes key, Encoder decision) {
+        CollectionReplica.Decision.OVERTAKE.of(part.ticket, decision).bytes(key);
+        part.overtakenAt = key;
+        revoked.remove(part);
+    }
+
     private void write(Slot slot, KeyState state) {
         slot.state = state;
         cache.written(slot);
@@ -182,6 +207,7 @@ final class Parts {
 
     private void finish(LivePart part, Standing standing) {
         open -= part.isNew() ? 0 : 1;
+        revoked.remove(part);
         part.release();
         part.waiting = false;
         part.standing = standing;

@@ -1,5 +1,7 @@
 package io.landfall.core.collection;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.core.group.CachedRow;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.KeyState;
@@ -49,6 +51,11 @@ final class Slot extends CachedRow {
     /// The add must have no obstacle.
     boolean hasRoomFor(Action.Add add) {
         return escrow == null || escrow.fits(state.value(), add);
+    }
+
+    /// An add must be staged.
+    Escrow.Range stagedRange() {
+        return requireNonNull(escrow).range(state.value());
     }
 
     void reserve(Need need) {

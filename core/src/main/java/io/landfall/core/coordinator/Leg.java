@@ -6,6 +6,7 @@ import io.landfall.core.group.Host;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Hold;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
 import org.jspecify.annotations.Nullable;
@@ -108,9 +109,10 @@ final class Leg {
         return contact.isQuiet();
     }
 
-    /// When the last question was first sent. The hold that its answer speaks of began no earlier.
-    long askedNanos() {
-        return askedNanos;
+    /// Whether a COMMIT that is sent now has the whole hold to arrive. The protection that the last answer speaks of
+    /// began no earlier than its question was first sent.
+    boolean isFresh(long holdNanos, long nowNanos) {
+        return nowNanos - askedNanos <= Hold.commitWindowNanos(holdNanos, question != ToCollection.Pend.QUESTION);
     }
 
     private void sendFirst(ToCollection message) {

@@ -171,7 +171,7 @@ final class Run {
         long hold = header.holdNanos();
         long now = host.nanoTime();
         boolean renewable = hold >= ALWAYS_RENEWED_HOLD_NANOS || (hold > 0 && !renewed);
-        if (renewable && any(leg -> now - leg.askedNanos() > hold / 2)) {
+        if (renewable && any(leg -> !leg.isFresh(hold, now))) {
             renewed = true;
             host.mark(Mark.RENEWED);
             askAll(Verb.RESTAGE);

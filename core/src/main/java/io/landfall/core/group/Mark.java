@@ -67,6 +67,8 @@ public enum Mark {
     RESTAGED,
     COMMITTED_AFTER_REVOCATION,
     DROPPED_AFTER_REVOCATION,
+    /// Those of the dropped parts whose checks and bounds still passed.
+    DROPPED_AS_OVERTAKEN,
     PEND_SHUT_OUT,
     IGNORED_BELOW_WATERMARK
 }

@@ -39,7 +39,12 @@ public sealed interface ToCollection extends Message {
             COMMIT,
             CANCEL,
             /// A CANCEL for a transaction that is known to be lost. It gets no answer.
-            DISCARD
+            DISCARD;
+
+            /// Whether it starts a staged part's hold again.
+            public boolean renews() {
+                return this == INQUIRE || this == RESTAGE;
+            }
         }
 
         private static final List<Verb> VERBS = List.of(Verb.values());

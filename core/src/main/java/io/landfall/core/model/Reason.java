@@ -11,6 +11,7 @@ public enum Reason {
     NOT_AN_INTEGER,
     OVERFLOW,
     BUSY,
+    OVERTAKEN,
     TIMED_OUT,
     INTERRUPTED,
     RESOLVED,

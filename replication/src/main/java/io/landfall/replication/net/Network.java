@@ -13,7 +13,9 @@ public interface Network {
         CATCH_UP,
         APPLICATION,
         /// Application messages on their way through other nodes.
-        RELAYED
+        RELAYED,
+        /// Application messages on their way round a broken link, and the probes that look for that way.
+        DETOUR
     }
 
     interface Receiver {

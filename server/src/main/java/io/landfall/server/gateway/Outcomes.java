@@ -23,8 +23,14 @@ import java.util.Set;
 
 /// Turns an [Outcome] into the API's form, with advice for people.
 final class Outcomes {
-    private static final Set<Reason> RETRYABLE =
-            EnumSet.of(Reason.STALE, Reason.EXISTS, Reason.BUSY, Reason.TIMED_OUT, Reason.INTERRUPTED, Reason.RESOLVED);
+    private static final Set<Reason> RETRYABLE = EnumSet.of(
+            Reason.STALE,
+            Reason.EXISTS,
+            Reason.BUSY,
+            Reason.OVERTAKEN,
+            Reason.TIMED_OUT,
+            Reason.INTERRUPTED,
+            Reason.RESOLVED);
 
     private Outcomes() {}
 
@@ -150,6 +156,8 @@ final class Outcomes {
             case NOT_AN_INTEGER -> "an add met a value that is not an integer; put an int there first";
             case OVERFLOW -> "an add would overflow 64 bits; use a smaller delta, or put a new value";
             case BUSY -> "it gave way to a rival; retry as " + next;
+            case OVERTAKEN ->
+                "its hold ran out, and a rival for its keys committed first; read again and retry as " + next;
             case TIMED_OUT -> "a collection did not stage it in time; check `landfall status`, and retry as " + next;
             case RESOLVED -> "it was resolved before it arrived; retry as " + next;
             case OTHER_ATTEMPT -> "another attempt of this name was open or had landed; look that one up";

@@ -95,7 +95,7 @@ final class LoopHost implements Host {
 
     @Override
     public void doubt(int toGroup) {
-        routes.doubt(toGroup, nanoTime());
+        post.doubt(group, toGroup);
     }
 
     @Override

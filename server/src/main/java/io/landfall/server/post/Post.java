@@ -28,6 +28,7 @@ public final class Post {
     private final Loop loop;
     private final int loops;
     private final Network network;
+    private final Detours detours;
     private final Routes routes;
     private final Stalls stalls;
     private final byte[] incoming = new byte[INCOMING_BUFFER_BYTES];
@@ -35,11 +36,12 @@ public final class Post {
     private volatile Local local = (_, _, _, _) -> {};
     private final Encoder outgoing = new Encoder();
 
-    public Post(int self, Loop loop, int loops, Network network, Routes routes, Stalls stalls) {
+    public Post(int self, Loop loop, int loops, Network network, Detours detours, Routes routes, Stalls stalls) {
         this.self = self;
         this.loop = loop;
         this.loops = loops;
         this.network = network;
+        this.detours = detours;
         this.routes = routes;
         this.stalls = stalls;
     }
@@ -67,6 +69,17 @@ public final class Post {
         int node = routes.target(group);
         if (node >= 0 && !stalls.drops(group, message)) {
             sendTo(node, group, from, message);
+        }
+    }
+
+    /// Says that one group has had no answer from another for a while. Its leader may be elsewhere, or the link to that
+    /// node may be broken. Unless this node follows the leader itself, the other members are tried next, so their
+    /// links are tested too.
+    public void doubt(int asker, int group) {
+        detours.doubt(routes.target(group), asker, group);
+        routes.doubt(group, loop.nanoTime());
+        if (!routes.isFirstHand(group)) {
+            routes.members(group).forEach(member -> detours.doubt(member, asker, group));
         }
     }
 
@@ -112,7 +125,9 @@ public final class Post {
                 .number(from.call())
                 .flag(forwarded);
         Messages.write(message, outgoing);
-        network.send(loop, node, Network.Channel.APPLICATION, inbox, writer);
+        if (!detours.carry(loop, node, inbox, message, writer)) {
+            network.send(loop, node, Network.Channel.APPLICATION, inbox, writer);
+        }
         outgoing.recycle();
     }
 

@@ -6,6 +6,8 @@ import io.landfall.replication.net.Network;
 import io.landfall.server.post.Grid.Stop;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class Relay implements Network {
     private static final Stop[] STOPS = Stop.values();
 
+    private static final List<Channel> CARRIED = List.of(Channel.APPLICATION, Channel.DETOUR);
+
+    private record Journey(int from, int to, Channel channel) {}
+
     /// @param grid null in a cluster that is too small for one
     private record Layout(Catalog of, @Nullable Grid grid) {}
 
@@ -26,7 +32,7 @@ public final class Relay implements Network {
     private final Supplier<Catalog> catalog;
     private final int aboveNodes;
     private volatile Layout layout;
-    private volatile @Nullable Receiver receiver;
+    private final Map<Channel, Receiver> receivers = new ConcurrentHashMap<>();
 
     /// Passes other nodes' messages on from now, even before this node has started.
     ///
@@ -42,35 +48,43 @@ public final class Relay implements Network {
 
     @Override
     public void send(Loop loop, int toNode, Channel channel, int key, Consumer<ByteBuf> writer) {
-        if (channel != Channel.APPLICATION || toNode == self || grid() == null) {
+        if (grid() == null || toNode == self || !CARRIED.contains(channel)) {
             network.send(loop, toNode, channel, key, writer);
         } else {
-            passOn(loop, self, toNode, Stop.FIRST_PORTER.ordinal(), key, writer);
+            passOn(loop, new Journey(self, toNode, channel), Stop.FIRST_PORTER.ordinal(), key, writer);
         }
     }
 
     /// ```
-    /// relayed = from:4 to:4 nextStop:1 bytes
+    /// relayed = from:4 to:4 channel:1 nextStop:1 bytes
     /// ```
     private void arrived(Loop loop, int neighbour, int key, ByteBuf message) {
-        if (message.readableBytes() < 2 * Integer.BYTES + 1) {
+        if (message.readableBytes() < 2 * Integer.BYTES + 2) {
             return;
         }
         int from = message.readInt();
         int to = message.readInt();
+        int channel = message.readUnsignedByte();
         int nextStop = message.readUnsignedByte();
-        Receiver own = receiver;
-        if (from < 0 || to < 0) {
+        if (from < 0 || to < 0 || channel >= CARRIED.size()) {
             return;
         }
+        Receiver own = receivers.get(CARRIED.get(channel));
         if (to != self) {
-            passOn(loop, from, to, nextStop, key, frame -> frame.writeBytes(message));
+            passOn(
+                    loop,
+                    new Journey(from, to, CARRIED.get(channel)),
+                    nextStop,
+                    key,
+                    frame -> frame.writeBytes(message));
         } else if (own != null) {
             own.receive(loop, from, key, message);
         }
     }
 
-    private void passOn(Loop loop, int from, int to, int firstStop, int key, Consumer<ByteBuf> writer) {
+    private void passOn(Loop loop, Journey journey, int firstStop, int key, Consumer<ByteBuf> writer) {
+        int from = journey.from;
+        int to = journey.to;
         Grid grid = grid();
         for (int stop = firstStop; stop < STOPS.length; stop++) {
             int node = grid == null ? to : grid.nodeAt(STOPS[stop], from, to);
@@ -78,28 +92,31 @@ public final class Relay implements Network {
                 continue;
             }
             if (network.isAnswering(loop, node)) {
-                carry(loop, node, from, to, stop + 1, key, writer);
+                carry(loop, node, journey, stop + 1, key, writer);
                 return;
             }
             int first = grid == null ? self : grid.nodeAt(Stop.FIRST_PORTER, from, to);
             if (STOPS[stop] == Stop.LAST_PORTER && first != self && from != self && network.isAnswering(loop, first)) {
                 // The fault may lie only between this corner and that machine, so the first porter tries from there.
-                carry(loop, first, from, to, Stop.DESTINATION.ordinal(), key, writer);
+                carry(loop, first, journey, Stop.DESTINATION.ordinal(), key, writer);
                 return;
             }
         }
         if (firstStop < STOPS.length) {
-            carry(loop, to, from, to, STOPS.length, key, writer);
+            carry(loop, to, journey, STOPS.length, key, writer);
         }
     }
 
-    private void carry(Loop loop, int via, int from, int to, int nextStop, int key, Consumer<ByteBuf> writer) {
+    private void carry(Loop loop, int via, Journey journey, int nextStop, int key, Consumer<ByteBuf> writer) {
         network.send(
                 loop,
                 via,
                 Channel.RELAYED,
                 key,
-                frame -> writer.accept(frame.writeInt(from).writeInt(to).writeByte(nextStop)));
+                frame -> writer.accept(frame.writeInt(journey.from)
+                        .writeInt(journey.to)
+                        .writeByte(CARRIED.indexOf(journey.channel))
+                        .writeByte(nextStop)));
     }
 
     private @Nullable Grid grid() {
@@ -120,9 +137,7 @@ public final class Relay implements Network {
 
     @Override
     public void listen(Channel channel, Receiver listener) {
-        if (channel == Channel.APPLICATION) {
-            receiver = listener;
-        }
+        receivers.put(channel, listener);
         network.listen(channel, listener);
     }
 

@@ -61,6 +61,11 @@ public final class Routes {
         return route(group).firstHand;
     }
 
+    List<Integer> members(int group) {
+        Catalog.Group placed = catalog.get().group(group);
+        return placed == null ? List.of() : placed.members();
+    }
+
     public int version(int group) {
         return route(group).version;
     }

@@ -18,6 +18,7 @@ import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.ToGateway;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
+import io.landfall.server.post.Detours;
 import io.landfall.server.post.Post;
 import io.landfall.server.post.Routes;
 import io.landfall.server.post.Stalls;
@@ -149,7 +150,8 @@ class SurveyorTest {
 
         Peer(int id) {
             this.id = id;
-            post = new Post(id, loop, 1, this, new Routes(() -> CATALOG), new Stalls(() -> CATALOG));
+            Detours detours = new Detours(id, loop, this, () -> CATALOG);
+            post = new Post(id, loop, 1, this, detours, new Routes(() -> CATALOG), new Stalls(() -> CATALOG));
             post.listen((_, _, _, letter) -> receive(letter));
             surveyor =
                     new Surveyor("test", post, () -> CATALOG, () -> CompletableFuture.completedFuture(sample()), loop);

@@ -1,0 +1,115 @@
+package io.landfall.server.post;
+
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Network;
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// Carries the messages between coordinators and collections through other nodes, while the link between the two is
+/// broken. Both may keep their majorities then, so no election would help, and a COMMIT could outlast its hold.
+///
+/// [PathSearch] finds the way. A message names the nodes that it has yet to visit, so those keep no state for it.
+///
+/// ```
+/// message = CARRIED:1 from:4 count:1 node:4*count bytes | SEARCH:1 bytes
+/// ```
+public final class Detours {
+    private static final byte CARRIED = 0;
+    private static final byte SEARCH = 1;
+
+    private final int self;
+    private final Network network;
+    private final PathSearch search;
+    private volatile Network.@Nullable Receiver receiver;
+
+    /// @param first the node's loop number 0
+    public Detours(int self, Loop first, Network network, Supplier<Catalog> catalog) {
+        this.self = self;
+        this.network = network;
+        search = new PathSearch(
+                self,
+                first,
+                catalog,
+                (node, bytes) -> network.send(
+                        first,
+                        node,
+                        Network.Channel.DETOUR,
+                        0,
+                        frame -> frame.writeByte(SEARCH).writeBytes(bytes)));
+    }
+
+    /// The receiver is told who first sent a message, as if it had come directly.
+    public void listen(Network.Receiver own) {
+        receiver = own;
+        network.listen(Network.Channel.DETOUR, this::arrived);
+    }
+
+    /// Says that a group here has had no answer from a group on that node. Any thread may call.
+    void doubt(int node, int asker, int asked) {
+        search.start(node, asker, asked);
+    }
+
+    /// Sends the message by a detour if one is in use for it, and says whether it did.
+    boolean carry(Loop loop, int node, int inbox, Message message, Consumer<ByteBuf> writer) {
+        int[] stops = search.stopsTo(node);
+        if (stops == null || !isAboutAPart(message, inbox)) {
+            return false;
+        }
+        network.send(loop, stops[0], Network.Channel.DETOUR, inbox, frame -> {
+            frame.writeByte(CARRIED).writeInt(self).writeByte(stops.length);
+            for (int i = 1; i < stops.length; i++) {
+                frame.writeInt(stops[i]);
+            }
+            writer.accept(frame.writeInt(node));
+        });
+        return true;
+    }
+
+    /// A client's own requests hold no keys, and it can ask another node.
+    private static boolean isAboutAPart(Message message, int inbox) {
+        return switch (message) {
+            case ToCollection.Pend _, ToCollection.Step _, ToCollection.Forget _ -> true;
+            case ToLedger.Stands _, ToLedger.Overdue _, ToLedger.Wound _ -> true;
+            case ToGateway.NotLeader _ -> inbox > Catalog.DIRECTORY;
+            default -> false;
+        };
+    }
+
+    private void arrived(Loop loop, int neighbour, int key, ByteBuf message) {
+        byte kind = message.isReadable() ? message.readByte() : -1;
+        if (kind == SEARCH && key == 0) {
+            byte[] bytes = new byte[message.readableBytes()];
+            message.readBytes(bytes);
+            search.receive(bytes);
+        } else if (kind == CARRIED && message.isReadable(Integer.BYTES + 1)) {
+            passOn(loop, message.readInt(), message.readUnsignedByte(), key, message);
+        }
+    }
+
+    private void passOn(Loop loop, int from, int nodesLeft, int key, ByteBuf message) {
+        Network.Receiver own = receiver;
+        if (nodesLeft == 0 && own != null && from >= 0) {
+            own.receive(loop, from, key, message);
+        } else if (nodesLeft > 0 && message.isReadable(Integer.BYTES)) {
+            int next = message.readInt();
+            if (next >= 0) {
+                network.send(
+                        loop,
+                        next,
+                        Network.Channel.DETOUR,
+                        key,
+                        frame -> frame.writeByte(CARRIED)
+                                .writeInt(from)
+                                .writeByte(nodesLeft - 1)
+                                .writeBytes(message));
+            }
+        }
+    }
+}

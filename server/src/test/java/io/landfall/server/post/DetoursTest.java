@@ -1,0 +1,180 @@
+package io.landfall.server.post;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Ticket;
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Network;
+import io.landfall.server.watch.ManualLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DetoursTest {
+    private static final int SHARD = 1;
+
+    private final ManualLoop loop = new ManualLoop();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private List<Peer> peers = List.of();
+    private BiPredicate<Integer, Integer> isOpen = (_, _) -> true;
+    private int sent;
+
+    @Test
+    void oneSearchJoinsTwoNodesWheneverAnyPathIsOpenEachWay() {
+        int detoured = 0;
+        for (int network = 0; network < 500; network++) {
+            int size = random.nextInt(3, 13);
+            Set<Integer> open = new HashSet<>();
+            random.ints(2L * size, 0, size * size).forEach(open::add);
+            form(size, (from, to) -> open.contains(from * size + to));
+            doubt(0, 1);
+
+            boolean joined = reaches(0, 1) && reaches(1, 0);
+            assertThat(arrives(0, 1) && arrives(1, 0))
+                    .as("%d nodes with %s", size, open)
+                    .isEqualTo(joined);
+            detoured += joined && !isOpen.test(0, 1) ? 1 : 0;
+            isOpen = (_, _) -> false;
+            loop.run(SECONDS.toNanos(10));
+        }
+        assertThat(detoured).isGreaterThan(50);
+    }
+
+    @Test
+    void inALargeClusterRepeatedSearchesFindTheOnlyNodeThatJoinsTwoOthers() {
+        form(40, (from, to) -> (from > 1 && to > 1) || from == 33 || to == 33);
+        for (int search = 0; search < 8; search++) {
+            doubt(0, 1);
+        }
+        assertThat(arrives(0, 1) && arrives(1, 0)).isTrue();
+    }
+
+    @Test
+    void aDetourLastsWhileTheLinkIsBrokenAndEndsOnceItIsBack() {
+        form(5, (from, to) -> from + to != 1);
+        doubt(0, 1);
+        for (int second = 0; second < 30; second++) {
+            assertThat(arrives(0, 1) && arrives(1, 0)).isTrue();
+            loop.run(SECONDS.toNanos(1));
+        }
+
+        isOpen = (_, _) -> true;
+        loop.run(SECONDS.toNanos(3));
+        sent = 0;
+        assertThat(arrives(0, 1) && arrives(1, 0)).isTrue();
+        loop.run(SECONDS.toNanos(30));
+        assertThat(sent).isEqualTo(2);
+    }
+
+    @Test
+    void doubtsAboutANodeThatIsOnlySlowToCommitCostThreeMessages() {
+        form(12, (_, _) -> true);
+        for (int part = 0; part < 1000; part++) {
+            peers.getFirst().detours.doubt(1, SHARD, SHARD);
+        }
+        loop.run(SECONDS.toNanos(30));
+        assertThat(sent).isEqualTo(3);
+    }
+
+    @Test
+    void garbageThrowsNothing() {
+        form(5, (from, to) -> to >= 0 && to < 5);
+        for (int message = 0; message < 50_000; message++) {
+            peers.getFirst()
+                    .send(
+                            loop,
+                            1,
+                            Network.Channel.DETOUR,
+                            0,
+                            out -> random.ints(random.nextInt(16), -1, 4).forEach(out::writeByte));
+            loop.run(MILLISECONDS.toNanos(1));
+        }
+    }
+
+    private void form(int size, BiPredicate<Integer, Integer> links) {
+        Catalog catalog = Catalog.founded(
+                IntStream.range(0, Math.max(5, size))
+                        .mapToObj(id -> new Catalog.Node(id, "api" + id, "peer" + id, "z", "m" + id))
+                        .toList(),
+                1);
+        peers = IntStream.range(0, size).mapToObj(id -> new Peer(id, catalog)).toList();
+        isOpen = (from, to) -> to < size && links.test(from, to);
+    }
+
+    private void doubt(int from, int to) {
+        peers.get(from).detours.doubt(to, SHARD, SHARD);
+        loop.run(SECONDS.toNanos(1));
+    }
+
+    private boolean arrives(int from, int to) {
+        Consumer<ByteBuf> writer = out -> out.writeInt(77);
+        Peer sender = peers.get(from);
+        if (!sender.detours.carry(loop, to, SHARD, new ToLedger.Wound(new Ticket(1, 1, 1)), writer)) {
+            sender.send(loop, to, Network.Channel.APPLICATION, SHARD, writer);
+        }
+        loop.run(MILLISECONDS.toNanos(20));
+        return peers.get(to).received.remove(List.of(from, SHARD, 77, 0));
+    }
+
+    private boolean reaches(int from, int to) {
+        List<Integer> reached = new ArrayList<>(List.of(from));
+        for (int i = 0; i < reached.size(); i++) {
+            for (int next = 0; next < peers.size(); next++) {
+                if (isOpen.test(reached.get(i), next) && !reached.contains(next)) {
+                    reached.add(next);
+                }
+            }
+        }
+        return reached.contains(to);
+    }
+
+    private final class Peer implements Network {
+        final int self;
+        final Detours detours;
+        final List<List<Integer>> received = new ArrayList<>();
+        final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
+
+        Peer(int self, Catalog catalog) {
+            this.self = self;
+            detours = new Detours(self, loop, this, () -> catalog);
+            Receiver own = (_, from, key, message) -> received.add(List.of(
+                    from, key, message.isReadable(Integer.BYTES) ? message.readInt() : 0, message.readableBytes()));
+            detours.listen(own);
+            listen(Channel.APPLICATION, own);
+        }
+
+        @Override
+        public void send(Loop from, int toNode, Channel channel, int key, Consumer<ByteBuf> writer) {
+            sent++;
+            Receiver receiver =
+                    isOpen.test(self, toNode) ? peers.get(toNode).receivers.get(channel) : null;
+            if (receiver != null) {
+                ByteBuf message = Unpooled.buffer();
+                writer.accept(message);
+                loop.schedule(MILLISECONDS.toNanos(1), () -> receiver.receive(loop, self, key, message));
+            }
+        }
+
+        @Override
+        public void listen(Channel channel, Receiver receiver) {
+            receivers.put(channel, receiver);
+        }
+
+        @Override
+        public void locate(int node, String address) {}
+    }
+}
