@@ -21,6 +21,8 @@ acknowledgement would have been a gap in another's feed. So a timed partial's ro
 
 ## Whose clock?
 
+This was not enough, since one node could both take the call and lead. [What became of a name](names.md#whose-clock-expires-a-name) has what replaced it.
+
 The horizon cannot go back. A leader whose clock leapt a year would have made every new ID expired for a year. So the horizon starts
 from the operator's call and moves at most twice as fast as the monotonic clock. Bounding it by the newest ID seen was the other
 idea, but then an idle cluster would prune nothing. A flag on each node was rejected too: one mistyped flag would prune for good.

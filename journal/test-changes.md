@@ -118,3 +118,14 @@ before and after, and the third asserts that the rival was staged.
 `partials-need-rival` and the audit's `partials-need-a-rival` wanted a rival to have made a part's own checks fail. They now
 also accept a part that is reported as `OVERTAKEN`, if a rival that conflicts on the named key can have committed after the
 hold. `SerialOrderTest` and `audit/test_serial.py` show that a rival within the hold, or on another key, is still no excuse.
+
+## Names and their fates
+
+No fault test was changed after failing. These changed because the promise did, and await a second reader.
+
+| Test and change | Why | As strict now? |
+| --- | --- | --- |
+| `one-outcome`, in the checker and the audit, no longer compares `retryable`, and ignores the new `fate` and `replay` | A loss must stop being retryable once its name has landed | It now demands one `time`. `well-formed` and `true-reasons` judge `retryable` in every answer against that answer's fate, and `name-fate` judges the fate |
+| `ClientTest.aCallThatGaveUpShutsOutALateSubmitButNotALaterCall` became `…AndALaterCall` | It asserted the defect: a declined name committed when it was called again | It asserts the opposite, and that a new name still books |
+| `HttpTest`, `PartialsTest` and the Node.js tests compare outcomes without `fate` and `replay`. So does `Outcome.equals` in Java, also without the advice | Those depend on who asks, and when | The rest is compared whole, with the time, and `replay` is asserted |
+| The simulator's clients also decline, and send calls' numbers and fingerprints | To reach the new paths | The seeds and limits are the same, but each seed now draws another run |

@@ -1,4 +1,4 @@
-/* One name in one ledger shard: resends, attempts, resolving, and orphans (rules 2, 4 and 7).
+/* One name in one ledger shard: resends, attempts, resolving, declining, and orphans (rules 2, 4 and 7).
  *
  * Each term's leader decides on its own view, which runs ahead of the log. A barrier commits that view, and is possible
  * only while the leader really leads. A deposed leader keeps deciding. Requests stay in the network until it heals.
@@ -22,6 +22,8 @@
 #define REACH_SECOND_ATTEMPT_COMMITS       2
 #define REACH_OTHER_ATTEMPT                3
 #define REACH_ORPHAN_RECORDS_LOSS          4
+#define REACH_DECLINED_BESIDE_ORPHAN       5
+#define REACH_DECLINED_AFTER_A_LOSS        6
 #include "reach.h"
 
 /* A part. */
@@ -37,11 +39,11 @@
 #define LANDED   2
 #define BOUND(k) (3 + (k))
 
-typedef View { byte id[IDS] }
+typedef View { byte id[IDS]; bool declined }
 View view[TERMS];      /* what each leader has decided */
 View durable[TERMS];   /* what it knows to be committed */
 byte term, reported[IDS];
-bool healed;
+bool healed, reportedDeclined;
 
 typedef Ticket {
   byte id, issuedIn, part[2];
@@ -82,6 +84,7 @@ inline bind(a) {
 inline cancelLater() { T.cancelAtBarrier = T.cancelAtBarrier || leading }
 
 inline barrier() {
+  durable[me].declined = view[me].declined; reportedDeclined = reportedDeclined || view[me].declined;
   for (i : 0 .. IDS - 1) {
     durable[me].id[i] = view[me].id[i];
     if :: view[me].id[i] == LOST || view[me].id[i] == LANDED -> report(i, view[me].id[i]) :: else fi
@@ -104,6 +107,31 @@ end:
 #ifdef BUG_ANSWER_BEFORE_BARRIER
   :: d_step { running && view[me].id[a] == LOST && reported[a] != LOST -> report(a, LOST) }
 #endif
+  od
+}
+
+/* The application declines the name. That waits while an attempt is open, and is too late once one has landed. From
+ * then on every ID that has no outcome reads as lost, as it does in Entry.outcome. */
+proctype Decline(byte me) {
+end:
+  do
+#ifdef BUG_DECLINE_BESIDE_OPEN_ONE
+  :: d_step { running && !healed && !view[me].declined && view[me].id[0] != LANDED && view[me].id[1] != LANDED ->
+#else
+  :: d_step { running && !healed && !view[me].declined && !(holds(0) || holds(1) || holds(2)) ->
+#endif
+              view[me].declined = true;
+#ifdef BUG_DECLINE_LOSES_ONE_ID
+              for (i : 0 .. 0) {
+#else
+              for (i : 0 .. IDS - 1) {
+#endif
+                if :: view[me].id[i] == UNKNOWN -> view[me].id[i] = LOST :: else fi
+              }
+#ifdef BUG_DECLINE_ANSWERED_BEFORE_BARRIER
+              reportedDeclined = true;
+#endif
+              skip }
   od
 }
 
@@ -144,7 +172,8 @@ end:
 
 proctype Log(byte me) {
 end:
-  do :: d_step { leading && (ahead(0) || ahead(1) || ahead(2) || heldBack(0) || heldBack(1) || heldBack(2)) -> barrier(); skip } od
+  do :: d_step { leading && (ahead(0) || ahead(1) || ahead(2) || view[me].declined != durable[me].declined
+                             || heldBack(0) || heldBack(1) || heldBack(2)) -> barrier(); skip } od
 }
 
 #define P T.part[c]
@@ -159,6 +188,7 @@ end:
 }
 
 inline elect() {
+  view[term + 1].declined = durable[term].declined; durable[term + 1].declined = durable[term].declined;
   for (i : 0 .. IDS - 1) { view[term + 1].id[i] = durable[term].id[i]; durable[term + 1].id[i] = durable[term].id[i] }
   for (i : 0 .. TICKETS - 1) { heldBack(i) = false }
   term++
@@ -186,7 +216,7 @@ init {
   byte t, x;
   atomic {
     for (t : 0 .. TERMS - 1) {
-      run Log(t);
+      run Log(t); run Decline(t);
       for (x : 0 .. IDS - 1) { run Front(t, x) }
       for (x : 0 .. TICKETS - 1) { run Coordinator(t, x) }
     }
@@ -211,6 +241,11 @@ end:
   if
   :: atomic { !nameLandsOnce -> assert(false) }
   :: atomic { !(sound(0) && sound(1) && sound(2)) -> assert(false) }   /* no partial, and no effect of a loss */
+  :: atomic { reportedDeclined && (landed(0) || landed(1) || landed(2)) -> assert(false) }
+  :: atomic { REACH == REACH_DECLINED_BESIDE_ORPHAN && reportedDeclined && ticket[0].part[0] == STAGED &&
+              ticket[0].issuedIn < term && !ticket[0].inquire -> assert(false) }
+  :: atomic { REACH == REACH_DECLINED_AFTER_A_LOSS && reportedDeclined && ticket[0].part[0] == REFUSED &&
+              ticket[0].issuedIn == term -> assert(false) }
   :: atomic { REACH == REACH_RESEND_COMMITS_BESIDE_ORPHAN && retried(true) -> assert(false) }
   :: atomic { REACH == REACH_SECOND_ATTEMPT_COMMITS && retried(false) -> assert(false) }
   fi

@@ -1,7 +1,7 @@
 """One lie for each promise. Each is told in a copy of a real record, and that promise's check must catch it."""
 
 from judging.partials import undisturbed
-from judging.record import end_of, hold_of, is_up_to_date_read, name_of, revision_of
+from judging.record import end_of, fate_in, hold_of, is_up_to_date_read, name_of, revision_of
 from judging.recovery import calls_without_majority, is_new_work
 from judging.retention import closing_times, expired_at, is_pruned
 
@@ -79,6 +79,29 @@ def id_reuse(record):
     line = next(line for tx in record.ended("COMMITTED") for line in tx.submits
                 if line["answer"].get("first", {}).get("outcome") == "COMMITTED")
     line.update(status=200, answer=line["answer"]["first"])
+
+
+@lie
+def name_fate(record):
+    """A lookup of a lost attempt hides that another has committed."""
+    answer = next(line["answer"] for line in record.calls["lookup"] if line.get("final")
+                  and line["answer"].get("outcome") == "LOST" and fate_in(line)["state"] == "COMMITTED"
+                  and record.transactions[fate_in(line)["attempt"]].known < line["start"])
+    answer["fate"] = {"name": answer["fate"]["name"], "state": "LOST", "attempts": answer["fate"]["attempts"]}
+
+
+@lie
+def declined_for_good(record):
+    """A declined name commits when its request is delivered again."""
+    line = next(line for line in record.calls["submit"] if line["answer"].get("reason") == "DECLINED")
+    next(final_changes(record))["transaction"] = line["request"]["id"]
+
+
+@lie
+def replays_marked(record):
+    """A second delivery is told that it made the commit."""
+    del next(line["answer"] for tx in record.ended("COMMITTED") for line in tx.accepted if line["answer"].get("replay")
+             and any(not other["answer"].get("replay") for other in tx.accepted))["replay"]
 
 
 @lie

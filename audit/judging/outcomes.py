@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 
 from judging.promise import expect, promise
-from judging.record import name_of, revision_of, value_of
+from judging.record import content_of, name_of, revision_of, value_of
 from judging.serial import Rivals
 
 RETRYABLE = {"STALE", "EXISTS", "BUSY", "OVERTAKEN", "TIMED_OUT", "INTERRUPTED", "RESOLVED"}
@@ -11,7 +11,8 @@ ABOUT_DATA = {"STALE", "EXISTS", "OUT_OF_BOUNDS", "NOT_AN_INTEGER", "OVERFLOW"}
 
 
 def lasting(outcome):
-    return {field: value for field, value in outcome.items() if field not in ("closure", "message")}
+    return {field: value for field, value in outcome.items()
+            if field not in ("closure", "message", "retryable", "replay", "fate")}
 
 
 def landings(record):
@@ -25,10 +26,11 @@ def landings(record):
 
 @promise
 def one_outcome(record):
-    """Every call that shows an ID's final outcome shows the same one."""
+    """Every call that shows an ID's final outcome shows the same one, with the same time."""
     for tx in record.ended():
         for line, outcome in tx.finals:
-            yield expect(lasting(outcome) == lasting(tx.outcome), f"{tx.id} has two outcomes", tx.finals[0][0], line)
+            yield expect("time" in outcome and lasting(outcome) == lasting(tx.outcome), f"{tx.id} has two outcomes",
+                         tx.finals[0][0], line)
 
 
 @promise
@@ -68,7 +70,7 @@ def true_pendings(record):
         for line, outcome in tx.shown:
             for part in outcome.get("parts", []) if outcome["outcome"] == "PENDING" else []:
                 about_other_content = line.get("call") == "submit" and line["status"] == 200 \
-                    and line["request"] != tx.content
+                    and outcome is line["answer"] and content_of(line) != tx.content
                 end = {} if about_other_content else final.get(part["collection"], {})
                 if part["state"] == "LANDED":
                     holds = revision_of(part) == revision_of(end) and (
@@ -121,10 +123,10 @@ def id_reuse(record):
     """An ID belongs to one content. A resend gets its outcome, and other content an error that carries it."""
     for tx in record.transactions.values():
         for line in tx.accepted:
-            yield expect(line["request"] == tx.content, f"{tx.id} was accepted with two contents", tx.accepted[0], line)
+            yield expect(content_of(line) == tx.content, f"{tx.id} was accepted with two contents", tx.accepted[0], line)
         for line in (line for line in tx.submits if line["status"] == 409):
-            rival = any(other["request"] != line["request"] and other["start"] < line["end"] for other in tx.submits)
-            yield expect(rival and (not tx.accepted or line["request"] != tx.content)
+            rival = any(content_of(other) != content_of(line) and other["start"] < line["end"] for other in tx.submits)
+            yield expect(rival and (not tx.accepted or content_of(line) != tx.content)
                          and line["answer"].get("first", {}).get("id") == tx.id, f"{tx.id} was wrongly refused", line)
 
 
@@ -155,8 +157,10 @@ def true_reasons(record):
                 yield expect(rivals.overtook(tx, sent, said), f"no rival overtook {tx.id}", sent, tx.finals[0][0])
         if tx.kind == "LOST":
             reason = tx.outcome.get("reason")
-            yield expect(has_cause(record, tx, reason) and tx.outcome.get("retryable", False) == (reason in RETRYABLE),
-                         f"{tx.id} had no cause to be lost as {reason}", tx.finals[0][0])
+            yield expect(has_cause(record, tx, reason), f"{tx.id} had no cause to be lost as {reason}", tx.finals[0][0])
+            for line, loss in tx.finals:
+                helps = reason in RETRYABLE and loss.get("fate", {}).get("state") == "LOST"
+                yield expect(loss.get("retryable", False) == helps, f"{tx.id} got wrong advice about a retry", line)
 
 
 def has_cause(record, tx, reason):
@@ -171,4 +175,4 @@ def has_cause(record, tx, reason):
     if reason == "PARTIAL_CLOSED":
         return any(line["start"] < tx.known and f"{name_of(line['request']['id'])}~repair" == name_of(tx.id)
                    for line in record.calls["acknowledge"])
-    return reason in RETRYABLE
+    return reason in RETRYABLE or reason == "DECLINED"  # The promise declined-for-good asks who declined it.

@@ -50,15 +50,27 @@ def uses(part):
             **{key: "add" if verb == "add" and key not in checked else "write" for key, verb in changed}}
 
 
+def content_of(line):
+    """What a submit asks for, without who asks."""
+    request = line["request"]
+    if "callId" not in request and "fingerprint" not in request:
+        return request
+    return {field: value for field, value in request.items() if field not in ("callId", "fingerprint")}
+
+
+def fate_in(line):
+    answer = line.get("answer", {})
+    return answer.get("first", answer).get("fate", {})
+
+
 def outcomes_in(line):
     """Every outcome that a line shows, through whichever call."""
     if line.get("streamed") == "partial":
         return [line["partial"]]
     answer = line.get("answer", {})
-    if "outcome" in answer:
-        return [answer]
-    if "first" in answer:
-        return [answer["first"]]
+    if "outcome" in answer or "first" in answer or "fate" in answer:
+        own = answer if "outcome" in answer else answer.get("first")
+        return [outcome for outcome in (own, fate_in(line).get("outcome")) if outcome]
     return answer.get("partials", []) + [event["partial"] for event in answer.get("events", [])]
 
 
@@ -84,7 +96,7 @@ class Transaction:
         # An outcome with parts belongs to one content, and only that content may be given it as an answer.
         self.accepted = [line for line in self.submits
                          if line["answer"].get("outcome") in FINAL and line["answer"].get("parts")]
-        self.content = next((line["request"] for line in self.accepted + self.submits), None)
+        self.content = next((content_of(line) for line in self.accepted + self.submits), None)
 
     def parts(self):
         """Each part as it was sent, beside what the outcome says of it."""
@@ -207,7 +219,9 @@ class Record:
     def index_call(self, line):
         call, request, answer = line["call"], line["request"], line["answer"]
         if call == "submit" and not line.get("invalid"):
-            self.transaction(request["id"]).submits.append(line)
+            submits = self.transaction(request["id"]).submits
+            if not answer.get("otherRequest"):
+                submits.append(line)
         elif call in ("lookup", "resolve"):
             self.transaction(request["id"]).questions.append(line)
         elif call == "create":
@@ -219,6 +233,8 @@ class Record:
                 collection.changes.update((revision_of(change), change) for change in answer.get("changes", []))
 
     def index_outcome(self, line, outcome):
+        if outcome.get("reason") == "DECLINED" and outcome["id"] != line["request"].get("id"):
+            return  # It has the next free ID, which nobody need have sent. The promises about names judge it.
         self.transaction(outcome["id"]).shown.append((line, outcome))
         for part in outcome.get("parts", []):
             if part["state"] == "LANDED":

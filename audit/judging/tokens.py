@@ -1,7 +1,7 @@
 """The promises about tokens. A forbidden write that took effect all the same breaks the promises about outcomes."""
 
 from judging.promise import expect, promise
-from judging.record import outcomes_in
+from judging.record import fate_in, outcomes_in
 from recording.tokens import INVALID, REVOKED, collections_of, may
 
 # After these a node may lack the revocation, until it has heard from the directory.
@@ -24,7 +24,8 @@ def collections_shown(line):
             name for pending in answer.get("longPending", []) for name in pending["collections"]]
     if "collection" in line["request"] and line["status"] == 200:
         return [line["request"]["collection"]]
-    return [name for outcome in outcomes_in(line) for name in collections_of(outcome)]
+    return [name for outcome in outcomes_in(line) for name in collections_of(outcome)] + [
+        name for attempt in fate_in(line).get("attempts", []) for name in attempt.get("collections", [])]
 
 
 @promise

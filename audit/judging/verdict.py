@@ -4,7 +4,7 @@ import json
 import multiprocessing
 from collections import Counter
 
-from judging import outcomes, partials, reads, recovery, retention, serial, tokens  # noqa: F401 (they register promises)
+from judging import outcomes, names, partials, reads, recovery, retention, serial, tokens  # noqa: F401 (they register)
 from judging.doctor import LIES
 from judging.promise import PROMISES
 from judging.record import FINAL, Record, load, load_notes
@@ -41,10 +41,10 @@ def judge(path, notes=()):
     print(f"{sum(faults.values())} faults, of {len(faults)} kinds." if faults else "Any faults came from outside.")
 
     about_retention = [name for name, check in PROMISES.items() if check.__module__ == retention.__name__]
-    names = (about_retention + retention.ALSO if record.about.get("retention")
-             else [name for name in PROMISES if name not in about_retention])
+    checked = (about_retention + retention.ALSO if record.about.get("retention")
+               else [name for name in PROMISES if name not in about_retention])
     with multiprocessing.get_context("fork").Pool(4, maxtasksperchild=1) as pool:
-        results = dict(zip(names, pool.map(examine, names, chunksize=1)))
+        results = dict(zip(checked, pool.map(examine, checked, chunksize=1)))
         pool.close()
         pool.join()
     problems = [f"The record holds no {kind.lower()} outcome." for kind in FINAL if not ended[kind]]

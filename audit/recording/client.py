@@ -23,6 +23,7 @@ CALLS = {
     "submit": ("POST", "/v1/transactions", True),
     "lookup": ("GET", "/v1/transactions/{id}", False),
     "resolve": ("POST", "/v1/transactions/{id}/resolve", False),
+    "decline": ("POST", "/v1/transactions/{name}/decline", True),
     "acknowledge": ("POST", "/v1/transactions/{id}/acknowledge", True),
     "partials": ("GET", "/v1/partials", False),
     "feed": ("GET", "/v1/partials/feed", False),
@@ -121,7 +122,7 @@ class Client:
     def _encode(self, call, request, deadline, token="admin"):
         method, path, has_body = CALLS[call]
         rest = dict(request)
-        for name in ("collection", "id"):
+        for name in ("collection", "id", "name"):
             if "{" + name + "}" in path:
                 path = path.replace("{" + name + "}", quote(rest.pop(name), safe=""))
         body = json.dumps(rest).encode() if has_body else b""

@@ -36,6 +36,10 @@ def transaction(id, parts):
     return {"id": id, "parts": parts, **{name: value for name, value in times.items() if value}}
 
 
+def new_call():
+    return {"callId": random.randrange(1, 2**32)}
+
+
 def attempt_id(name, attempt):
     return name if attempt == 1 else f"{name}~{attempt}"
 
@@ -55,6 +59,7 @@ class Load:
         self.behaviours = {
             self.book: 20, self.restock: 8, self.read_then_write: 22, self.write_long_value: 2, self.write_oddly: 3,
             self.race_resends: 4, self.race_other_content: 3, self.race_attempts: 4, self.race_resolve: 4,
+            self.race_decline: 4, self.deliver_twice: 4,
             self.read: 14, self.scan: 4, self.list_changes: 4, self.ask_again: 8, self.send_bad_input: 0.5,
             self.create_collection: 0.1, self.race_for_an_order: 3,
         }
@@ -261,6 +266,24 @@ class Load:
     async def race_resolve(self):
         tx = self.booking(self.new_name())
         await asyncio.gather(self.race([tx]), self.client.call("resolve", {"id": tx["id"]}))
+
+    async def race_decline(self):
+        """Two deliveries of a request give up while a third books, and a fourth comes when all is over."""
+        name = self.new_name()
+
+        async def decline():
+            await asyncio.sleep(random.choice([0, 0.003, 0.03]))
+            await self.client.call("decline", {"name": name, "why": {"note": self.new_name()}, **new_call()})
+
+        await asyncio.gather(self.race([{**self.booking(name), **new_call()}]), decline(), decline())
+        await self.settle({**self.booking(attempt_id(name, 2)), **new_call()})
+        await self.client.call("lookup", {"id": name})
+
+    async def deliver_twice(self):
+        """One call and its resend race a second delivery of the request, and another request under its name."""
+        tx = {**self.booking(self.new_name()), "fingerprint": "one request", **new_call()}
+        other = {**self.booking(attempt_id(tx["id"], 2)), "fingerprint": "another", **new_call()}
+        await self.race([tx, tx, {**tx, **new_call()}, other])
 
     async def send_bad_input(self):
         tx = self.booking(self.new_name())

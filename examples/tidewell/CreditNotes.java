@@ -7,13 +7,14 @@ import io.landfall.client.Outcome;
 record CreditNotes(Landfall landfall) {
     String makeGood(Outcome.Partial partial) {
         // Somebody may have cancelled since, so first try for the capacity again.
-        Outcome outcome = landfall.repair(partial, tx -> partial.notLanded().forEach(tx::redo));
-        if (outcome instanceof Outcome.Lost lost && lost.reason() == Reason.OUT_OF_BOUNDS) {
+        Outcome outcome = partial.canBeRedone() ? landfall.repair(partial, tx -> partial.notLanded().forEach(tx::redo)) : null;
+        if (outcome == null || outcome instanceof Outcome.Lost lost && !lost.retryable()) {
             outcome = issueCreditNote(partial);
         }
         return switch (outcome) {
             case Outcome.Committed repair -> "repaired by " + repair.id() + ", in " + repair.parts().getFirst().getCollection() + ".";
             case Outcome.Lost lost when lost.reason() == Reason.PARTIAL_CLOSED -> "somebody has acknowledged it.";
+            case Outcome.Lost lost when !lost.retryable() -> "it stays open for a person, because " + lost.message();
             case Outcome.Partial repair -> repair.id() + " is partial in its turn, and will come down the stream.";
             case Outcome.Lost _, Outcome.Pending _ -> throw new IllegalStateException("Keep the cursor, and try again.");
         };

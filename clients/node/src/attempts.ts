@@ -1,8 +1,15 @@
 import { create } from "@bufbuild/protobuf";
 import { status } from "@grpc/grpc-js";
-import { type Outcome, Outcome_Kind as Kind, OutcomeSchema, Reason } from "./gen/landfall/v1/landfall_pb.js";
-import { Ledger, pending, type TransactionInit, type Verdict } from "./ledger.js";
-import { backOff, expect, failedWith, isUnanswered, type Nodes } from "./nodes.js";
+import { requireText } from "./exact.js";
+import {
+  Fate_State as FateState,
+  type Outcome,
+  Outcome_Kind as Kind,
+  OutcomeSchema,
+  Reason,
+} from "./gen/landfall/v1/landfall_pb.js";
+import { asDeclined, holderOf, Ledger, pending, type TransactionInit } from "./ledger.js";
+import { backOff, expect, isUnanswered, LandfallError, type Nodes } from "./nodes.js";
 import { Draft, Tx } from "./tx.js";
 
 export type Body = (tx: Tx) => unknown;
@@ -27,21 +34,25 @@ export class Attempts {
     private readonly name: string,
     private deadline: number,
     private readonly timing: Pick<TransactionInit, "hold" | "timeout">,
+    fingerprint: string,
   ) {
+    requireText("The name", name);
+    requireText("The fingerprint", fingerprint);
     if (!/^[^~]+(~repair)*$/.test(name)) {
       throw new TypeError("A name must not be empty or contain '~', which numbers its attempts.");
     }
-    this.#ledger = new Ledger(nodes);
+    this.#ledger = Ledger.forNewCall(nodes, fingerprint);
   }
 
   async run(body: Body): Promise<Outcome> {
     for (; performance.now() < this.deadline; this.#number++) {
       const outcome = await this.#attempt(body);
       if (outcome) {
-        return outcome;
+        return asDeclined(outcome);
       }
     }
-    return this.#settle(this.#loss(Reason.TIMED_OUT, "Rivals or faults kept it from committing before the deadline."));
+    const late = this.#loss(Reason.TIMED_OUT, "Rivals or faults kept it from committing before the deadline.");
+    return asDeclined(await this.#settle(late));
   }
 
   /** Gives the name's outcome, or undefined to go on to the next attempt. */
@@ -52,7 +63,9 @@ export class Attempts {
         return await this.#followEarlierCall();
       }
       await body(new Tx(draft, (collection, key) => this.#read(collection, key)));
+      draft.finish();
     } catch (error) {
+      draft.abandon();
       this.#releaseTurns(draft);
       if (isUnanswered(error)) {
         return this.#settle(this.#loss(Reason.TIMED_OUT, `A read failed. ${error.message}`));
@@ -61,32 +74,35 @@ export class Attempts {
     }
     if (draft.gaveUp !== undefined || draft.parts.size === 0) {
       this.#releaseTurns(draft);
-      return this.#settle(this.#loss(Reason.REASON_UNSPECIFIED, draft.gaveUp ?? "The function did nothing."));
+      return this.#decline(draft, draft.gaveUp ?? "The function did nothing.");
     }
     return this.#submit(draft);
   }
 
   async #submit(draft: Draft): Promise<Outcome | undefined> {
     const transaction = { id: this.#id, parts: draft.build(), sinceMicros: this.#sinceMicros, ...this.timing };
-    let verdict: Verdict;
+    let outcome: Outcome;
     try {
-      verdict = await this.#ledger.submit(transaction, this.deadline);
+      outcome = await this.#ledger.submit(transaction, this.deadline);
     } catch (error) {
       this.#releaseTurns(draft);
-      if (failedWith(error, status.ALREADY_EXISTS)) {
+      if (error instanceof LandfallError && error.first) {
         return this.#followEarlierCall();
       }
       throw error;
     }
-    const { outcome } = verdict;
-    if (this.#wouldInsertAgain(outcome, draft)) {
+    const insert = this.#insertThatWouldFailAgain(outcome, draft);
+    if (insert) {
       this.#number++;
-      return this.#settle({ ...outcome, retryable: false });
+      const note = `${insert.key} in ${insert.collection} exists.`;
+      const decided = await this.#decline(draft, note, Reason.EXISTS);
+      // The attempt's parts tell the caller the key.
+      return asDeclined(decided).message === note ? { ...decided, parts: outcome.parts } : decided;
     }
     if (outcome.retryable && outcome.reason !== Reason.STALE && outcome.reason !== Reason.OVERTAKEN) {
       await backOff(this.#number, 32);
     }
-    return this.#standing(verdict);
+    return this.#standing(outcome);
   }
 
   /** An earlier call took this ID, so its outcome stands for this attempt. But a partial still needs its repair. */
@@ -96,13 +112,34 @@ export class Attempts {
     return lostRepair ? undefined : outcome;
   }
 
-  /** What this attempt's verdict makes the name's outcome, if it settles that. */
-  async #standing({ outcome, otherAttempt }: Verdict): Promise<Outcome | undefined> {
-    if (outcome.outcome === Kind.LOST && otherAttempt) {
-      const other = (await this.#ledger.resolve(otherAttempt, this.deadline)).outcome;
-      return other.outcome === Kind.LOST ? undefined : other;
+  /** What this attempt's outcome makes the name's, if it settles that. */
+  async #standing(outcome: Outcome): Promise<Outcome | undefined> {
+    if (outcome.outcome !== Kind.LOST) {
+      return outcome;
     }
-    return outcome.retryable ? undefined : outcome;
+    if (!isNameHeld(outcome)) {
+      return outcome.retryable || outcome.reason === Reason.OTHER_ATTEMPT ? undefined : outcome;
+    }
+    const holder = holderOf(outcome);
+    if (!holder) {
+      throw new LandfallError(status.PERMISSION_DENIED, outcome.message);
+    }
+    if (holder.outcome !== Kind.PENDING) {
+      return holder;
+    }
+    // If the open attempt loses too, the ledger is asked afresh what this loss means.
+    const ended = await this.#ledger.resolve(holder.id, this.deadline);
+    return ended.outcome === Kind.LOST ? this.#standing(await this.#ledger.resolve(outcome.id, this.deadline)) : ended;
+  }
+
+  /** The ledger answers with whatever decided the name, which may be an earlier or a racing call. */
+  #decline(draft: Draft, note: string, cause = Reason.REASON_UNSPECIFIED): Promise<Outcome> {
+    if (this.#isRepair) {
+      // Its partial still needs a repair, so the name must stay open.
+      return this.#settle(this.#loss(cause || Reason.DECLINED, note));
+    }
+    const deadline = Math.max(this.deadline, performance.now() + SETTLE_MS);
+    return this.#ledger.decline(this.name, { note, cause, collections: [...draft.parts.keys()] }, deadline);
   }
 
   /**
@@ -114,17 +151,17 @@ export class Attempts {
       this.deadline = Math.max(this.deadline, performance.now() + SETTLE_MS);
       try {
         const known = await this.#ledger.lookup(this.#id, this.deadline);
-        const verdict = await this.#ledger.resolve(this.#id, this.deadline);
-        if (!known && verdict.outcome.reason === Reason.RESOLVED && !verdict.otherAttempt) {
+        const resolved = await this.#ledger.resolve(this.#id, this.deadline);
+        if (!known && resolved.reason === Reason.RESOLVED && !isNameHeld(resolved)) {
           return loss;
         }
-        const outcome = await this.#standing(verdict);
+        const outcome = await this.#standing(resolved);
         if (outcome) {
           return outcome;
         }
       } catch (error) {
         if (isUnanswered(error)) {
-          return pending(this.#id, `${loss.message} ${error.message}`);
+          return pending(this.#id, `${loss.message} ${error.message} Call again.`);
         }
         throw error;
       }
@@ -132,15 +169,15 @@ export class Attempts {
   }
 
   /** A function that read anything gets a second chance, because it may have made the key from a stale read. */
-  #wouldInsertAgain(outcome: Outcome, draft: Draft): boolean {
+  #insertThatWouldFailAgain(outcome: Outcome, draft: Draft) {
     const part = outcome.parts.find((each) => each.reason === Reason.EXISTS);
     if (outcome.outcome !== Kind.LOST || !part) {
-      return false;
+      return undefined;
     }
     const insert = `${part.collection}/${part.key}`;
     const again = draft.reads().length === 0 || this.#failedInserts.has(insert);
     this.#failedInserts.add(insert);
-    return again;
+    return again ? part : undefined;
   }
 
   /** Takes a turn on the key, so that rivals queue instead of making one another stale. */
@@ -170,4 +207,8 @@ export class Attempts {
   get #isRepair(): boolean {
     return this.name.includes("~");
   }
+}
+
+function isNameHeld(loss: Outcome): boolean {
+  return loss.fate !== undefined && loss.fate.state !== FateState.LOST;
 }

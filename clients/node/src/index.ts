@@ -1,13 +1,21 @@
-export { Landfall, type Options } from "./landfall.js";
+export { Landfall, type Options, type TransactOptions } from "./landfall.js";
 export { LandfallError } from "./nodes.js";
-export { Tx, type Value } from "./tx.js";
-export { Outcome_Kind as Kind, PartOutcome_State as State, Reason } from "./gen/landfall/v1/landfall_pb.js";
+export { type Bounds, canBeRedone, Tx, type Value } from "./tx.js";
+export {
+  Fate_State as FateState,
+  Outcome_Kind as Kind,
+  PartOutcome_State as State,
+  Reason,
+} from "./gen/landfall/v1/landfall_pb.js";
 export type {
   Action,
+  Attempt,
   Change,
   Closure,
   Collection,
+  Declined,
   Entry,
+  Fate,
   Outcome,
   PartOutcome,
   ReadResponse,

@@ -1,7 +1,9 @@
 import { durationFromMs } from "@bufbuild/protobuf/wkt";
 import { Attempts, type Body } from "./attempts.js";
-import type { Change, Collection, Entry, Outcome, ReadResponse } from "./gen/landfall/v1/landfall_pb.js";
-import { Ledger, type TransactionInit } from "./ledger.js";
+import { requireMessage, requireNoMore, requireOnly } from "./exact.js";
+import type { Change, Collection, Entry, Fate, Outcome, ReadResponse } from "./gen/landfall/v1/landfall_pb.js";
+import { TransactionSchema } from "./gen/landfall/v1/landfall_pb.js";
+import { asDeclined, Ledger, type TransactionInit } from "./ledger.js";
 import { expect, Nodes, type Request, type Security } from "./nodes.js";
 
 export interface Options extends Security {
@@ -12,6 +14,16 @@ export interface Options extends Security {
   /** How long one attempt of `transact` may take to stage its parts. By default the cluster decides. */
   timeoutMs?: number;
 }
+
+export interface TransactOptions {
+  /**
+   * Stands for the request, and not for what the function reads: its text, or a hash of that if it is over 1,024 bytes.
+   * A name that was used with another fingerprint is then an `ALREADY_EXISTS` error instead of a replay.
+   */
+  fingerprint?: string;
+}
+
+const TIMES = ["deadlineMs", "holdMs", "timeoutMs"] as const;
 
 /** Shorter than the time that a call stays with one node. */
 const FOLLOW_WAIT = durationFromMs(1000);
@@ -27,6 +39,13 @@ export class Landfall {
 
   /** Takes `HOST:PORT[,HOST:PORT...]`, and connects when it is first used. */
   constructor(nodes: string | string[], options: Options = {}) {
+    requireOnly("The options", options as unknown, ["ca", "token", ...TIMES]);
+    for (const name of TIMES) {
+      const millis = options[name];
+      if (millis !== undefined && !(typeof millis === "number" && millis >= 0)) {
+        throw new TypeError(`${name} must be a number of milliseconds.`);
+      }
+    }
     const addresses = typeof nodes === "string" ? nodes.split(",").map((address) => address.trim()) : nodes;
     this.#nodes = new Nodes(addresses, options);
     this.#ledger = new Ledger(this.#nodes);
@@ -43,7 +62,11 @@ export class Landfall {
   }
 
   /** An up-to-date read of these keys, all at one revision. An absent key has revision 0 and no value. */
-  async read(collection: string, keys: string[]): Promise<ReadResponse> {
+  async read(collection: string, keys: string[], ...extra: never[]): Promise<ReadResponse> {
+    requireNoMore("read(collection, keys)", extra);
+    if (!Array.isArray(keys)) {
+      throw new TypeError("The keys must be an array.");
+    }
     return expect("read", await this.#call({ case: "read", value: { collection, keys } }));
   }
 
@@ -51,7 +74,10 @@ export class Landfall {
   async *scan(
     collection: string,
     range: { prefix?: string; start?: string; end?: string } = {},
+    ...extra: never[]
   ): AsyncGenerator<Entry> {
+    requireNoMore("scan(collection, range)", extra);
+    requireOnly("The range", range, ["prefix", "start", "end"]);
     let pageToken = "";
     do {
       const page = expect("scan", await this.#call({ case: "scan", value: { collection, ...range, pageToken } }));
@@ -96,18 +122,36 @@ export class Landfall {
   }
 
   /** Submits exactly this transaction. It is pending only if the deadline comes first. Safe to call again. */
-  async submit(transaction: TransactionInit): Promise<Outcome> {
-    return (await this.#ledger.submit(transaction, this.#deadline())).outcome;
+  async submit(transaction: TransactionInit, ...extra: never[]): Promise<Outcome> {
+    requireNoMore("submit(transaction)", extra);
+    requireMessage("transaction", transaction, TransactionSchema);
+    return Ledger.forNewCall(this.#nodes).submit(transaction, this.#deadline());
   }
 
-  /** The outcome so far. Undefined if the ID is unknown, which is not yet a loss. */
+  /**
+   * What has become of a name so far. Its `outcome` is that of the attempt which landed, was declined or is open.
+   * Undefined if the ledger has seen none of it.
+   */
+  fate(name: string): Promise<Fate | undefined> {
+    return this.#ledger.fate(name, this.#deadline());
+  }
+
+  /**
+   * Ends a name without a transaction, so that no attempt of it can ever land. It waits for an attempt that is open.
+   * The result is the outcome that decided the name: a loss with the first reason given, or the attempt that landed.
+   */
+  async decline(name: string, why: string): Promise<Outcome> {
+    return asDeclined(await Ledger.forNewCall(this.#nodes).decline(name, { note: why }, this.#deadline()));
+  }
+
+  /** One attempt's outcome so far, with its name's fate. Undefined if the ID is unknown, which is not yet a loss. */
   lookup(id: string): Promise<Outcome | undefined> {
     return this.#ledger.lookup(id, this.#deadline());
   }
 
   /** Waits for the outcome. An unknown ID becomes lost for good. */
-  async resolve(id: string): Promise<Outcome> {
-    return (await this.#ledger.resolve(id, this.#deadline())).outcome;
+  resolve(id: string): Promise<Outcome> {
+    return this.#ledger.resolve(id, this.#deadline());
   }
 
   /**
@@ -115,15 +159,18 @@ export class Landfall {
    * deadline passes. The function should have no other effects. A partial is never tried again.
    *
    * A name lands at most once. After a crash, an exception or a pending outcome, call again with the same name: if the
-   * earlier call landed, that is the outcome.
+   * earlier call landed or gave up, that is the outcome, and its `replay` is true.
    */
-  async transact(name: string, body: Body): Promise<Outcome> {
+  async transact(name: string, body: Body, options: TransactOptions = {}, ...extra: never[]): Promise<Outcome> {
+    requireNoMore("transact(name, function, options)", extra);
+    requireOnly("The options", options as unknown, ["fingerprint"]);
+    const fingerprint = "fingerprint" in options ? options.fingerprint! : "";
     const { holdMs, timeoutMs } = this.#options;
     const timing = {
       hold: holdMs === undefined ? undefined : durationFromMs(holdMs),
       timeout: timeoutMs === undefined ? undefined : durationFromMs(timeoutMs),
     };
-    return new Attempts(this.#nodes, name, this.#deadline(), timing).run(body);
+    return new Attempts(this.#nodes, name, this.#deadline(), timing, fingerprint).run(body);
   }
 
   /**
@@ -131,7 +178,8 @@ export class Landfall {
    * every caller gets that one's outcome. After a loss, call again with the same plan or another; but a loss for
    * `PARTIAL_CLOSED` means that it was acknowledged.
    */
-  repair(partial: Outcome, body: Body): Promise<Outcome> {
+  async repair(partial: Outcome, body: Body, ...extra: never[]): Promise<Outcome> {
+    requireNoMore("repair(partial, function)", extra);
     return this.transact(partial.repairName, body);
   }
 

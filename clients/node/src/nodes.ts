@@ -5,12 +5,15 @@ import { Client, credentials, Metadata, type ServiceError, status } from "@grpc/
 import {
   type Answer,
   AnswersSchema,
-  type CallSchema,
+  CallSchema,
   CallsSchema,
+  type Failure,
+  type Fate,
   Landfall,
   type Outcome,
   Outcome_Kind as Kind,
 } from "./gen/landfall/v1/landfall_pb.js";
+import { requireMessage } from "./exact.js";
 
 export type Request = NonNullable<MessageInitShape<typeof CallSchema>["request"]>;
 
@@ -28,15 +31,25 @@ export interface Security {
 export class LandfallError extends Error {
   override readonly name = "LandfallError";
 
+  /** For `ALREADY_EXISTS`, an ID reused with other content: the outcome of the transaction that has the ID. */
+  readonly first?: Outcome;
+  /** For `ALREADY_EXISTS`: whether the name belongs to a request with another fingerprint. */
+  readonly otherRequest: boolean;
+  /** For an ID or a name that was reused, is unknown or has expired: what has become of the name, if that is known. */
+  readonly fate?: Fate;
+  readonly retryAfterMs: number;
+
   constructor(
     /** The gRPC code: `DEADLINE_EXCEEDED` if no node answered in time, `CANCELLED` if the client was closed. */
     readonly code: status,
     message: string,
-    /** For `ALREADY_EXISTS`: the outcome of the transaction that has the ID. */
-    readonly first?: Outcome,
-    readonly retryAfterMs = 0,
+    failure?: Failure,
   ) {
     super(message);
+    this.first = failure?.first;
+    this.otherRequest = failure?.otherRequest ?? false;
+    this.fate = failure?.fate ?? failure?.first?.fate;
+    this.retryAfterMs = failure?.retryAfterMillis ?? 0;
   }
 }
 
@@ -97,6 +110,7 @@ export class Nodes {
    * @param untilFinal whether to keep asking while the answer is a pending outcome
    */
   async call(request: Request, deadline: number, untilFinal = false): Promise<Answer> {
+    requireMessage("call", { request }, CallSchema);
     let pending: Answer | undefined;
     let problem = "no node answered";
     for (let tries = 1; !this.#closed && performance.now() < deadline; tries++) {
@@ -137,7 +151,7 @@ export class Nodes {
     this.#clients.forEach((client) => client.close());
   }
 
-  /** A session of one call, because only a session's answer says which later attempt has gone on since a loss. */
+  /** A session of one call, because its errors come whole, where a status has room for only a few kilobytes. */
   async #ask(node: number, request: Request, deadlineMillis: number): Promise<Answer> {
     const metadata = new Metadata();
     if (this.#token !== undefined) {
@@ -162,8 +176,8 @@ export class Nodes {
       );
       session.on("data", (answer: Answer) => {
         if (answer.response.case === "failure") {
-          const { code, message, first, retryAfterMillis } = answer.response.value;
-          reject(new LandfallError(code, message, first, retryAfterMillis));
+          const failure = answer.response.value;
+          reject(new LandfallError(failure.code, failure.message, failure));
         } else {
           resolve(answer);
         }

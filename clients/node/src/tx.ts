@@ -1,15 +1,34 @@
 import { create } from "@bufbuild/protobuf";
+import { requireInteger, requireNoMore, requireOnly, requireText } from "./exact.js";
 import {
   type Action,
   ActionSchema,
   type Entry,
   type Part,
   type PartOutcome,
+  PartOutcome_State as State,
   PartSchema,
+  Reason,
+  type Outcome,
 } from "./gen/landfall/v1/landfall_pb.js";
 
 /** What a key can hold: text, bytes, or a 64-bit integer. */
 export type Value = string | Uint8Array | bigint;
+
+export interface Bounds {
+  min?: bigint;
+  max?: bigint;
+}
+
+/**
+ * Whether repeating a partial's missing actions would finish the job. It would not if a part that only checked was
+ * turned away: then what landed rests on something that no longer held.
+ */
+export function canBeRedone(partial: Outcome): boolean {
+  return partial.parts.every(
+    (part) => part.state === State.LANDED || part.actions.length > 0 || part.reason === Reason.NO_ACTIONS,
+  );
+}
 
 class PartDraft {
   readonly reads = new Map<string, Promise<Entry>>();
@@ -22,7 +41,31 @@ export class Draft {
   readonly parts = new Map<string, PartDraft>();
   gaveUp: string | undefined;
 
-  part(collection: string): PartDraft {
+  openReads = 0;
+  #ended = false;
+
+  /** The function has returned. A read that is still open would not be checked, and what follows it would be lost. */
+  finish(): void {
+    if (this.openReads > 0 && this.gaveUp === undefined) {
+      throw new Error("The function returned before its reads did. Await every read.");
+    }
+    this.#ended = true;
+  }
+
+  abandon(): void {
+    this.#ended = true;
+  }
+
+  requireOpen(): void {
+    if (this.#ended) {
+      throw new Error("This attempt has ended, so this would be no part of it. Await all work before returning.");
+    }
+  }
+
+  part(collection: string, key: string): PartDraft {
+    this.requireOpen();
+    requireText("The collection", collection);
+    requireText("The key", key);
     const part = this.parts.get(collection) ?? new PartDraft();
     this.parts.set(collection, part);
     return part;
@@ -60,8 +103,9 @@ export class Tx {
   }
 
   /** Undefined if the key is absent. */
-  async read(collection: string, key: string): Promise<Value | undefined> {
-    const part = this.#draft.part(collection);
+  async read(collection: string, key: string, ...extra: never[]): Promise<Value | undefined> {
+    requireNoMore("read(collection, key)", extra);
+    const part = this.#draft.part(collection, key);
     const own = part.actions.get(key)?.kind;
     if (own?.case === "add") {
       throw new Error(`This transaction adds to ${key}, so its value is not known. Read it first.`);
@@ -71,13 +115,15 @@ export class Tx {
     }
     const read = part.reads.get(key) ?? this.#fetch(collection, key);
     part.reads.set(key, read);
-    const entry = await read;
+    this.#draft.openReads++;
+    const entry = await read.finally(() => this.#draft.openReads--);
     part.checks.set(key, part.checks.get(key) ?? entry.revision);
     return entry.value.value;
   }
 
   /** An absent key is 0. Throws if the key holds text or bytes. */
-  async readInt(collection: string, key: string): Promise<bigint> {
+  async readInt(collection: string, key: string, ...extra: never[]): Promise<bigint> {
+    requireNoMore("readInt(collection, key)", extra);
     const value = (await this.read(collection, key)) ?? 0n;
     if (typeof value !== "bigint") {
       throw new TypeError(`${key} does not hold an integer.`);
@@ -85,26 +131,36 @@ export class Tx {
     return value;
   }
 
-  put(collection: string, key: string, value: Value): void {
+  put(collection: string, key: string, value: Value, ...extra: never[]): void {
+    requireNoMore("put(collection, key, value)", extra);
     this.#act(collection, key, create(ActionSchema, { kind: { case: "put", value: { key, value: tagged(value) } } }));
   }
 
   /** A put that is valid only if the key is absent. */
-  insert(collection: string, key: string, value: Value): void {
-    this.#draft.part(collection).checks.set(key, 0n);
+  insert(collection: string, key: string, value: Value, ...extra: never[]): void {
+    requireNoMore("insert(collection, key, value)", extra);
     this.put(collection, key, value);
+    this.#draft.part(collection, key).checks.set(key, 0n);
   }
 
-  delete(collection: string, key: string): void {
+  delete(collection: string, key: string, ...extra: never[]): void {
+    requireNoMore("delete(collection, key)", extra);
     this.#act(collection, key, create(ActionSchema, { kind: { case: "delete", value: { key } } }));
   }
 
-  /** Adds to an integer, or to 0, if the sum stays within the bounds. It needs no read, so rivals run side by side. */
-  add(collection: string, key: string, delta: bigint, bounds: { min?: bigint; max?: bigint } = {}): void {
-    if (this.#draft.part(collection).actions.has(key)) {
+  /**
+   * Adds to an integer, or to 0, if the sum stays within the bounds. It needs no read, so rivals run side by side. The
+   * bounds are `{ min, max }`, or follow the delta as they do in Java. One that is named must have a value.
+   */
+  add(collection: string, key: string, delta: bigint, bounds?: Bounds): void;
+  add(collection: string, key: string, delta: bigint, min: bigint, max?: bigint): void;
+  add(collection: string, key: string, delta: bigint, ...rest: unknown[]): void {
+    requireInteger("The delta", delta);
+    const add = { key, delta, ...boundsIn(rest) };
+    if (this.#draft.part(collection, key).actions.has(key)) {
       throw new Error(`This transaction already writes ${key}. Make it one action.`);
     }
-    this.#act(collection, key, create(ActionSchema, { kind: { case: "add", value: { key, delta, ...bounds } } }));
+    this.#act(collection, key, create(ActionSchema, { kind: { case: "add", value: add } }));
   }
 
   /** Takes on the actions that a partial gives back for a part that did not land. Its checks are not repeated. */
@@ -112,25 +168,45 @@ export class Tx {
     missing.actions.forEach((action) => this.#act(missing.collection, action.kind.value?.key ?? "", action));
   }
 
-  /** Submits nothing. The outcome is a loss with this message, unless an earlier call with the name has landed. */
-  giveUp(why: string): void {
-    this.#draft.gaveUp = why;
+  /**
+   * Submits nothing, and declines the name for good: this and every later call with it end in a loss with this message,
+   * of which 1,024 bytes are kept. If another call with the name has landed, or lands meanwhile, that is the outcome
+   * instead. To leave the name open, throw. A repair is never declined, so it can be tried again.
+   */
+  giveUp(why: string, ...extra: never[]): void {
+    requireNoMore("giveUp(why)", extra);
+    requireText("The reason", why);
+    this.#draft.requireOpen();
+    this.#draft.gaveUp ??= why;
   }
 
   #act(collection: string, key: string, action: Action): void {
-    this.#draft.part(collection).actions.set(key, action);
+    this.#draft.part(collection, key).actions.set(key, action);
   }
+}
+
+/** An undefined bound is more likely a misspelt variable than a wish for none. */
+function boundsIn(rest: unknown[]): Bounds {
+  const isObject = rest.length === 1 && typeof rest[0] === "object";
+  requireNoMore("add(collection, key, delta, min, max)", rest.slice(2));
+  const bounds = isObject ? rest[0] : Object.fromEntries(rest.map((bound, i) => [i === 0 ? "min" : "max", bound]));
+  requireOnly("The bounds", bounds, ["min", "max"]);
+  const given = ["min", "max"].filter((name) => name in bounds).map((name) => [name, bounds[name]] as const);
+  given.forEach(([name, bound]) => requireInteger(`The ${name}`, bound));
+  return Object.fromEntries(given);
 }
 
 function tagged(value: Value) {
   if (typeof value === "string") {
+    requireText("The text", value);
     return { case: "text", value } as const;
   }
   if (typeof value === "bigint") {
+    requireInteger("The value", value);
     return { case: "int", value } as const;
   }
   if (value instanceof Uint8Array) {
-    return { case: "bytes", value } as const;
+    return { case: "bytes", value: Uint8Array.from(value) } as const;
   }
   throw new TypeError("A value must be a string, a Uint8Array or a bigint, such as 2n.");
 }

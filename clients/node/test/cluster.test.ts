@@ -6,7 +6,7 @@ import { readFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { status } from "@grpc/grpc-js";
-import { Kind, Landfall, type Outcome, Reason, State, type Tx } from "../src/index.js";
+import { FateState, Kind, Landfall, type Outcome, Reason, State, type Tx } from "../src/index.js";
 
 const nodes: { pid: number; api: string }[] = JSON.parse(
   readFileSync(`${process.env.LANDFALL_TEST_DIR}/cluster.json`, "utf8"),
@@ -60,8 +60,9 @@ test("a stale read is retried, and calling again finds the attempt that landed",
   });
 
   assert.equal(first.id, `${name}~2`);
-  assert.deepEqual(await landfall.transact(name, increment(key)), first);
-  assert.deepEqual(await landfall.transact(name, (tx) => tx.giveUp("sold out")), first);
+  assert.equal(first.replay, false);
+  assertReplayOf(first, await landfall.transact(name, increment(key)));
+  assertReplayOf(first, await landfall.transact(name, (tx) => tx.giveUp("sold out")));
   assert.equal(await int(key), 11n);
 });
 
@@ -75,7 +76,94 @@ test("a refusal is final, and so is giving up", async () => {
   assert.deepEqual([soldOut.outcome, soldOut.reason, soldOut.retryable], [Kind.LOST, Reason.OUT_OF_BOUNDS, false]);
   assert.deepEqual([exists.outcome, exists.reason, exists.retryable], [Kind.LOST, Reason.EXISTS, false]);
   assert.deepEqual([gaveUp.outcome, gaveUp.message], [Kind.LOST, "no room"]);
-  assert.equal((await landfall.lookup(gaveUp.id))?.reason, Reason.RESOLVED);
+  assert.equal((await landfall.lookup(gaveUp.id))?.reason, Reason.DECLINED);
+});
+
+test("a declined name stays declined, with its reason, when its request is delivered again", async () => {
+  const [key, name, inserter] = [unique("counter"), unique("shy"), unique("inserter")];
+  const declined = await landfall.transact(name, (tx) => tx.giveUp("no credit"));
+  await landfall.transact(unique("first"), (tx) => tx.insert(invoices, key, 0n));
+  const exists = await landfall.transact(inserter, (tx) => tx.insert(invoices, key, 5n));
+  await landfall.transact(unique("delete"), (tx) => tx.delete(invoices, key));
+
+  assert.deepEqual([declined.reason, declined.message, declined.replay], [Reason.DECLINED, "no credit", false]);
+  assertReplayOf(declined, await landfall.transact(name, increment(key)));
+  assertReplayOf(declined, await landfall.decline(name, "another reason"));
+  assertReplayOf(exists, await landfall.transact(inserter, (tx) => tx.insert(invoices, key, 5n)));
+  assert.equal((await landfall.fate(name))?.outcome?.declined?.note, "no credit");
+  assert.equal(await int(key), undefined);
+});
+
+test("a name that is reused with another fingerprint is an error", async () => {
+  const [key, name] = [unique("counter"), unique("payment")];
+  const first = await landfall.transact(name, increment(key), { fingerprint: "pay 1" });
+
+  assertReplayOf(first, await landfall.transact(name, increment(key), { fingerprint: "pay 1" }));
+  for (const body of [increment(key), (tx: Tx) => tx.giveUp("no")]) {
+    const reused = landfall.transact(name, body, { fingerprint: "pay 2" });
+    await assert.rejects(reused, { code: status.ALREADY_EXISTS, otherRequest: true });
+  }
+  assert.equal(await int(key), 1n);
+});
+
+test("bounds hold in the form that Java has", async () => {
+  const key = unique("lane");
+  const below = await landfall.transact(unique("below"), (tx) => tx.add(invoices, key, -2n, 0n));
+  const above = await landfall.transact(unique("above"), (tx) => tx.add(invoices, key, 2n, 0n, 1n));
+
+  assert.deepEqual([below.reason, above.reason], [Reason.OUT_OF_BOUNDS, Reason.OUT_OF_BOUNDS]);
+  assert.equal(await int(key), undefined);
+});
+
+test("whatever plain JavaScript could lose or change on the way is an error, and nothing lands", async () => {
+  const c = (await landfall.createCollection(unique("exact"))).name;
+  const loose: any = landfall;
+  const half = "k\ud83d";
+  const put = { kind: { case: "put", value: { key: "k", value: { case: "int", value: 1n } } } };
+  const bodies: ((tx: any) => unknown)[] = [
+    (tx) => tx.add(c, "k", -2n, 0),
+    (tx) => tx.add(c, "k", -2n, undefined),
+    (tx) => tx.add(c, "k", -2n, [0n, 9n]),
+    (tx) => tx.add(c, "k", -2n, { minimum: 0n }),
+    (tx) => tx.add(c, "k", -2n, { min: undefined }),
+    (tx) => tx.add(c, "k", -2n, { min: 0n }, 9n),
+    (tx) => tx.add(c, "k"),
+    (tx) => tx.put(c, "k", 1n, { revision: 7n }),
+    (tx) => tx.delete(c, "k", 7n),
+    (tx) => tx.put(c, 81, 1n),
+    (tx) => tx.giveUp(),
+    (tx) => tx.read(c, ["k", "l"]),
+    (tx) => tx.put(c, half, 1n),
+    (tx) => tx.put(c, "k", half),
+    (tx) => tx.readInt(c, half),
+    (tx) => tx.giveUp(half),
+  ];
+  const calls = [
+    ...bodies.map((body) => () => loose.transact(unique("n"), (tx: Tx) => (tx.put(c, "other", 1n), body(tx)))),
+    ...[half, undefined, 81].map((name) => () => loose.transact(name, (tx: Tx) => tx.put(c, "k", 1n))),
+    () => loose.transact(unique("n"), (tx: Tx) => tx.put(c, "k", 1n), { fingerPrint: "x" }),
+    () => loose.transact(unique("n"), (tx: Tx) => tx.put(c, "k", 1n), { fingerprint: undefined }),
+    () => loose.submit({ id: unique("n"), parts: [{ collection: c, check: [{ key: "k" }], actions: [put] }] }),
+    () => loose.submit({ id: unique("n"), holdMs: 5, parts: [{ collection: c, actions: [put] }] }),
+    () => loose.submit({ id: half, parts: [{ collection: c, actions: [put] }] }),
+    () => loose.read(c, "key"),
+    () => loose.lookup(half),
+    () => all(loose.scan(c, "prefix")),
+    () => all(loose.scan(c, { from: "k" })),
+    async () => new Landfall(addresses, { hold: 5 } as object),
+  ];
+
+  for (const [i, call] of calls.entries()) {
+    await assert.rejects(call, TypeError, `call ${i}: ${bodies[i] ?? call}`);
+  }
+  let late: Promise<unknown> | undefined;
+  const forgetful = landfall.transact(unique("n"), (tx) => {
+    tx.put(c, "other", 1n);
+    late = tx.readInt(c, "k").then((k) => tx.put(c, "k", k + 1n));
+  });
+  await assert.rejects(forgetful, /Await every read/);
+  await assert.rejects(late!, /has ended/);
+  assert.deepEqual(await all(landfall.changes(c)), []);
 });
 
 test("a loss is not reported for a name that a later attempt has landed", async () => {
@@ -85,11 +173,20 @@ test("a loss is not reported for a name that a later attempt has landed", async 
   const actions = [{ kind: { case: "delete", value: { key } } } as const];
   const byHand = await landfall.submit({ id: `${name}~7`, parts: [{ collection: invoices, actions }] });
 
-  assert.deepEqual(await landfall.transact(name, book), byHand);
-  await assert.rejects(landfall.submit({ id: byHand.id, parts: [{ collection: capacity, actions }] }), {
-    code: status.ALREADY_EXISTS,
-    first: byHand,
+  assertReplayOf(byHand, await landfall.transact(name, book));
+  await assert.rejects(landfall.submit({ id: byHand.id, parts: [{ collection: capacity, actions }] }), (error: any) => {
+    assertReplayOf(byHand, error.first);
+    return error.code === status.ALREADY_EXISTS;
   });
+  for (const id of [name, `${name}~3`, byHand.id]) {
+    const fate = await landfall.fate(id);
+    assert.deepEqual([fate?.state, fate?.outcome?.id], [FateState.COMMITTED, byHand.id]);
+    assert.deepEqual(
+      fate?.attempts.map((each) => each.id),
+      [name, byHand.id],
+    );
+  }
+  assert.equal(await landfall.fate(unique("never")), undefined);
 });
 
 test("silence is pending and never lost, and the resend lands once", async () => {
@@ -187,6 +284,12 @@ test("bookings land once, and their stream has no gap, while two nodes die", asy
   );
   assert.equal(await int(key), BigInt(workers * each));
 });
+
+function assertReplayOf(first: Outcome, again: Outcome) {
+  const lasting = ({ fate, replay, ...rest }: Outcome) => ({ ...rest, id: rest.declined ? "" : rest.id });
+  assert.deepEqual(lasting(again), lasting(first));
+  assert.ok(again.replay && again.time);
+}
 
 function increment(key: string) {
   return async (tx: Tx) => tx.put(invoices, key, (await tx.readInt(invoices, key)) + 1n);

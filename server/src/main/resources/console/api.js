@@ -8,9 +8,10 @@ const forget = document.getElementById('forget');
 let asking = null;
 
 export class Failure extends Error {
-  constructor(status, message) {
+  constructor(status, message, fate) {
     super(message);
     this.status = status;
+    this.fate = fate;
   }
 }
 
@@ -34,7 +35,7 @@ export async function call(path, body) {
     });
     const answer = await response.json().catch(() => ({message: response.statusText}));
     if (response.ok) return answer;
-    if (response.status !== 401) throw new Failure(response.status, answer.message);
+    if (response.status !== 401) throw new Failure(response.status, answer.message, answer.fate);
     if (token === sessionStorage.getItem(TOKEN)) asking ??= askForToken(token && answer.message);
   }
 }

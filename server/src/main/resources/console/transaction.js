@@ -1,6 +1,6 @@
-// One transaction: what landed where, at which revision, and why the rest did not.
+// One name and one attempt of it: what landed where, at which revision, and why the rest did not.
 import {call, poll} from './api.js';
-import {h, plural, show, transactionLink} from './dom.js';
+import {h, plural, show, table, transactionLink} from './dom.js';
 
 const MOST_WRITES = 20;
 const MOST_CHARS = 200;
@@ -9,6 +9,13 @@ const STATES = {
   NOT_LANDED: ['lost', 'Did not land'],
   STAGED: ['pending', 'Staged'],
   UNKNOWN: ['pending', 'Not known yet'],
+};
+const FATES = {
+  COMMITTED: ['committed', 'Committed'],
+  PARTIAL: ['partial', 'Partial'],
+  PENDING: ['pending', 'Pending'],
+  DECLINED: ['lost', 'Declined'],
+  WITHHELD: ['pending', 'Taken'],
 };
 const REASONS = {
   STALE: key => [key, ' had changed since it was read.'],
@@ -23,20 +30,25 @@ const REASONS = {
 };
 
 export function openTransaction(page, id, signal, report) {
-  const path = `/v1/transactions/${encodeURIComponent(id)}`;
   const landed = new Map();
+  let shown = id;
   let refused = null;
 
   async function refresh() {
     let view;
     try {
-      const outcome = await call(path);
+      const {asked, fate} = await lookUp(id);
+      // A name stands for the attempt that decided it. A later attempt's ID stands for that attempt.
+      const outcome = (id === fate?.name || !asked ? fate.outcome : undefined) ?? asked;
+      shown = outcome.id;
       const evidence = await Promise.all((outcome.parts ?? []).map(part => evidenceFor(part, landed)));
-      view = [verdict(outcome), h('div.row.parts', evidence.map(found => partCard(outcome, found))), closing(outcome, refused)];
+      view = [outcome.id !== fate?.attempt && !outcome.declined && nameVerdict(fate), verdict(outcome, fate),
+        h('div.row.parts', evidence.map(found => partCard(outcome, found))), closing(outcome, refused), attempts(fate)];
     } catch (failure) {
       if (![400, 403, 404, 410].includes(failure.status)) return signal.aborted || report(failure);
-      view = h('section.verdict.lost', h('h1', failure.status === 404 ? 'Unknown' : 'Not shown', ' ', h('span.id', id)),
-        h('p', sentence(failure.message)), failure.status === 404 && h('p.quiet', 'Unknown is not the same as lost.'));
+      const unknown = failure.status === 404 && failure.fate?.state !== 'WITHHELD';
+      view = [h('section.verdict.lost', h('h1', unknown ? 'Unknown' : 'Not shown', ' ', h('span.id', id)),
+        h('p', sentence(failure.message)), unknown && h('p.quiet', 'Unknown is not the same as lost.')), attempts(failure.fate)];
     }
     if (signal.aborted) return;
     report(null);
@@ -45,30 +57,58 @@ export function openTransaction(page, id, signal, report) {
 
   page.addEventListener('submit', async event => {
     event.preventDefault();
-    refused = await call(`${path}/acknowledge`, {note: new FormData(event.target).get('note')})
+    refused = await call(`${pathOf(shown)}/acknowledge`, {note: new FormData(event.target).get('note')})
       .then(() => null, failure => failure.message);
     refresh();
   }, {signal});
   poll(() => 2000, signal, refresh);
 }
 
+const pathOf = id => `/v1/transactions/${encodeURIComponent(id)}`;
+
+/** An ID that has no outcome may still belong to a name that another attempt has decided. */
+async function lookUp(id) {
+  try {
+    const asked = await call(pathOf(id));
+    return {asked, fate: asked.fate};
+  } catch (failure) {
+    if (!failure.fate?.outcome) throw failure;
+    return {fate: failure.fate};
+  }
+}
+
 /** What the collection itself says. The outcome is shown without it if the collection is slow to answer. */
 async function evidenceFor(part, landed) {
   const path = `/v1/collections/${encodeURIComponent(part.collection)}`;
+  const key = `${part.collection}@${part.revision}`;
   const soon = answer => Promise.race([answer.catch(() => null), new Promise(resolve => setTimeout(resolve, 1000))]);
-  if (part.revision && !landed.has(part.collection)) {
+  if (part.revision && !landed.has(key)) {
     await soon(call(`${path}/changes?after=${BigInt(part.revision) - 1n}&limit=1`)
-      .then(page => landed.set(part.collection, page.changes?.find(change => change.revision === part.revision))));
+      .then(page => landed.set(key, page.changes?.find(change => change.revision === part.revision))));
   }
   const now = part.key && await soon(call(`${path}/read`, {keys: [part.key]}));
-  return {part, writes: landed.get(part.collection)?.writes, entry: now?.entries[0]};
+  return {part, writes: landed.get(key)?.writes, entry: now?.entries[0]};
 }
 
-function verdict({id, outcome, parts = [], message, otherAttempt}) {
+/** Above a lost attempt, so that nobody takes it for the end of its name. */
+function nameVerdict({name, state, attempt} = {}) {
+  const [tone, words] = FATES[state] ?? [];
+  return words && h(`section.verdict.${tone}`, {id: 'fate'}, h('h1', words, ' ', h('span.id', name)),
+    state === 'WITHHELD' ? h('p', 'Another attempt holds this name, in collections that this token may not read. Do not retry it.')
+      : h('p', 'That is the fate of the name. See ', transactionLink(state === 'DECLINED' ? name : attempt), '.'));
+}
+
+function verdict({id, outcome, parts = [], message, time, declined}, fate) {
+  const when = time && h('p.quiet', `${declined ? 'Declined' : 'Taken up'} at ${timeOf(time)}.`);
+  if (declined) {
+    return h('section.verdict.lost', h('h1', 'Declined ', h('span.id', fate.name)),
+      h('p', 'The application declined this name, so no attempt of it can land.'),
+      declined.note && h('p', 'It said: ', h('code', declined.note)), when);
+  }
   const landed = parts.filter(part => part.state === 'LANDED').length;
   const summary = {
     COMMITTED: 'Every part landed.',
-    LOST: 'Nothing of it landed, and nothing ever will.',
+    LOST: 'Nothing of this attempt landed, and nothing ever will.',
     PARTIAL: `${landed} of its ${plural(parts.length, 'part')} landed, and the rest never will. Its commit did not `
       + 'reach a collection within the hold, and a rival took the keys meanwhile. Nothing is rolled back.',
     PENDING: 'It has no outcome yet. This page follows it.',
@@ -77,8 +117,18 @@ function verdict({id, outcome, parts = [], message, otherAttempt}) {
     h('h1', outcome[0] + outcome.slice(1).toLowerCase(), ' ', h('span.id', id)),
     h('p', summary),
     outcome === 'LOST' && h('p.quiet', sentence(message)),
-    otherAttempt && h('p', 'See ', transactionLink(otherAttempt), '.'));
+    when);
 }
+
+function attempts({attempts = [], unlisted = 0} = {}) {
+  const words = constant => constant?.toLowerCase().replaceAll('_', ' ');
+  return attempts.length + unlisted > 1 && h('section', {id: 'attempts'}, h('h2', 'Attempts'),
+    table(['Attempt', 'Outcome', 'Why', 'Collections', 'Time'], attempts.map(each =>
+      [transactionLink(each.id), words(each.outcome), words(each.reason), each.collections?.join(', '), timeOf(each.time)])),
+    unlisted > 0 && h('p.quiet', `Not shown: ${plural(unlisted, 'lost attempt')}.`));
+}
+
+const timeOf = time => new Date(time).toISOString().replace('T', ' ').replace('Z', ' UTC');
 
 function partCard({outcome}, {part, writes, entry}) {
   const [tone, state] = STATES[part.state];

@@ -62,7 +62,7 @@ public final class Census {
             }
             for (PartOutcome part : operation.heard().getOutcome().getPartsList()) {
                 if (part.getState() == PartOutcome.State.STAGED) {
-                    seenStaged.add(operation.id());
+                    seenStaged.add(operation.heard().getOutcome().getId());
                 }
             }
         }

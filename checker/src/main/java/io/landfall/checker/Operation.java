@@ -3,6 +3,7 @@ package io.landfall.checker;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.Fate;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartialEvent;
 import java.util.List;
@@ -40,15 +41,55 @@ public record Operation(
         };
     }
 
-    /// The ID that this call submits or asks about, or "".
+    /// The ID that this call submits, declines or asks about, or "".
     public String id() {
         return switch (call.getRequestCase()) {
             case SUBMIT -> call.getSubmit().getId();
             case LOOKUP -> call.getLookup().getId();
             case RESOLVE -> call.getResolve().getId();
+            case DECLINE -> call.getDecline().getName();
             case ACKNOWLEDGE -> call.getAcknowledge().getId();
             default -> "";
         };
+    }
+
+    /// The outcome in the answer, or the first outcome in its error, or an empty one.
+    public Outcome outcome() {
+        return heard().hasOutcome()
+                ? heard().getOutcome()
+                : heard().getFailure().getFirst();
+    }
+
+    /// What the answer says of the name, or an empty fate.
+    public Fate fate() {
+        return heard().getFailure().hasFate()
+                ? heard().getFailure().getFate()
+                : outcome().getFate();
+    }
+
+    /// The number that the application gave its call, or 0.
+    public int callId() {
+        return switch (call.getRequestCase()) {
+            case SUBMIT -> call.getSubmit().getCallId();
+            case DECLINE -> call.getDecline().getCallId();
+            case LOOKUP -> call.getLookup().getCallId();
+            default -> call.getResolve().getCallId();
+        };
+    }
+
+    /// The application's fingerprint of its request, or "".
+    public String fingerprint() {
+        return switch (call.getRequestCase()) {
+            case SUBMIT -> call.getSubmit().getFingerprint();
+            case DECLINE -> call.getDecline().getFingerprint();
+            case LOOKUP -> call.getLookup().getFingerprint();
+            default -> call.getResolve().getFingerprint();
+        };
+    }
+
+    /// Whether it was refused because its name has another fingerprint.
+    public boolean wasOtherRequest() {
+        return heard().getFailure().getOtherRequest();
     }
 
     /// What a page of the list of partials, or of their feed, showed.

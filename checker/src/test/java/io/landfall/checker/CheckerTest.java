@@ -26,6 +26,14 @@ class CheckerTest {
                         "lost, once committed",
                         s -> s.answer(
                                 "lookup", "{outcome:{id:'book', outcome:'LOST', reason:'BUSY', retryable:true}}")),
+                new Lie(
+                        "one-outcome",
+                        "another time",
+                        s -> s.change("lookup", "'COMMITTED'", "'COMMITTED', time:'2027-01-01T00:00:01Z'")),
+                new Lie(
+                        "one-outcome",
+                        "no time",
+                        s -> s.changeAll("id:'ghost', outcome:'LOST'", "id:'ghost', outcome:'LOST', time:null")),
                 new Lie("one-outcome", "forgotten", s -> s.answer("lookup", NOT_FOUND)),
                 new Lie(
                         "true-outcomes",
@@ -66,6 +74,51 @@ class CheckerTest {
                         s -> s.answer("book", "{failure:{code:6, message:'reused', first:{outcome:'PENDING'}}}")),
                 new Lie("id-reuse", "other content shown as staged", s -> s.reuseWhilePending("STAGED")),
                 new Lie("id-reuse", "no first outcome", s -> s.answer("reuse", "{failure:{code:6, message:'reused'}}")),
+                new Lie(
+                        "name-fate",
+                        "a loss that hides the attempt that landed",
+                        s -> s.answer(
+                                "final book~2",
+                                "{outcome:{id:'book~2', outcome:'LOST', reason:'OTHER_ATTEMPT', otherAttempt:'book'}}")),
+                new Lie(
+                        "name-fate",
+                        "a landed name called lost",
+                        s -> s.change("again", "state:'COMMITTED'", "state:'LOST'")),
+                new Lie(
+                        "name-fate",
+                        "a retry advised for a declined name",
+                        s -> s.decline()
+                                .change("shy again", "{outcome:{id:'shy',", "{outcome:{id:'shy', retryable:true,")),
+                new Lie(
+                        "name-fate",
+                        "an attempt left out",
+                        s -> s.decline().change("decline", "{id:'shy', outcome:'LOST', reason:'RESOLVED'}, ", "")),
+                new Lie(
+                        "name-fate",
+                        "an attempt with another reason",
+                        s -> s.decline().change("decline", "'RESOLVED'", "'BUSY'")),
+                new Lie("declined", "another reason", s -> s.decline().change("shy again", "no credit", "sold out")),
+                new Lie(
+                        "declined",
+                        "nobody declined it",
+                        s -> s.decline().change("decline", "why:{note:'no credit'}", "why:{}")),
+                new Lie("declined", "a declined name lands", s -> s.decline().changeAll("'rival'", "'shy~3'")),
+                new Lie(
+                        "replays",
+                        "a second delivery passed off as the first",
+                        s -> s.decline().change("redelivery", "replay:true, ", "")),
+                new Lie(
+                        "replays",
+                        "a resend called a replay",
+                        s -> s.change("resend", "{outcome:{", "{outcome:{replay:true, ")),
+                new Lie(
+                        "replays",
+                        "another request replayed",
+                        s -> s.decline().change("redelivery", "fingerprint:'f'", "fingerprint:'g'")),
+                new Lie(
+                        "replays",
+                        "the same request refused",
+                        s -> s.decline().change("other request", "fingerprint:'g'", "fingerprint:'f'")),
                 new Lie(
                         "checks-held",
                         "a stale key",
@@ -223,12 +276,12 @@ class CheckerTest {
 
     @Test
     void anHonestHistoryKeepsEveryPromise() {
-        Report report = Checker.check(new Story().history());
+        Report report = Checker.check(new Story().decline().history());
         assertThat(report.broken()).isEmpty();
         assertThat(report.verdicts()).allMatch(verdict -> verdict.checked() > 0);
         assertThat(report.figures())
                 .containsEntry("committed", 3L)
-                .containsEntry("lost", 3L)
+                .containsEntry("lost", 5L)
                 .containsEntry("partial", 1L);
     }
 

@@ -20,11 +20,15 @@ final class Story {
     private static final String STOCKED =
             "{id:'stock', outcome:'COMMITTED', parts:[{collection:'a', state:'LANDED', revision:1}]}";
     private static final String TAKE_SEAT = "{collection:'a', actions:[{add:{key:'seats', delta:-1, min:0}}]}";
-    private static final String BOOK = "{id:'book', parts:[" + TAKE_SEAT
+    private static final String BOOK = "{id:'book', callId:7, parts:[" + TAKE_SEAT
             + ", {collection:'b', checks:[{key:'order', revision:0}], actions:[{put:{key:'order', text:'x'}}]}]}";
     private static final String BOOKED = "{id:'book', outcome:'COMMITTED', parts:["
             + "{collection:'a', state:'LANDED', revision:2}, {collection:'b', state:'LANDED', revision:1}]}";
-    private static final String AGAIN = "{id:'book~2', outcome:'LOST', reason:'OTHER_ATTEMPT', otherAttempt:'book'}";
+    private static final String BOOKED_FATE =
+            "fate:{name:'book', state:'COMMITTED', attempt:'book', attempts:[{id:'book', outcome:'COMMITTED'}], outcome:"
+                    + BOOKED + "}";
+    private static final String AGAIN =
+            "{id:'book~2', outcome:'LOST', reason:'OTHER_ATTEMPT', otherAttempt:'book', " + BOOKED_FATE + "}";
     private static final String RIVAL_WON = "{id:'rival', outcome:'COMMITTED', parts:["
             + "{collection:'a', state:'LANDED', revision:3}, {collection:'b', state:'LANDED'}]}";
     private static final String HALF = "{id:'half', outcome:'PARTIAL', parts:[{collection:'a', state:'NOT_LANDED', "
@@ -60,8 +64,11 @@ final class Story {
         add(
                 "reuse",
                 "{submit:{id:'book', parts:[" + TAKE_SEAT + "]}}",
-                "{failure:{code:6, message:'reused', first:" + BOOKED + "}}");
-        add("again", "{submit:{id:'book~2', parts:[" + TAKE_SEAT + "]}}", "{outcome:" + AGAIN + "}");
+                "{failure:{code:6, message:'reused', first:" + replayed(BOOKED) + "}}");
+        add(
+                "again",
+                "{submit:{id:'book~2', parts:[" + TAKE_SEAT + "]}}",
+                "{outcome:" + AGAIN.replace(BOOKED, replayed(BOOKED)) + "}");
         add(
                 "half",
                 "{submit:{id:'half', hold:'0.5s', parts:[" + TAKE_SEAT
@@ -185,8 +192,45 @@ final class Story {
         add(
                 "last reuse",
                 "{submit:{id:'half', parts:[" + TAKE_SEAT + "]}}",
-                "{failure:{code:6, message:'reused', first:" + HALF + "}}");
+                "{failure:{code:6, message:'reused', first:" + replayed(HALF) + "}}");
         return this;
+    }
+
+    private static String replayed(String outcome) {
+        return "{replay:true, " + outcome.substring(1);
+    }
+
+    /// Adds a name whose first attempt is lost, and which is then declined, delivered again, and reused.
+    Story decline() {
+        String first = "{id:'shy', outcome:'LOST', reason:'RESOLVED'";
+        String declined = "{id:'shy~2', outcome:'LOST', reason:'DECLINED', declined:{note:'no credit'}";
+        String fate = "fate:{name:'shy', state:'DECLINED', attempt:'shy~2', attempts:[" + first
+                + "}, {id:'shy~2', outcome:'LOST', reason:'DECLINED'}]";
+        String submit = "parts:[" + TAKE_SEAT + "]}}";
+        add(
+                "shy",
+                "{resolve:{id:'shy'}}",
+                "{outcome:" + first + ", retryable:true, fate:{name:'shy', state:'LOST', nextId:'shy~2', attempts:["
+                        + first + "}]}}}");
+        add(
+                "decline",
+                "{decline:{name:'shy', callId:1, fingerprint:'f', why:{note:'no credit'}}}",
+                "{outcome:" + declined + ", " + fate + "}}}");
+        add(
+                "redelivery",
+                "{submit:{id:'shy~2', callId:2, fingerprint:'f', " + submit,
+                "{outcome:" + declined + ", replay:true, " + fate + "}}}");
+        add(
+                "other request",
+                "{submit:{id:'shy~2', callId:3, fingerprint:'g', " + submit,
+                "{failure:{code:6, message:'reused', otherRequest:true}}");
+        add("shy again", "{lookup:{id:'shy'}}", "{outcome:" + first + ", " + fate + ", outcome:" + declined + "}}}}");
+        return this;
+    }
+
+    /// Gives every final outcome that has no time the same one.
+    private static String dated(String answer) {
+        return answer.replaceAll("outcome:'(COMMITTED|LOST|PARTIAL)'(?!, time)", "$0, time:'2027-01-01T00:00:00Z'");
     }
 
     private static String closedBy(String closure) {
@@ -208,7 +252,7 @@ final class Story {
                 var call = Call.newBuilder();
                 JsonFormat.parser().merge(step.call(), call);
                 var answer = Answer.newBuilder();
-                JsonFormat.parser().merge(step.answer() == null ? "{}" : step.answer(), answer);
+                JsonFormat.parser().merge(step.answer() == null ? "{}" : dated(step.answer()), answer);
                 history.add(new Operation(
                         step.node(),
                         i * SECOND,

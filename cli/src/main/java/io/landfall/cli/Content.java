@@ -8,6 +8,7 @@ import com.google.protobuf.util.JsonFormat;
 import io.landfall.api.Transaction;
 import io.landfall.client.Draft;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -135,8 +136,11 @@ final class Content {
     }
 
     private void readInto(Transaction.Builder transaction, Path source) throws IOException {
-        String json =
-                source.toString().equals("-") ? new String(System.in.readAllBytes(), UTF_8) : Files.readString(source);
+        String json = source.toString().equals("-")
+                ? UTF_8.newDecoder()
+                        .decode(ByteBuffer.wrap(System.in.readAllBytes()))
+                        .toString()
+                : Files.readString(source);
         try {
             JsonFormat.parser().merge(json, transaction);
         } catch (InvalidProtocolBufferException e) {

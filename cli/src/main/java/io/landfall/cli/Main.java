@@ -38,6 +38,7 @@ import picocli.CommandLine.ScopeType;
             SubmitCommand.class,
             OutcomeCommand.class,
             ResolveCommand.class,
+            DeclineCommand.class,
             PartialsCommand.class,
             BenchCommand.class,
             DrainCommand.class,

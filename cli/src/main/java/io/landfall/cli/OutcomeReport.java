@@ -1,56 +1,99 @@
 package io.landfall.cli;
 
-import io.landfall.api.Outcome.Kind;
+import com.google.protobuf.util.Timestamps;
+import io.landfall.api.Attempt;
+import io.landfall.api.Fate.State;
 import io.landfall.api.PartOutcome;
+import io.landfall.api.Reason;
+import io.landfall.client.Fate;
 import io.landfall.client.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/// Prints an outcome, and turns it into an exit code. Commands that do so extend this, for the codes' help.
+/// Prints an outcome with its name's fate, and turns that fate into an exit code. Commands that do so extend this, for
+/// the codes' help.
 @Command(
-        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeListHeading = "%nExit codes, which speak for the name, whichever attempt decided it:%n",
         exitCodeList = {
             "0:Committed.",
             "1:An error, which never means lost.",
             "2:The command was called wrongly.",
-            "3:Lost: nothing of it will ever appear.",
+            "3:Lost or declined: nothing of it has landed.",
             "4:Partial: only some parts landed.",
             "5:Pending: not known yet. Ask again.",
             "6:Unknown ID, not yet a loss (only from `outcome`)."
         })
 abstract class OutcomeReport {
     static final int UNKNOWN_ID = 6;
+    private static final int ERROR = 1;
+    private static final int LOST = 3;
 
     @Mixin
     Connection connection = new Connection();
 
     int report(Outcome outcome) {
         print(outcome, connection.json);
+        return outcome.fate().map(OutcomeReport::exitCode).orElseGet(() -> exitCode(outcome));
+    }
+
+    static int exitCode(Fate fate) {
+        return fate.outcome().map(OutcomeReport::exitCode).orElse(fate.state() == State.LOST ? LOST : ERROR);
+    }
+
+    private static int exitCode(Outcome outcome) {
         return switch (outcome) {
             case Outcome.Committed _ -> 0;
-            case Outcome.Lost _ -> 3;
+            case Outcome.Lost _ -> LOST;
             case Outcome.Partial _ -> 4;
             case Outcome.Pending _ -> 5;
         };
     }
 
+    /// The outcome that decided the name comes first, so that nobody takes a lost attempt for the end of the story.
     static void print(Outcome outcome, boolean json) {
-        var message = toMessage(outcome);
         if (json) {
-            Listing.printJson(message);
+            Listing.printJson(outcome.answer());
             return;
         }
+        Optional<Fate> fate = outcome.fate();
+        Outcome deciding = fate.flatMap(Fate::outcome).orElse(outcome);
+        print(deciding);
+        if (!deciding.id().equals(outcome.id()) && !outcome.answer().hasDeclined()) {
+            System.out.println();
+            print(outcome);
+        }
+        fate.filter(known -> known.attempts().size() + known.answer().getUnlisted() > 1)
+                .ifPresent(OutcomeReport::printAttempts);
+    }
+
+    /// For an ID that has no outcome itself.
+    static void print(Fate fate, boolean json) {
+        if (json) {
+            Listing.printJson(fate.answer());
+        } else {
+            fate.outcome().ifPresent(OutcomeReport::print);
+            printAttempts(fate);
+        }
+    }
+
+    private static void print(Outcome outcome) {
+        var answer = outcome.answer();
         String detail = switch (outcome) {
-            case Outcome.Lost lost -> " (" + Words.of(lost.reason()) + ")";
-            case Outcome.Partial _ -> " (" + Words.of(message.getClosure()) + ")";
+            case Outcome.Lost _ -> " (" + Words.of(answer.getReason()) + ")";
+            case Outcome.Partial _ -> " (" + Words.of(answer.getClosure()) + ")";
             case Outcome.Committed _, Outcome.Pending _ -> "";
         };
-        System.out.println(Words.printable(outcome.id() + ": " + message.getOutcome() + detail));
-        if (!message.getMessage().isEmpty()) {
-            System.out.println(Words.printable(message.getMessage()));
+        String id = answer.hasDeclined() && answer.hasFate() ? answer.getFate().getName() : outcome.id();
+        System.out.println(Words.printable(id + ": " + answer.getOutcome() + detail));
+        if (!outcome.message().isEmpty()) {
+            System.out.println(Words.printable(outcome.message()));
         }
+        outcome.time()
+                .ifPresent(time -> System.out.println(
+                        "at " + time + (outcome.replay() ? ", by an earlier call; this one changed nothing" : "")));
         if (!outcome.parts().isEmpty()) {
             System.out.println();
             List<String> headings = outcome instanceof Outcome.Partial
@@ -62,6 +105,26 @@ abstract class OutcomeReport {
         }
     }
 
+    private static void printAttempts(Fate fate) {
+        System.out.println();
+        try (var table =
+                new Listing<Attempt>(false, List.of("ATTEMPT", "OUTCOME", "TIME", "WHY"), OutcomeReport::row)) {
+            fate.attempts().forEach(table::add);
+        }
+        if (fate.answer().getUnlisted() > 0) {
+            System.out.println(
+                    "Lost attempts that are not shown: " + fate.answer().getUnlisted());
+        }
+    }
+
+    private static List<List<String>> row(Attempt attempt) {
+        return List.of(List.of(
+                attempt.getId(),
+                Words.of(attempt.getOutcome()),
+                Timestamps.toString(attempt.getTime()),
+                attempt.getReason() == Reason.REASON_UNSPECIFIED ? "" : Words.of(attempt.getReason())));
+    }
+
     private static List<List<String>> rows(PartOutcome part) {
         String revision = part.getRevision() == 0 ? "-" : Long.toString(part.getRevision());
         List<String> first =
@@ -70,26 +133,5 @@ abstract class OutcomeReport {
         part.getActionsList().stream().limit(1).map(Words::of).forEach(first::add);
         part.getActionsList().stream().skip(1).forEach(action -> rows.add(List.of("", "", "", "", Words.of(action))));
         return rows;
-    }
-
-    private static io.landfall.api.Outcome toMessage(Outcome outcome) {
-        var message = io.landfall.api.Outcome.newBuilder().setId(outcome.id()).addAllParts(outcome.parts());
-        switch (outcome) {
-            case Outcome.Committed _ -> message.setOutcome(Kind.COMMITTED);
-            case Outcome.Lost lost ->
-                message.setOutcome(Kind.LOST)
-                        .setReason(lost.reason())
-                        .setRetryable(lost.retryable())
-                        .setOtherAttempt(lost.otherAttempt())
-                        .setMessage(lost.message());
-            case Outcome.Partial partial -> {
-                message.setOutcome(Kind.PARTIAL)
-                        .setRepairName(partial.repairName())
-                        .setMessage(partial.message());
-                partial.closure().ifPresent(message::setClosure);
-            }
-            case Outcome.Pending pending -> message.setOutcome(Kind.PENDING).setMessage(pending.message());
-        }
-        return message.build();
     }
 }

@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.landfall.api.Reason;
 import io.landfall.api.Transaction;
 import io.landfall.client.Draft;
+import io.landfall.client.Fate;
 import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
 import io.landfall.client.Outcome;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Parameters;
             "  landfall partials repair booking-81 --add invoices/owed/17=-950"
         })
 final class RepairCommand extends OutcomeReport implements Callable<Integer> {
-    @Parameters(paramLabel = "ID", description = "The partial's ID.")
+    @Parameters(paramLabel = "ID", description = "The partial's ID, or its name.")
     String id = "";
 
     @Option(names = "--redo", description = "Takes on the actions that did not land, without their checks.")
@@ -41,12 +42,17 @@ final class RepairCommand extends OutcomeReport implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (Landfall landfall = connection.open()) {
-            if (!(landfall.lookup(id).orElse(null) instanceof Outcome.Partial partial)) {
+            if (!(landfall.fate(id).flatMap(Fate::outcome).orElse(null) instanceof Outcome.Partial partial)) {
                 throw new IllegalStateException(
                         "'" + id + "' is not a partial; `landfall partials` lists those that are");
             }
             Draft draft = new Draft();
             if (redo) {
+                if (!partial.canBeRedone()) {
+                    throw new IllegalStateException(
+                            "a part of '" + partial.id() + "' that only checked was turned away, and"
+                                    + " no redo makes up for that; say what to write instead, or acknowledge it");
+                }
                 partial.notLanded().forEach(draft::redo);
             }
             Transaction.Builder repair = content.build(draft);

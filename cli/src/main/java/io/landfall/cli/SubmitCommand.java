@@ -27,6 +27,12 @@ final class SubmitCommand extends OutcomeReport implements Callable<Integer> {
             description = "Its ID (default: the file's, or else a new one). After a loss, retry as ID~2.")
     String id = "";
 
+    @Option(
+            names = "--fingerprint",
+            paramLabel = "TEXT",
+            description = "Stands for the request. A name that was used with another is an error.")
+    String fingerprint = "";
+
     @Mixin
     Content content = new Content();
 
@@ -39,6 +45,9 @@ final class SubmitCommand extends OutcomeReport implements Callable<Integer> {
             transaction.setId(UUID.randomUUID().toString());
             // Before it is sent, so that it can be resolved even after Ctrl-C.
             System.err.println("Submitting as " + transaction.getId());
+        }
+        if (!fingerprint.isEmpty()) {
+            transaction.setFingerprint(fingerprint);
         }
         try (Landfall landfall = connection.open()) {
             return report(landfall.submit(transaction.build()));

@@ -7,6 +7,7 @@ import io.landfall.api.ChangesRequest;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.Collection;
 import io.landfall.api.CreateCollectionRequest;
+import io.landfall.api.Declined;
 import io.landfall.api.ListCollectionsRequest;
 import io.landfall.api.PartialFeedRequest;
 import io.landfall.api.PartialFeedResponse;
@@ -88,11 +89,20 @@ public final class AsyncLandfall {
     }
 
     public CompletableFuture<Outcome> submit(Transaction transaction) {
-        return new Ledger(cluster).submit(transaction, deadline());
+        return Ledger.forNewCall(cluster, "").submit(transaction.toBuilder(), deadline());
     }
 
     public CompletableFuture<Optional<Outcome>> lookup(String id) {
         return new Ledger(cluster).lookup(id, deadline());
+    }
+
+    public CompletableFuture<Optional<Fate>> fate(String name) {
+        return new Ledger(cluster).fate(name, deadline());
+    }
+
+    public CompletableFuture<Outcome> decline(String name, String why) {
+        return Ledger.forNewCall(cluster, "")
+                .decline(name, Declined.newBuilder().setNote(why).build(), deadline());
     }
 
     public CompletableFuture<Outcome> resolve(String id) {
@@ -108,12 +118,17 @@ public final class AsyncLandfall {
      * }</pre>
      */
     public CompletableFuture<Outcome> transact(String name, Function<AsyncTx, ? extends CompletionStage<?>> function) {
-        return start(name, attempts -> attempts.run(new AsyncTx(attempts), function));
+        return transact(name, "", function);
     }
 
-    CompletableFuture<Outcome> start(String name, Consumer<Attempts> function) {
+    public CompletableFuture<Outcome> transact(
+            String name, String fingerprint, Function<AsyncTx, ? extends CompletionStage<?>> function) {
+        return start(name, fingerprint, attempts -> attempts.run(new AsyncTx(attempts), function));
+    }
+
+    CompletableFuture<Outcome> start(String name, String fingerprint, Consumer<Attempts> function) {
         long deadline = deadline();
-        Attempts attempts = new Attempts(cluster, settings, name, deadline, function);
+        Attempts attempts = new Attempts(Ledger.forNewCall(cluster, fingerprint), settings, name, deadline, function);
         cluster.window().enter(attempts, deadline);
         return attempts.result;
     }

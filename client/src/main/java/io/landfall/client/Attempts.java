@@ -3,14 +3,19 @@ package io.landfall.client;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.Declined;
+import io.landfall.api.Fate.State;
+import io.landfall.api.Outcome.Kind;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.Reason;
 import io.landfall.api.Transaction;
 import io.landfall.api.Turn;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -26,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: an attempt is submitted only once the one before it is known to be lost, and retryably. So a later
  * call with the same name, which counts from 1 again, walks through the same losses to whichever attempt landed.
- * An attempt that someone submitted by hand is off that walk, so the ledger names it beside each loss.
+ * An attempt that someone submitted by hand is off that walk, so each loss is read with its name's fate.
  * Steps follow one another and never overlap, though on any thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -38,6 +43,12 @@ final class Attempts {
     private static final long MAX_BACK_OFF_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
     private static final double LEAST_SPARE_SHARE = 0.05;
     private static final double MOST_SPARE_SHARE = 0.15;
+
+    private static final Set<Status.Code> LASTING_REFUSALS = EnumSet.of(
+            Status.Code.OUT_OF_RANGE,
+            Status.Code.ALREADY_EXISTS,
+            Status.Code.PERMISSION_DENIED,
+            Status.Code.INVALID_ARGUMENT);
 
     final CompletableFuture<Outcome> result = new CompletableFuture<>();
 
@@ -62,13 +73,13 @@ final class Attempts {
     private int number = 1;
 
     /** The function must call {@link #run} once each time it is called. */
-    Attempts(Cluster cluster, Settings settings, String name, long deadline, Consumer<Attempts> function) {
+    Attempts(Ledger ledger, Settings settings, String name, long deadline, Consumer<Attempts> function) {
         isRepair = name.indexOf('~') >= 0;
         if (name.isEmpty() || (isRepair && !name.matches("[^~]+(~repair)+"))) {
             throw new IllegalArgumentException("A name must not be empty or contain '~', which numbers its attempts.");
         }
-        this.cluster = cluster;
-        this.ledger = new Ledger(cluster, true);
+        this.cluster = ledger.cluster();
+        this.ledger = ledger;
         this.settings = settings;
         this.name = name;
         this.deadline = deadline;
@@ -93,7 +104,7 @@ final class Attempts {
     private void skipLostRepairs(Runnable next) {
         then(ledger.lookup(id(), deadline), (known, error) -> {
             if (error instanceof LandfallException e && e.isUnanswered()) {
-                result.complete(new Outcome.Pending(id(), List.of(), e.getMessage() + " Call again."));
+                result.complete(Ledger.pending(id(), e.getMessage() + " Call again."));
             } else if (error != null) {
                 result.completeExceptionally(error);
             } else if (known.isEmpty()) {
@@ -144,7 +155,7 @@ final class Attempts {
     }
 
     private void onRan(ReadingDraft draft, @Nullable Throwable error) {
-        Outcome.Lost refusal = draft.refusal();
+        Declined refusal = draft.refusal();
         if (error == null && refusal == null && !result.isDone()) {
             then(ledger.submit(transaction(draft), deadline), (outcome, failure) -> {
                 if (failure == null) {
@@ -166,16 +177,20 @@ final class Attempts {
         } else if (error != null) {
             result.completeExceptionally(error);
         } else if (refusal != null) {
-            settle(refusal);
+            decline(refusal, draft, List.of());
         }
     }
 
     private void onOutcome(Outcome outcome, ReadingDraft draft) {
         if (!(outcome instanceof Outcome.Lost loss)) {
             result.complete(outcome);
-        } else if (wouldInsertAgain(loss, draft)) {
+            return;
+        }
+        PartOutcome insert = insertThatWouldFailAgain(loss, draft);
+        if (insert != null) {
             number++;
-            settle(new Outcome.Lost(loss.id(), loss.parts(), Reason.EXISTS, false, "", loss.message()));
+            String note = insert.getKey() + " in " + insert.getCollection() + " exists.";
+            decline(Declined.newBuilder().setCause(Reason.EXISTS).setNote(note).build(), draft, loss.parts());
         } else if (loss.retryable() && needsBackOff(loss, draft)) {
             long most = Math.min(MAX_BACK_OFF_NANOS, 1_000_000L << Math.min(number++, 10));
             cluster.after(ThreadLocalRandom.current().nextLong(most), this::start);
@@ -185,70 +200,110 @@ final class Attempts {
     }
 
     /**
-     * Whether a new attempt would only insert the same existing key. A function that read anything gets a second
+     * The part, if a new attempt would only insert the same existing key. A function that read anything gets a second
      * chance, because it may have made the key from a stale read, such as of the next free number.
      */
-    private boolean wouldInsertAgain(Outcome.Lost loss, ReadingDraft draft) {
+    private @Nullable PartOutcome insertThatWouldFailAgain(Outcome.Lost loss, ReadingDraft draft) {
         PartOutcome insert = draft.blindInsert(loss);
-        return insert != null && (!draft.readAnything() || !failedInserts.add(insert));
+        return insert != null && (!draft.readAnything() || !failedInserts.add(insert)) ? insert : null;
     }
 
     /** If the ID is taken, an earlier call with this name took it, and that attempt's outcome stands for this one. */
     private void onRejected(Throwable error, ReadingDraft draft) {
         releaseTurns(draft);
-        if (isRepair && error instanceof LandfallException e && e.code() == Status.Code.ALREADY_EXISTS) {
-            skipLostRepairs(this::start);
-        } else if (error instanceof LandfallException e && e.code() == Status.Code.ALREADY_EXISTS) {
-            // A loss that would end the call is asked for again, since only an answer names a later attempt.
-            Outcome first = e.first()
-                    .filter(outcome -> !(outcome instanceof Outcome.Lost loss)
-                            || loss.retryable()
-                            || loss.reason() == Reason.OTHER_ATTEMPT)
-                    .orElseGet(() -> new Outcome.Pending(id(), List.of(), ""));
-            whenFinal(first, outcome -> onKnown(outcome, this::start));
-        } else {
+        Optional<Outcome> first = error instanceof LandfallException e ? e.first() : Optional.empty();
+        if (first.isEmpty()) {
             result.completeExceptionally(error);
+        } else if (isRepair) {
+            skipLostRepairs(this::start);
+        } else {
+            whenFinal(first.get(), outcome -> onKnown(outcome, this::start));
         }
     }
 
-    /** Either this attempt's outcome is the name's, or it moves on to the next attempt. */
+    /** Either this attempt's outcome is the name's, or another attempt's is, or it moves on to the next attempt. */
     private void onKnown(Outcome outcome, Runnable next) {
-        if (outcome instanceof Outcome.Lost loss && loss.reason() == Reason.OTHER_ATTEMPT) {
-            whenFinal(new Outcome.Pending(loss.otherAttempt(), List.of(), ""), other -> {
-                if (other instanceof Outcome.Lost) {
-                    number++;
-                    next.run();
-                } else {
-                    result.complete(other);
-                }
-            });
-        } else if (outcome instanceof Outcome.Lost loss && loss.retryable()) {
+        if (!(outcome instanceof Outcome.Lost loss)) {
+            result.complete(outcome);
+        } else if (isNameHeld(loss)) {
+            followHolder(loss, next);
+        } else if (loss.retryable() || loss.reason() == Reason.OTHER_ATTEMPT) {
             number++;
             next.run();
         } else {
-            result.complete(outcome);
+            result.complete(loss);
         }
+    }
+
+    private static boolean isNameHeld(Outcome.Lost loss) {
+        return loss.answer().hasFate() && loss.answer().getFate().getState() != State.LOST;
+    }
+
+    /** If the attempt that holds the name is open and then loses, the ledger is asked afresh what this loss means. */
+    private void followHolder(Outcome.Lost loss, Runnable next) {
+        Outcome holder = loss.fate().flatMap(Fate::outcome).orElse(null);
+        if (holder == null) {
+            result.completeExceptionally(new LandfallException(
+                    Status.Code.PERMISSION_DENIED, loss.answer().getMessage()));
+        } else if (holder instanceof Outcome.Pending) {
+            whenFinal(holder, ended -> {
+                if (ended instanceof Outcome.Lost) {
+                    whenFinal(Ledger.pending(loss.id(), ""), again -> onKnown(again, next));
+                } else {
+                    result.complete(ended);
+                }
+            });
+        } else {
+            result.complete(holder);
+        }
+    }
+
+    /**
+     * The ledger answers with whatever decided the name, which may be an earlier or a racing call.
+     *
+     * @param refused the parts of the attempt that showed the cause, which tell the caller the key
+     */
+    private void decline(Declined why, ReadingDraft draft, List<PartOutcome> refused) {
+        if (isRepair) {
+            // Its partial still needs a repair, so the name must stay open.
+            settle(loss(Reason.DECLINED).setDeclined(why).addAllParts(refused));
+            return;
+        }
+        allowTimeToSettle();
+        Declined about = why.toBuilder().addAllCollections(draft.collections()).build();
+        then(ledger.decline(name, about, deadline), (outcome, error) -> {
+            if (error != null) {
+                result.completeExceptionally(error);
+            } else if (outcome.answer().getDeclined().equals(about)) {
+                result.complete(Outcome.of(
+                        outcome.answer().toBuilder().addAllParts(refused).build()));
+            } else {
+                result.complete(outcome);
+            }
+        });
     }
 
     /**
      * Reports a loss that the ledger did not decide, but only after making sure that no earlier call with this name
      * landed or still can: it follows that call's attempts, and shuts out the first one that the ledger has not seen.
      */
-    private void settle(Outcome.Lost loss) {
-        long now = System.nanoTime();
-        deadline = now + Math.max(deadline - now, SETTLE_NANOS);
+    private void settle(io.landfall.api.Outcome.Builder loss) {
+        allowTimeToSettle();
         then(ledger.lookup(id(), deadline), (known, error) -> {
-            if (hasExpired(error)) {
+            if (isLastingRefusal(error)) {
                 result.completeExceptionally(error);
                 return;
             }
             if (error != null) {
-                result.complete(new Outcome.Pending(id(), List.of(), loss.message() + " " + error.getMessage()));
+                result.complete(Ledger.pending(id(), Outcome.of(loss.build()).message() + " " + error.getMessage()));
                 return;
             }
-            whenFinal(known.orElseGet(() -> new Outcome.Pending(id(), List.of(), "")), outcome -> {
-                if (known.isEmpty() && outcome instanceof Outcome.Lost shut && shut.reason() == Reason.RESOLVED) {
-                    result.complete(loss);
+            whenFinal(known.orElseGet(() -> Ledger.pending(id(), "")), outcome -> {
+                if (known.isEmpty()
+                        && outcome instanceof Outcome.Lost shut
+                        && shut.reason() == Reason.RESOLVED
+                        && !isNameHeld(shut)) {
+                    result.complete(Outcome.of(loss.build()));
                 } else {
                     onKnown(outcome, () -> settle(loss));
                 }
@@ -256,16 +311,21 @@ final class Attempts {
         });
     }
 
+    private void allowTimeToSettle() {
+        long now = System.nanoTime();
+        deadline = now + Math.max(deadline - now, SETTLE_NANOS);
+    }
+
     /** Asking again would never tell more, so the caller must not be left with "pending". */
-    private static boolean hasExpired(@Nullable Throwable error) {
-        return error instanceof LandfallException e && e.code() == Status.Code.OUT_OF_RANGE;
+    private static boolean isLastingRefusal(@Nullable Throwable error) {
+        return error instanceof LandfallException e && LASTING_REFUSALS.contains(e.code());
     }
 
     /** Passes on the final outcome, or a pending one if the deadline comes first. */
     private void whenFinal(Outcome soFar, Consumer<Outcome> next) {
         if (soFar instanceof Outcome.Pending) {
             then(ledger.resolve(soFar.id(), deadline), (outcome, error) -> {
-                if (hasExpired(error)) {
+                if (isLastingRefusal(error)) {
                     result.completeExceptionally(error);
                 } else {
                     next.accept(error == null ? outcome : soFar);
@@ -293,7 +353,7 @@ final class Attempts {
         }
     }
 
-    private Transaction transaction(ReadingDraft draft) {
+    private Transaction.Builder transaction(ReadingDraft draft) {
         Transaction.Builder transaction =
                 draft.toBuilder(id()).setSinceMicros(turn.getSinceMicros()).setUrgent(draft.isContended());
         if (settings.hold != null) {
@@ -302,11 +362,18 @@ final class Attempts {
         if (settings.timeout != null) {
             transaction.setTimeout(Ledger.duration(settings.timeout.toNanos()));
         }
-        return transaction.build();
+        return transaction;
     }
 
-    private Outcome.Lost outOfTime(String why) {
-        return new Outcome.Lost(id(), List.of(), Reason.TIMED_OUT, true, "", why);
+    private io.landfall.api.Outcome.Builder outOfTime(String why) {
+        return loss(Reason.TIMED_OUT).setRetryable(true).setMessage(why);
+    }
+
+    private io.landfall.api.Outcome.Builder loss(Reason reason) {
+        return io.landfall.api.Outcome.newBuilder()
+                .setId(id())
+                .setOutcome(Kind.LOST)
+                .setReason(reason);
     }
 
     /** A step that throws fails the call, rather than leaving it open for ever. */

@@ -59,6 +59,11 @@ final class Cluster implements AutoCloseable {
             exchange.fail(new LandfallException(
                     Status.Code.RESOURCE_EXHAUSTED,
                     "This client already has " + settings.maxOpenCalls + " calls open. Wait for some to finish."));
+        } else if (!Unicode.isWellFormed(call)) {
+            exchange.fail(new LandfallException(
+                    Status.Code.INVALID_ARGUMENT,
+                    "A key, name or text has half a surrogate pair, which UTF-8 cannot hold. Nothing was sent. Cut strings"
+                            + " between code points, or use bytes."));
         } else {
             send(exchange, null);
         }

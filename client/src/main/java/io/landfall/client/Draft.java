@@ -10,6 +10,7 @@ import io.landfall.api.PartOutcome;
 import io.landfall.api.Put;
 import io.landfall.api.Transaction;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,10 @@ public sealed class Draft permits ReadingDraft {
     synchronized @Nullable Action actionOn(String collection, String key) {
         PartDraft part = parts.get(collection);
         return part == null ? null : part.actions.get(key);
+    }
+
+    synchronized List<String> collections() {
+        return List.copyOf(parts.keySet());
     }
 
     synchronized boolean isEmpty() {

@@ -216,7 +216,20 @@ public final class Landfall implements AutoCloseable {
         return await(blocking().submit(transaction));
     }
 
-    /** The outcome so far. Empty if the ID is unknown, which is not yet a loss. */
+    /** What has become of a name so far, whichever attempt decided it. Empty if the ledger has seen none of it. */
+    public Optional<Fate> fate(String name) {
+        return await(blocking().fate(name));
+    }
+
+    /**
+     * Ends a name without a transaction, so that no attempt of it can ever land. It waits for an attempt that is open.
+     * The result is the outcome that decided the name: a loss with the first reason given, or the attempt that landed.
+     */
+    public Outcome decline(String name, String why) {
+        return await(blocking().decline(name, why));
+    }
+
+    /** One attempt's outcome so far; for the name's, see {@link #fate}. Empty if the ID is unknown, which is not yet a loss. */
     public Optional<Outcome> lookup(String id) {
         return await(blocking().lookup(id));
     }
@@ -231,16 +244,28 @@ public final class Landfall implements AutoCloseable {
      * good, or the deadline passes. The function should have no other effects. A partial is never tried again.
      *
      * <p>A name lands at most once. After a crash, an exception or a pending outcome, call again with the same name:
-     * if the earlier call landed, that is the outcome.
+     * if the earlier call landed or gave up, that is the outcome, and it is marked as a {@link Outcome#replay}.
+     */
+    public Outcome transact(String name, Consumer<Tx> function) {
+        return transact(name, "", function);
+    }
+
+    /**
+     * The same, but a name that was used for another request is an error instead of a replay.
+     *
+     * @param fingerprint stands for the request, and not for what the function reads: its text, or a hash of that if it
+     *     is over 1,024 bytes
+     * @throws LandfallException {@code ALREADY_EXISTS}, if the name has another fingerprint. Nothing was done.
      */
     @SuppressWarnings("FutureReturnValueIgnored")
-    public Outcome transact(String name, Consumer<Tx> function) {
+    public Outcome transact(String name, String fingerprint, Consumer<Tx> function) {
         BlockingQueue<Runnable> steps = new LinkedBlockingQueue<>();
         Function<Tx, CompletableFuture<?>> body = tx -> {
             function.accept(tx);
             return CompletableFuture.completedFuture(null);
         };
-        var outcome = blocking().start(name, attempts -> steps.add(() -> attempts.run(new Tx(attempts), body)));
+        var outcome =
+                blocking().start(name, fingerprint, attempts -> steps.add(() -> attempts.run(new Tx(attempts), body)));
         outcome.whenComplete((value, error) -> steps.add(() -> {}));
         try {
             while (!outcome.isDone()) {

@@ -4,30 +4,22 @@ import io.grpc.Status;
 import io.landfall.api.Failure;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 
 /** A call that was refused or got no answer. No error ever means that a transaction is lost. */
 public final class LandfallException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final Status.Code code;
-    private final transient @Nullable Outcome first;
+    private final Failure failure;
 
     LandfallException(Status.Code code, String message) {
-        this(code, message, null);
+        this(Failure.newBuilder().setCode(code.value()).setMessage(message).build());
     }
 
     LandfallException(Failure failure) {
-        this(
-                Status.fromCodeValue(failure.getCode()).getCode(),
-                failure.getMessage(),
-                failure.hasFirst() ? Outcome.of(failure.getFirst()) : null);
-    }
-
-    private LandfallException(Status.Code code, String message, @Nullable Outcome first) {
-        super(message);
-        this.code = code;
-        this.first = first;
+        super(failure.getMessage());
+        this.code = Status.fromCodeValue(failure.getCode()).getCode();
+        this.failure = failure;
     }
 
     /**
@@ -40,7 +32,19 @@ public final class LandfallException extends RuntimeException {
 
     /** For {@code ALREADY_EXISTS}, an ID reused with other content: the outcome of the transaction that has the ID. */
     public Optional<Outcome> first() {
-        return Optional.ofNullable(first);
+        return failure.hasFirst() ? Optional.of(Outcome.of(failure.getFirst())) : Optional.empty();
+    }
+
+    /** For {@code ALREADY_EXISTS}: whether the name belongs to a request with another fingerprint. */
+    public boolean isOtherRequest() {
+        return failure.getOtherRequest();
+    }
+
+    /** For an ID or a name that was reused, is unknown or has expired: what has become of the name, if that is known. */
+    public Optional<Fate> fate() {
+        return failure.hasFate()
+                ? Optional.of(new Fate(failure.getFate(), Optional.empty()))
+                : first().flatMap(Outcome::fate);
     }
 
     /** Whether the call may have been carried out all the same. */

@@ -1,70 +1,130 @@
 package io.landfall.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.Duration;
 import io.grpc.Status;
-import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.DeclineRequest;
+import io.landfall.api.Declined;
+import io.landfall.api.Outcome.Kind;
 import io.landfall.api.OutcomeRequest;
-import io.landfall.api.Reason;
 import io.landfall.api.Transaction;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 
 /**
  * The calls that answer with an outcome. Here silence becomes {@link Outcome.Pending}, and never a loss.
  *
- * @param forName whether a loss gives way to another attempt of its name that has gone on since
+ * @param callId tells the ledger which requests belong to one call of the application; or 0
+ * @param fingerprint the application's, or empty
  */
-record Ledger(Cluster cluster, boolean forName) {
+record Ledger(Cluster cluster, int callId, String fingerprint) {
     private static final Duration RESOLVE_WAIT = duration(1_000_000_000);
+    private static final int MOST_NOTE_BYTES = 1024;
+    private static final String CUT = "...";
 
+    /** For calls that only ask, of which nothing is a replay. */
     Ledger(Cluster cluster) {
-        this(cluster, false);
+        this(cluster, 0, "");
+    }
+
+    static Ledger forNewCall(Cluster cluster, String fingerprint) {
+        int callId = ThreadLocalRandom.current().nextInt();
+        return new Ledger(cluster, callId == 0 ? 1 : callId, fingerprint);
     }
 
     /** Asks again by submitting again, because a pending transaction may not have reached the ledger at all. */
-    CompletableFuture<Outcome> submit(Transaction transaction, long deadline) {
+    CompletableFuture<Outcome> submit(Transaction.Builder transaction, long deadline) {
+        if (transaction.getCallId() == 0) {
+            transaction.setCallId(callId);
+        }
+        if (!fingerprint.isEmpty()) {
+            transaction.setFingerprint(fingerprint);
+        }
         return untilFinal(transaction.getId(), Call.newBuilder().setSubmit(transaction), deadline);
     }
 
     CompletableFuture<Outcome> resolve(String id, long deadline) {
-        var request = OutcomeRequest.newBuilder().setId(id).setWait(RESOLVE_WAIT);
-        return untilFinal(id, Call.newBuilder().setResolve(request), deadline);
+        return untilFinal(id, Call.newBuilder().setResolve(about(id).setWait(RESOLVE_WAIT)), deadline);
+    }
+
+    CompletableFuture<Outcome> decline(String name, Declined why, long deadline) {
+        var request = DeclineRequest.newBuilder()
+                .setName(name)
+                .setWhy(why.toBuilder().setNote(shortened(why.getNote())))
+                .setCallId(callId)
+                .setFingerprint(fingerprint);
+        return untilFinal(name, Call.newBuilder().setDecline(request), deadline);
     }
 
     CompletableFuture<Optional<Outcome>> lookup(String id, long deadline) {
-        var request = OutcomeRequest.newBuilder().setId(id);
-        return cluster.call(Call.newBuilder().setLookup(request), deadline, false)
+        return lookup(id, deadline, Optional::of, unknown -> Optional.empty());
+    }
+
+    CompletableFuture<Optional<Fate>> fate(String name, long deadline) {
+        return lookup(name, deadline, Outcome::fate, LandfallException::fate);
+    }
+
+    /** An ID may be unknown, or even have expired, while another attempt holds its name. */
+    private <T> CompletableFuture<Optional<T>> lookup(
+            String id,
+            long deadline,
+            Function<Outcome, Optional<T>> found,
+            Function<LandfallException, Optional<T>> refused) {
+        return cluster.call(Call.newBuilder().setLookup(about(id)), deadline, false)
                 .handle((answer, error) -> {
                     if (error == null) {
-                        return Optional.of(outcome(answer));
+                        return found.apply(Outcome.of(answer.getOutcome()));
                     }
-                    if (error instanceof LandfallException e && e.code() == Status.Code.NOT_FOUND) {
-                        return Optional.empty();
+                    if (error instanceof LandfallException e
+                            && (e.code() == Status.Code.NOT_FOUND
+                                    || refused.apply(e).isPresent())) {
+                        return refused.apply(e);
                     }
                     throw new CompletionException(error);
                 });
     }
 
+    private OutcomeRequest.Builder about(String id) {
+        return OutcomeRequest.newBuilder().setId(id).setCallId(callId).setFingerprint(fingerprint);
+    }
+
     private CompletableFuture<Outcome> untilFinal(String id, Call.Builder call, long deadline) {
         return cluster.call(call, deadline, true).handle((answer, error) -> {
             if (error == null) {
-                return outcome(answer);
+                return Outcome.of(answer.getOutcome());
             }
             if (error instanceof LandfallException e && e.isUnanswered()) {
-                return new Outcome.Pending(id, List.of(), e.getMessage() + " It may yet land: resolve the ID.");
+                return pending(
+                        id,
+                        e.getMessage() + (call.hasDecline() ? " Call again." : " It may yet land: resolve the ID."));
             }
             throw new CompletionException(error);
         });
     }
 
-    private Outcome outcome(Answer answer) {
-        String other = answer.getOtherAttempt();
-        return forName && !other.isEmpty()
-                ? new Outcome.Lost(answer.getOutcome().getId(), List.of(), Reason.OTHER_ATTEMPT, false, other, "")
-                : Outcome.of(answer.getOutcome());
+    static Outcome.Pending pending(String id, String message) {
+        return new Outcome.Pending(io.landfall.api.Outcome.newBuilder()
+                .setId(id)
+                .setOutcome(Kind.PENDING)
+                .setMessage(message)
+                .build());
+    }
+
+    /** A reason that is too long to keep must not stop the name from being declined. */
+    private static String shortened(String note) {
+        if (note.getBytes(UTF_8).length <= MOST_NOTE_BYTES) {
+            return note;
+        }
+        CharBuffer kept = CharBuffer.wrap(note);
+        UTF_8.newEncoder().encode(kept, ByteBuffer.allocate(MOST_NOTE_BYTES - CUT.length()), true);
+        return note.substring(0, kept.position()) + CUT;
     }
 
     static Duration duration(long nanos) {

@@ -66,6 +66,9 @@ final class NodeChooser {
         if (call.hasChanges() && !call.getChanges().getLocal()) {
             return call.getChanges().getCollection();
         }
+        if (call.hasDecline()) {
+            return shardOf(call.getDecline().getName(), ledgerShards);
+        }
         return call.hasSubmit() ? shardOf(call.getSubmit().getId(), ledgerShards) : null;
     }
 

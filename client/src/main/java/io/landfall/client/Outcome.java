@@ -1,85 +1,176 @@
 package io.landfall.client;
 
+import com.google.protobuf.Timestamp;
 import io.landfall.api.Closure;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** What became of a transaction. Only {@link Pending} can still change. */
+/**
+ * What became of one attempt of a name. Only {@link Pending} can still change. A loss does not mean that the name is
+ * lost, since another attempt may have landed: see {@link #fate}. The result of {@code transact} always speaks for the name.
+ *
+ * <p>Two answers about one final outcome are equal, though their advice, {@link #replay} and {@link #fate} may differ.
+ */
 public sealed interface Outcome {
+    /** All of it, in the API's form. */
+    io.landfall.api.Outcome answer();
+
     /** The attempt that this is the outcome of, such as {@code booking-81~2}. */
-    String id();
+    default String id() {
+        return answer().getId();
+    }
 
     /** In the order submitted. Empty where the ledger never learned the parts, or did not answer. */
-    List<PartOutcome> parts();
+    default List<PartOutcome> parts() {
+        return answer().getPartsList();
+    }
 
-    /** Every part landed. */
-    record Committed(String id, List<PartOutcome> parts) implements Outcome {}
+    /** For people: what happened, and what to do next. */
+    default String message() {
+        return answer().getMessage();
+    }
 
-    /**
-     * Nothing of it will ever appear anywhere.
-     *
-     * @param reason unspecified if the function gave up, in which case {@code message} is what it said
-     * @param retryable whether a new attempt, after reading again, can help
-     * @param otherAttempt for {@code OTHER_ATTEMPT}, the attempt that was open or had landed; otherwise empty
-     */
-    record Lost(
-            String id, List<PartOutcome> parts, Reason reason, boolean retryable, String otherAttempt, String message)
-            implements Outcome {
-        /** Whether the function given to {@code transact} chose not to submit. */
-        public boolean gaveUp() {
-            return reason == Reason.REASON_UNSPECIFIED;
-        }
+    /** When the ledger took the attempt up. Empty if this outcome did not come from the ledger. */
+    default Optional<Instant> time() {
+        Timestamp time = answer().getTime();
+        return answer().hasTime()
+                ? Optional.of(Instant.ofEpochSecond(time.getSeconds(), time.getNanos()))
+                : Optional.empty();
     }
 
     /**
-     * Some parts landed, and the others never will. Do not run it again: repair it, or acknowledge it.
-     *
-     * @param repairName the name that its repair is submitted under
-     * @param closure how it had been closed when this was read; empty while it is open
+     * Whether an earlier call brought this about, so that nothing which this call's function decided has landed. The
+     * client's own resends do not count.
      */
-    record Partial(String id, List<PartOutcome> parts, String message, String repairName, Optional<Closure> closure)
-            implements Outcome {
+    default boolean replay() {
+        return answer().getReplay();
+    }
+
+    /** What had become of its name. Empty from the call that commits, in lists of partials, and if the ledger was silent. */
+    default Optional<Fate> fate() {
+        return answer().hasFate() ? Optional.of(new Fate(answer().getFate(), Optional.of(this))) : Optional.empty();
+    }
+
+    /** Every part landed. */
+    record Committed(io.landfall.api.Outcome answer) implements Outcome {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Committed that && lasting(answer).equals(lasting(that.answer));
+        }
+
+        @Override
+        public int hashCode() {
+            return id().hashCode();
+        }
+    }
+
+    /** Nothing of this attempt will ever appear anywhere. */
+    record Lost(io.landfall.api.Outcome answer) implements Outcome {
+        /** For a name that {@code transact} declined because a check could never pass, what that check met. */
+        public Reason reason() {
+            Reason cause = answer.getDeclined().getCause();
+            return cause == Reason.REASON_UNSPECIFIED ? answer.getReason() : cause;
+        }
+
+        /** Whether a new attempt, after reading again, can help. Never if the name has landed, is open or was declined. */
+        public boolean retryable() {
+            return answer.getRetryable();
+        }
+
+        /** For {@code OTHER_ATTEMPT}, the attempt that was open or had landed; otherwise empty. */
+        public String otherAttempt() {
+            return answer.getOtherAttempt();
+        }
+
+        /** Whether the application declined the name, in which case {@link #message} is what it said. */
+        public boolean gaveUp() {
+            return reason() == Reason.DECLINED;
+        }
+
+        @Override
+        public String message() {
+            return answer.hasDeclined() ? answer.getDeclined().getNote() : answer.getMessage();
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Lost that && lasting(answer).equals(lasting(that.answer));
+        }
+
+        @Override
+        public int hashCode() {
+            return id().hashCode();
+        }
+    }
+
+    /** Some parts landed, and the others never will. Do not run it again: repair it, or acknowledge it. */
+    record Partial(io.landfall.api.Outcome answer) implements Outcome {
+        /** The name that its repair is submitted under. */
+        public String repairName() {
+            return answer.getRepairName();
+        }
+
+        /** How it had been closed when this was read; empty while it is open. */
+        public Optional<Closure> closure() {
+            return answer.hasClosure() ? Optional.of(answer.getClosure()) : Optional.empty();
+        }
+
         public List<PartOutcome> landed() {
             return inState(PartOutcome.State.LANDED);
         }
 
-        /** Each carries its actions, so that they can be repaired. */
+        /** Each carries its actions, so that they can be repaired. A part that only checked has none. */
         public List<PartOutcome> notLanded() {
             return inState(PartOutcome.State.NOT_LANDED);
         }
 
+        /**
+         * Whether repeating the missing actions would finish the job. It would not if a part that only checked was
+         * turned away: then what landed rests on something that no longer held.
+         */
+        public boolean canBeRedone() {
+            return notLanded().stream()
+                    .allMatch(part -> part.getActionsCount() > 0 || part.getReason() == Reason.NO_ACTIONS);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Partial that && lasting(answer).equals(lasting(that.answer));
+        }
+
+        @Override
+        public int hashCode() {
+            return id().hashCode();
+        }
+
         private List<PartOutcome> inState(PartOutcome.State state) {
-            return parts.stream().filter(part -> part.getState() == state).toList();
+            return parts().stream().filter(part -> part.getState() == state).toList();
         }
     }
 
     /** Not known by the deadline. It may yet land: resolve the ID, or make the same call again. */
-    record Pending(String id, List<PartOutcome> parts, String message) implements Outcome {}
+    record Pending(io.landfall.api.Outcome answer) implements Outcome {}
 
     /** A kind that this client does not know is pending, never lost. */
     static Outcome of(io.landfall.api.Outcome answer) {
-        String id = answer.getId();
-        List<PartOutcome> parts = answer.getPartsList();
         return switch (answer.getOutcome()) {
-            case COMMITTED -> new Committed(id, parts);
-            case LOST ->
-                new Lost(
-                        id,
-                        parts,
-                        answer.getReason(),
-                        answer.getRetryable(),
-                        answer.getOtherAttempt(),
-                        answer.getMessage());
-            case PARTIAL ->
-                new Partial(
-                        id,
-                        parts,
-                        answer.getMessage(),
-                        answer.getRepairName(),
-                        answer.hasClosure() ? Optional.of(answer.getClosure()) : Optional.empty());
-            case PENDING, KIND_UNSPECIFIED, UNRECOGNIZED -> new Pending(id, parts, answer.getMessage());
+            case COMMITTED -> new Committed(answer);
+            case LOST -> new Lost(answer);
+            case PARTIAL -> new Partial(answer);
+            case PENDING, KIND_UNSPECIFIED, UNRECOGNIZED -> new Pending(answer);
         };
+    }
+
+    private static io.landfall.api.Outcome lasting(io.landfall.api.Outcome answer) {
+        return answer.toBuilder()
+                .clearRetryable()
+                .clearMessage()
+                .clearReplay()
+                .clearFate()
+                .build();
     }
 }

@@ -1,6 +1,7 @@
 package io.landfall.client;
 
 import io.landfall.api.Action;
+import io.landfall.api.Declined;
 import io.landfall.api.Entry;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Put;
@@ -23,7 +24,7 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     private final int attempt;
     private final Map<Key, Entry> seen = new HashMap<>(8);
     private final List<ReadRequest> turns = new ArrayList<>(4);
-    private Outcome.@Nullable Lost refusal;
+    private @Nullable Declined refusal;
     private boolean contended;
 
     ReadingDraft(Attempts attempts) {
@@ -37,8 +38,10 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     }
 
     /**
-     * Submits nothing, whatever else the function does before it returns. The outcome is then a loss with this
-     * message, unless an earlier call with the same name landed.
+     * Submits nothing, whatever else the function does before it returns, and declines the name for good: this and every
+     * later call with it end in a loss with this message, of which 1,024 bytes are kept. If another call with the name
+     * has landed, or lands meanwhile, that is the outcome instead. To leave the name open, throw. A repair is never
+     * declined, so it can be tried again.
      */
     public void giveUp(String why) {
         refuse(Reason.REASON_UNSPECIFIED, why);
@@ -46,7 +49,7 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
 
     private synchronized void refuse(Reason reason, String why) {
         if (refusal == null) {
-            refusal = new Outcome.Lost(attempts.id(), List.of(), reason, false, "", why);
+            refusal = Declined.newBuilder().setCause(reason).setNote(why).build();
         }
     }
 
@@ -149,7 +152,7 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     }
 
     /** Why there is nothing to submit, or null if there is. */
-    synchronized Outcome.@Nullable Lost refusal() {
+    synchronized @Nullable Declined refusal() {
         if (isEmpty()) {
             giveUp("The function neither read nor wrote anything.");
         }

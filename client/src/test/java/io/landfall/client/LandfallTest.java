@@ -13,6 +13,7 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Check;
 import io.landfall.api.Entry;
+import io.landfall.api.Fate.State;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.Reason;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,7 +51,12 @@ class LandfallTest {
                 failure(Code.RESOURCE_EXHAUSTED),
                 outcome("b", COMMITTED));
         assertThat(connect().submit(BOOKING)).isInstanceOf(Outcome.Committed.class);
-        assertThat(calls()).map(Call::getSubmit).hasSize(4).containsOnly(BOOKING);
+        int callId = calls().get(0).getSubmit().getCallId();
+        assertThat(callId).isNotZero();
+        assertThat(calls())
+                .map(Call::getSubmit)
+                .hasSize(4)
+                .containsOnly(BOOKING.toBuilder().setCallId(callId).build());
     }
 
     @Test
@@ -173,45 +180,98 @@ class LandfallTest {
         exists.getOutcomeBuilder()
                 .addParts(
                         PartOutcome.newBuilder().setCollection("c").setKey("k").setReason(Reason.EXISTS));
-        answer(exists, failure(Code.NOT_FOUND), loss("b~2", Reason.RESOLVED, true));
+        node(call -> call.hasDecline() ? declined(call) : exists);
         Outcome.Lost loss = (Outcome.Lost) connect().transact("b", tx -> tx.insert("c", "k", 1));
         assertThat(loss.reason()).isEqualTo(Reason.EXISTS);
         assertThat(loss.retryable()).isFalse();
+        assertThat(loss.parts()).extracting(PartOutcome::getKey).containsExactly("k");
         assertThat(submitted()).containsExactly("b");
     }
 
     @Test
     void followsAnEarlierCallsAttemptsToTheOneThatLanded() {
         answer(taken(loss("b", Reason.STALE, true)), taken(outcome("b~2", PENDING)), outcome("b~2", COMMITTED));
-        assertThat(connect().transact("b", LandfallTest::increment)).isEqualTo(new Outcome.Committed("b~2", List.of()));
+        assertCommitted(connect().transact("b", LandfallTest::increment), "b~2");
         assertThat(submitted()).containsExactly("b", "b~2");
     }
 
     @Test
     void reportsTheOtherAttemptIfThatOneLanded() {
-        Answer.Builder other = loss("b", Reason.OTHER_ATTEMPT, false);
-        other.getOutcomeBuilder().setOtherAttempt("b~5");
-        answer(other, outcome("b~5", COMMITTED));
-        assertThat(connect().transact("b", LandfallTest::increment)).isEqualTo(new Outcome.Committed("b~5", List.of()));
+        answer(heldBy(loss("b", Reason.OTHER_ATTEMPT, false), "b~5", PENDING), outcome("b~5", COMMITTED));
+        assertCommitted(connect().transact("b", LandfallTest::increment), "b~5");
         assertThat(calls()).map(call -> call.getResolve().getId()).contains("b~5");
     }
 
     @Test
-    void givingUpReportsAnEarlierSubmitThatWasStillOnItsWay() {
-        answer(loss("b", Reason.RESOLVED, true), failure(Code.NOT_FOUND), outcome("b~2", COMMITTED));
-        assertThat(connect().transact("b", LandfallTest::soldOut)).isEqualTo(new Outcome.Committed("b~2", List.of()));
+    void goesOnIfTheOtherAttemptIsLostToo() {
+        answer(
+                heldBy(loss("b", Reason.STALE, false), "b~5", PENDING),
+                loss("b~5", Reason.BUSY, true),
+                loss("b", Reason.STALE, true),
+                outcome("b~2", COMMITTED));
+        assertCommitted(connect().transact("b", LandfallTest::increment), "b~2");
     }
 
     @Test
-    void givingUpReleasesTurnsAndShutsOutLateAttempts() {
-        answer(failure(Code.NOT_FOUND), loss("b", Reason.RESOLVED, true));
+    void aNameThatTheTokenMayNotSeeIsAnErrorAndNotALoss() {
+        Answer.Builder hidden = loss("b", Reason.STALE, false);
+        hidden.getOutcomeBuilder().getFateBuilder().setState(State.WITHHELD);
+        answer(hidden);
+        assertThatExceptionOfType(LandfallException.class)
+                .isThrownBy(() -> connect().transact("b", LandfallTest::increment))
+                .extracting(LandfallException::code)
+                .isEqualTo(Code.PERMISSION_DENIED);
+    }
+
+    @Test
+    void givingUpReportsAnEarlierSubmitThatWasStillOnItsWay() {
+        answer(outcome("b~2", PENDING), outcome("b~2", COMMITTED));
+        assertCommitted(connect().transact("b", LandfallTest::soldOut), "b~2");
+    }
+
+    @Test
+    void givingUpReleasesTurnsAndDeclinesTheName() {
+        node(call -> call.hasRead() ? read(call) : declined(call));
         Outcome.Lost loss = (Outcome.Lost) connect().transact("b", LandfallTest::soldOut);
         assertThat(loss.gaveUp()).isTrue();
         assertThat(loss.message()).isEqualTo("sold out");
+        assertThat(loss.answer().getDeclined().getCollectionsList()).containsExactly("c");
         assertThat(submitted()).isEmpty();
-        assertThat(calls())
-                .anyMatch(call -> call.getRead().getTurn().getRelease())
-                .anyMatch(Call::hasResolve);
+        assertThat(calls()).anyMatch(call -> call.getRead().getTurn().getRelease());
+    }
+
+    @Test
+    void aReasonThatIsTooLongIsCutBetweenCharacters() {
+        node(LandfallTest::declined);
+        assertThat(connect().transact("b", tx -> tx.giveUp("🚢".repeat(300))).message())
+                .isEqualTo("🚢".repeat(255) + "...");
+    }
+
+    @Test
+    void halfASurrogatePairIsRefusedAndNothingIsSent() {
+        node(call -> call.hasRead() ? read(call) : outcome("b", COMMITTED));
+        Landfall landfall = connect(Settings.defaults().withTurns(Settings.Turns.NEVER));
+        for (String half : List.of("k\uD83D", "\uDEA2k", "\uDEA2\uD83D")) {
+            List<ThrowingCallable> calls = List.of(
+                    () -> landfall.transact(half, tx -> tx.put("c", "k", 1)),
+                    () -> landfall.transact("b", half, tx -> tx.put("c", "k", 1)),
+                    () -> landfall.transact("b", tx -> tx.put("c", half, 1)),
+                    () -> landfall.transact("b", tx -> tx.put("c", "k", half)),
+                    () -> landfall.transact("b", tx -> tx.add("c", half, 1)),
+                    () -> landfall.transact("b", tx -> tx.delete("c", half)),
+                    () -> landfall.transact("b", tx -> tx.expect("c", half, 1)),
+                    () -> landfall.transact("b", tx -> tx.readInt("c", half)),
+                    () -> landfall.transact("b", tx -> tx.giveUp(half)),
+                    () -> landfall.scan("c", half),
+                    () -> landfall.lookup(half),
+                    () -> landfall.resolve(half),
+                    () -> landfall.acknowledge("b", half));
+            calls.forEach(call -> assertThatExceptionOfType(LandfallException.class)
+                    .isThrownBy(call)
+                    .withMessageContaining("surrogate"));
+        }
+        assertThat(calls()).isEmpty();
+        assertCommitted(landfall.transact("b", tx -> tx.put("c", "🚢", "🚢")), "b");
     }
 
     @Test
@@ -308,5 +368,25 @@ class LandfallTest {
         Answer.Builder answer = failure(Code.ALREADY_EXISTS);
         answer.getFailureBuilder().setFirst(first.getOutcome());
         return answer;
+    }
+
+    private static Answer.Builder heldBy(Answer.Builder loss, String id, io.landfall.api.Outcome.Kind kind) {
+        loss.getOutcomeBuilder()
+                .getFateBuilder()
+                .setState(State.valueOf(kind.name()))
+                .setAttempt(id)
+                .setOutcome(outcome(id, kind).getOutcome());
+        return loss;
+    }
+
+    private static Answer.Builder declined(Call call) {
+        Answer.Builder answer = loss(call.getDecline().getName(), Reason.DECLINED, false);
+        answer.getOutcomeBuilder().setDeclined(call.getDecline().getWhy());
+        return answer;
+    }
+
+    private static void assertCommitted(Outcome outcome, String id) {
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+        assertThat(outcome.id()).isEqualTo(id);
     }
 }

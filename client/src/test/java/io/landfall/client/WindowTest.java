@@ -97,7 +97,7 @@ class WindowTest {
 
     private Attempts enter(Duration patience) {
         long deadline = System.nanoTime() + patience.toNanos();
-        Attempts attempts = new Attempts(cluster, Settings.defaults(), "b", deadline, started::add);
+        Attempts attempts = new Attempts(new Ledger(cluster), Settings.defaults(), "b", deadline, started::add);
         cluster.window().enter(attempts, deadline);
         return attempts;
     }

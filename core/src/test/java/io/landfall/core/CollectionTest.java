@@ -412,6 +412,15 @@ class CollectionTest {
     }
 
     @Test
+    void aLeaderWhoseOwnClockRacesPrunesNothingWhileTheAgreedTimeStandsStill() {
+        commitPut(1, KEY, text("x", 100));
+        for (int second = 0; second < 60; second++) {
+            rig.age(TEN_SECONDS, 0, 1);
+        }
+        assertThat(changesAfter(0)).isInstanceOf(ToGateway.Changes.class);
+    }
+
+    @Test
     void aValueThatIsPrunedWhileItIsFetchedIsFoundAtItsKeyOrReadAgain() {
         Bytes other = Bytes.of("other");
         commitPut(1, KEY, text("x", 100));

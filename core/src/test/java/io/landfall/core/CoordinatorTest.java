@@ -1,5 +1,6 @@
 package io.landfall.core;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.coordinator.Coordinator;
@@ -8,6 +9,8 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Closure;
+import io.landfall.core.model.Fate;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Reason;
@@ -142,7 +145,10 @@ class CoordinatorTest {
         assertThat(rig.answers).isEmpty();
 
         rig.majority(true);
-        assertThat(rig.answers).hasSize(2).hasOnlyElementsOfType(ToGateway.Closed.class);
+        assertThat(rig.answers)
+                .map(answer -> ((ToGateway.Verdict) answer).fate())
+                .extracting(Fate::closure)
+                .containsExactly(new Closure.Acknowledged("phoned"), new Closure.Acknowledged("phoned"));
         rig.elect();
         submitRepair();
         assertThat(outcome().reason()).isEqualTo(Reason.PARTIAL_CLOSED);
@@ -277,12 +283,12 @@ class CoordinatorTest {
     @Test
     void aLossThatIsAskedForAgainNamesAnAttemptThatASuccessorHasYetToFinish() {
         rig.receive(new ToLedger.Lookup(id(1), true, 0));
-        assertThat(outcome().otherAttempt()).isZero();
+        assertThat(fate().attempt()).isZero();
         submit(3, 7);
         rig.elect();
         submit(1, 7);
         assertThat(outcome().reason()).isEqualTo(Reason.RESOLVED);
-        assertThat(outcome().otherAttempt()).isEqualTo(3);
+        assertThat(fate().attempt()).isEqualTo(3);
     }
 
     @Test
@@ -373,5 +379,9 @@ class CoordinatorTest {
 
     private Outcome outcome() {
         return ((ToGateway.Verdict) rig.answers.getLast()).outcome();
+    }
+
+    private Fate fate() {
+        return requireNonNull(((ToGateway.Verdict) rig.answers.getLast()).fate());
     }
 }

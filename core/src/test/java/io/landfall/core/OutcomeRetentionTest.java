@@ -9,7 +9,11 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Closure;
+import io.landfall.core.model.Decline;
+import io.landfall.core.model.Fate;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Origin;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Retention;
@@ -104,7 +108,9 @@ class OutcomeRetentionTest {
         rig.age(AN_HOUR, NOW, 2);
         rig.elect();
         assertThat(outcome(OLD, 2).kind()).isEqualTo(Outcome.Kind.PARTIAL);
-        assertThat(ask(new ToLedger.Acknowledge(id(OLD, 2), "refunded"))).isInstanceOf(ToGateway.Closed.class);
+        assertThat(((ToGateway.Verdict) ask(new ToLedger.Acknowledge(id(OLD, 2), "refunded"))).fate())
+                .extracting(Fate::closure)
+                .isEqualTo(new Closure.Acknowledged("refunded"));
         rig.age(AN_HOUR, NOW + 2_000, 70);
         assertExpired(new ToLedger.Lookup(id(OLD, 2), false, 0));
         assertExpired(submission(id(OLD + "~repair", 1)));
@@ -139,17 +145,31 @@ class OutcomeRetentionTest {
     void anUnknownIdNamesTheAttemptThatLanded() {
         finish(submit("booking", 2), DROPPED);
         rig.receive(new ToLedger.Lookup(id("booking", 1), false, 0));
-        assertThat(rig.answers.getLast())
-                .isEqualTo(new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, "", "booking~2"));
+        assertNamesTheSecondAttempt(rig.answers.getLast(), ToGateway.Declined.Why.UNKNOWN_ID);
     }
 
     @Test
     void anExpiredIdNamesTheOpenPartialOfItsName() {
         finish(submit(OLD, 2), DROPPED);
         rig.age(AN_HOUR, NOW, 2);
-        assertThat(ask(new ToLedger.Lookup(id(OLD, 1), false, 0)))
-                .isEqualTo(new ToGateway.Declined(
-                        ToGateway.Declined.Why.EXPIRED, "'" + OLD + "' has expired", OLD + "~2"));
+        assertNamesTheSecondAttempt(ask(new ToLedger.Lookup(id(OLD, 1), false, 0)), ToGateway.Declined.Why.EXPIRED);
+    }
+
+    @Test
+    void aDeclinedNameExpiresLikeAnyOtherAndLeavesNoRow() {
+        ask(new ToLedger.DeclineName(Bytes.of(OLD), new Decline("no", Reason.NONE, List.of()), 0, Origin.NONE));
+        rig.age(AN_HOUR, NOW, 2);
+        rig.elect();
+
+        assertExpired(submission(id(OLD, 1)));
+        assertThat(rig.count(Rows.Table.KEYS)).isZero();
+    }
+
+    private static void assertNamesTheSecondAttempt(Message answer, ToGateway.Declined.Why why) {
+        assertThat(answer).isInstanceOfSatisfying(ToGateway.Declined.class, declined -> {
+            assertThat(declined.why()).isEqualTo(why);
+            assertThat(declined.fate()).extracting(Fate::attempt, Fate::closure).containsExactly(2, Closure.open());
+        });
     }
 
     private static String named(long millis) {

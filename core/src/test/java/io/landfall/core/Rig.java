@@ -38,6 +38,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     private record Timer(long atNanos, long order, Runnable task) {}
 
+    static final long WALL_MILLIS = 1_800_000_000_000L;
     static final Address CALLER = new Address(0, -1, 1);
 
     /// Messages to groups, and answers.
@@ -71,6 +72,11 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     void receive(Message message) {
         receiveNow(message);
+        pass(5);
+    }
+
+    void receiveFrom(Address caller, Message message) {
+        leadership.receive(caller, message);
         pass(5);
     }
 
@@ -193,6 +199,11 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     @Override
     public long nanoTime() {
         return nowNanos;
+    }
+
+    @Override
+    public long wallMillis() {
+        return WALL_MILLIS + nowNanos / 1_000_000;
     }
 
     @Override

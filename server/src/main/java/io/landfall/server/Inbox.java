@@ -25,8 +25,16 @@ final class Inbox implements Network.Receiver, Post.Local {
     private final Routes routes;
     private final CatalogCache catalog;
     private final Surveyor surveyor;
+    private final WallClocks clocks;
 
-    Inbox(Members members, List<Gateway> gateways, Routes routes, CatalogCache catalog, Surveyor surveyor) {
+    Inbox(
+            Members members,
+            List<Gateway> gateways,
+            Routes routes,
+            CatalogCache catalog,
+            Surveyor surveyor,
+            WallClocks clocks) {
+        this.clocks = clocks;
         this.surveyor = surveyor;
         this.members = members;
         this.gateways = gateways;
@@ -57,6 +65,9 @@ final class Inbox implements Network.Receiver, Post.Local {
             }
             case ToGateway.Survey survey -> surveyor.asked(letter.from(), survey);
             case ToGateway.Surveyed findings -> surveyor.answered(letter.from().call(), findings);
+            case ToGateway.AskClock _ -> clocks.asked(letter.from());
+            case ToGateway.Clock(long wallMillis) ->
+                clocks.answered(letter.from().node(), wallMillis);
             case ToGateway answer -> gateway.answered(letter.from().call(), answer);
             default -> members.receive(gateway.post(), inbox, letter);
         }

@@ -10,6 +10,7 @@ public final class Limits {
     public static final int REPAIRS = 16;
 
     public static final int NOTE_BYTES = 1024;
+    public static final int FINGERPRINT_BYTES = 1024;
     public static final int KEY_BYTES = 1024;
     public static final int PARTS = 64;
     /// Checks and actions in one transaction, or keys in one read.

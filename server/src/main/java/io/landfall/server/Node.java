@@ -60,8 +60,13 @@ public final class Node implements Front {
                 .toList();
         // The first loop also does the node's chores.
         Post first = loops.getFirst().post();
-        Members members =
-                new Members(loops, platform.store(), settings.protocol(), settings.balancing(), catalog.founded());
+        Members members = new Members(
+                loops,
+                platform.store(),
+                settings.protocol(),
+                settings.balancing(),
+                catalog.founded(),
+                platform.wallMicros());
         gateways = loops.stream()
                 .map(services -> new Gateway(services, platform.random().nextLong(Long.MAX_VALUE / 2)))
                 .toList();
@@ -77,17 +82,21 @@ public final class Node implements Front {
         meters = new Meters(loops, groups, platform.log());
         Sampler sampler = new Sampler(first, meters, groups, members, catalog::get);
         surveyor = new Surveyor(identity.cluster(), first, catalog::get, sampler::sample, ForkJoinPool.commonPool());
-        Inbox inbox = new Inbox(members, gateways, routes, catalog, surveyor);
+        WallClocks clocks = new WallClocks(first, catalog::get, platform.wallMicros());
+        Inbox inbox = new Inbox(members, gateways, routes, catalog, surveyor, clocks);
         loops.forEach(services -> services.post().listen(inbox));
         relay.listen(Network.Channel.APPLICATION, inbox);
         detours.listen(inbox);
         catalog.start(groups, gateways.getFirst());
         catalog.whenGroupMoves(routes::moved);
         routes.whenGroupIsUnknown(catalog::refreshSoon);
-        calls = new Calls(gateways, catalog, new Requests(settings, platform.wallMicros()));
+        calls = new Calls(
+                gateways,
+                catalog,
+                new Requests(settings, platform.wallMicros(), platform.random().nextInt()));
         report = new StatusReport(identity, catalog, groups, members, meters);
         new Reporter(first, catalog::get, groups, members, settings.balancing().periodNanos()).start();
-        retentions = new Retentions(catalog, members, platform.wallMicros());
+        retentions = new Retentions(catalog, members, clocks, platform.wallMicros());
         first.loop().execute(() -> retentions.keepTicking(first.loop()));
     }
 

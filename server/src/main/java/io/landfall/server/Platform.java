@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
 /// All that a node has of the outside world: real in production, and simulated in `landfall simulate`.
 ///
 /// @param log not yet replayed
-/// @param wallMicros microseconds since 1970; orders rivals by age, and decides nothing else
+/// @param wallMicros microseconds since 1970; orders rivals by age and dates outcomes. Alone it decides nothing
 /// @param random used only while the node starts, to seed others
 public record Platform(
         List<Loop> loops,

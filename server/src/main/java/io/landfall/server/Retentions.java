@@ -18,20 +18,22 @@ final class Retentions {
 
     private final CatalogCache catalog;
     private final Members members;
+    private final WallClocks clocks;
     private final LongSupplier wallMicros;
 
-    Retentions(CatalogCache catalog, Members members, LongSupplier wallMicros) {
+    Retentions(CatalogCache catalog, Members members, WallClocks clocks, LongSupplier wallMicros) {
+        this.clocks = clocks;
         this.catalog = catalog;
         this.members = members;
         this.wallMicros = wallMicros;
     }
 
     /// Call once, on the catalog's loop. Pruning cannot be undone, so a node that may have missed a longer retention
-    /// does none.
+    /// does none, and nor does one that cannot check its clock against those of other nodes.
     void keepTicking(Loop loop) {
         Retention retention = catalog.get().retention();
         if (retention.prunes() && catalog.isFresh(loop.nanoTime())) {
-            members.age(retention, wallMicros.getAsLong() / 1000);
+            clocks.agreeAndAskAgain().ifPresent(wallMillis -> members.age(retention, wallMillis));
         }
         loop.schedule(TICK_NANOS, () -> keepTicking(loop));
     }

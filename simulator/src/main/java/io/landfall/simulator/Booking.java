@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /// One name, from its reads to its outcome. Its client is as awkward as the API allows: it resends, asks, resolves,
-/// starts another attempt while one may be open, and walks away.
+/// starts another attempt or declines the name while one may be open, and walks away.
 final class Booking {
     private static final int MAX_ATTEMPTS = 4;
     private static final long EPOCH_MICROS = 1_798_761_600_000_000L;
@@ -61,6 +61,8 @@ final class Booking {
     private final String name;
     private final long sinceMicros;
     private final Runnable done;
+    private final int callId;
+    private final String fingerprint;
     private List<String> collections;
     private boolean racing;
     private int attempts;
@@ -74,6 +76,8 @@ final class Booking {
         this.name = name;
         this.sinceMicros = EPOCH_MICROS + world.nowNanos() / 1000;
         this.done = done;
+        callId = world.chance(0.8) ? world.random().nextInt() : 0;
+        fingerprint = world.chance(0.5) ? "request of " + name : "";
         List<String> all = new ArrayList<>(workload.collections());
         Collections.shuffle(all, world.random());
         this.collections = all.subList(0, Math.min(all.size(), world.pick(List.of(1, 2, 2, 2, 3, 4))));
@@ -97,8 +101,17 @@ final class Booking {
             done.run();
             return;
         }
+        if (!name.contains("~") && world.chance(attempts == 1 ? 0.03 : 0.1)) {
+            workload.decline(name, callId, fingerprint);
+            // Half the time another delivery of the request goes ahead all the same.
+            world.after(world.random().nextLong(10_000_000), world.chance(0.5) ? this::attempt : done);
+            return;
+        }
         int number = firstAttempt + attempts - 1;
-        Transaction.Builder transaction = Transaction.newBuilder().setId(number == 1 ? name : name + "~" + number);
+        Transaction.Builder transaction = Transaction.newBuilder()
+                .setId(number == 1 ? name : name + "~" + number)
+                .setCallId(callId)
+                .setFingerprint(fingerprint);
         if (racing) {
             transaction.setHold(Durations.ZERO);
         } else if (world.chance(plan.shortHolds())) {
@@ -215,6 +228,8 @@ final class Booking {
     private void inDoubt(Transaction transaction) {
         OutcomeRequest.Builder request = OutcomeRequest.newBuilder()
                 .setId(transaction.getId())
+                .setCallId(callId)
+                .setFingerprint(fingerprint)
                 .setWait(Durations.fromMillis(world.pick(List.of(0, 300))));
         switch (workload.hasStopped() ? -1 : world.random().nextInt(8)) {
             case 0, 1, 2 -> submit(transaction);

@@ -6,12 +6,14 @@ import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.Check;
 import io.landfall.api.CreateCollectionRequest;
+import io.landfall.api.DeclineRequest;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.api.PartialsRequest;
 import io.landfall.api.Put;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.ScanRequest;
 import io.landfall.api.Transaction;
+import io.landfall.checker.facts.Dossier;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ final class Workload {
     private final List<Transaction> submitted = new ArrayList<>();
     private final Map<String, Integer> repairs = new HashMap<>();
     private int names;
+    private int declines;
     private int booking;
     private boolean stopped;
 
@@ -120,8 +123,18 @@ final class Workload {
         }
         OutcomeRequest.Builder id = OutcomeRequest.newBuilder().setId(transaction.getId());
         Call.Builder call = Call.newBuilder();
-        switch (world.random().nextInt(6)) {
+        if (!transaction.getId().contains("~repair") && world.chance(0.1)) {
+            decline(
+                    Dossier.nameOf(transaction.getId()),
+                    world.random().nextInt(),
+                    world.pick(List.of("", "another request", transaction.getFingerprint())));
+            return;
+        }
+        switch (world.random().nextInt(8)) {
             case 0, 1 -> call.setSubmit(transaction);
+            case 5 ->
+                call.setSubmit(transaction.toBuilder().setCallId(world.random().nextInt()));
+            case 6 -> call.setSubmit(transaction.toBuilder().setCallId(0).setFingerprint("another request"));
             case 2, 3 -> call.setLookup(id);
             case 4 -> call.setResolve(id);
             default -> {
@@ -133,6 +146,18 @@ final class Workload {
             }
         }
         calls.send(call, _ -> {});
+    }
+
+    /// Sends it again, now and then, until it has an answer.
+    void decline(String name, int callId, String fingerprint) {
+        var request =
+                DeclineRequest.newBuilder().setName(name).setCallId(callId).setFingerprint(fingerprint);
+        request.getWhyBuilder().setNote("reason " + declines++);
+        calls.send(Call.newBuilder().setDecline(request), result -> {
+            if (!stopped && !Dossier.isFinal(result.outcome()) && world.chance(0.5)) {
+                decline(name, callId, fingerprint);
+            }
+        });
     }
 
     void readEverythingAt(Host host) {

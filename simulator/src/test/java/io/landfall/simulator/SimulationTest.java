@@ -10,6 +10,9 @@ class SimulationTest {
     private static final List<String> RARE_PATHS = List.of(
             "partial",
             "acknowledged",
+            "declined",
+            "decline_waited",
+            "name_reused",
             "repaired",
             "acknowledged_during_repair",
             "repaired_too_late",

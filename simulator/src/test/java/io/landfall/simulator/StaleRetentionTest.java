@@ -6,6 +6,7 @@ import com.google.protobuf.util.Durations;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
+import io.landfall.api.Outcome;
 import io.landfall.api.Put;
 import io.landfall.api.Retention;
 import io.landfall.api.Transaction;
@@ -16,7 +17,10 @@ import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// All times are simulated.
 class StaleRetentionTest {
@@ -68,6 +72,49 @@ class StaleRetentionTest {
         Answer kept = ask(
                 leader, Call.newBuilder().setChanges(ChangesRequest.newBuilder().setCollection(collection)));
         assertThat(kept.getChanges().getChangesList()).as("%s", kept).isNotEmpty();
+    }
+
+    /// Whichever node is wrong takes the call, and between them they lead every group.
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void twoClocksThatAreAYearAheadExpireNothingThatIsFreshButOldNamesStillExpire(int wrong) {
+        cluster.members().forEach(Host::start);
+        COLLECTIONS.forEach(new Workload(world, plan, calls)::create);
+        world.runFor(A_WHILE);
+        long year = Duration.ofDays(365).toMillis();
+        List.of(wrong, (wrong + 1) % 5)
+                .forEach(node -> cluster.host(node).machine.skewClocks(year * 1000, 1));
+
+        var set = cluster.host(wrong)
+                .front()
+                .retain(Retention.newBuilder()
+                        .setOutcomes(Durations.fromHours(1))
+                        .build());
+        world.runFor(A_WHILE);
+
+        assertThat(set).isCompleted();
+        for (int name = 0; name < 50; name++) {
+            assertThat(submitNamed(0, name).getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+            assertThat(submitNamed(Duration.ofHours(2).toMillis(), name)
+                            .getFailure()
+                            .getMessage())
+                    .contains("expired");
+        }
+    }
+
+    private Answer submitNamed(long ageMillis, int number) {
+        long millis = cluster.members().stream()
+                        .mapToLong(host -> host.machine.process().wallMicros() / 1000)
+                        .min()
+                        .orElseThrow()
+                - ageMillis;
+        Transaction.Builder write =
+                Transaction.newBuilder().setId(new UUID(millis << 16 | 0x7000, Long.MIN_VALUE | number).toString());
+        write.addPartsBuilder()
+                .setCollection("a")
+                .addActionsBuilder()
+                .setPut(Put.newBuilder().setKey("k").setText("v"));
+        return ask(cluster.host(0), Call.newBuilder().setSubmit(write));
     }
 
     private void keepChanges(Host via, int seconds) {

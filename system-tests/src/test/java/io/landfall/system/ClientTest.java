@@ -187,15 +187,16 @@ class ClientTest {
     }
 
     @Test
-    void aCallThatGaveUpShutsOutALateSubmitButNotALaterCall() {
+    void aCallThatGaveUpShutsOutALateSubmitAndALaterCall() {
         String name = unique("buy");
         assertThat(landfall.transact(name, this::buy)).isInstanceOf(Outcome.Lost.class);
         assertThat(landfall.submit(new Draft().add(second, "sold", 1).build(name)))
                 .isInstanceOf(Outcome.Lost.class);
 
         landfall.transact(unique("stock"), tx -> tx.put(first, "stock", 1));
-        assertThat(landfall.transact(name, this::buy)).isInstanceOf(Outcome.Committed.class);
-        assertThat(landfall.read(second, "sold").getInt()).isEqualTo(1);
+        assertThat(landfall.transact(name, this::buy).message()).isEqualTo("sold out");
+        assertThat(landfall.read(second, "sold").getInt()).isZero();
+        assertThat(landfall.transact(unique("buy"), this::buy)).isInstanceOf(Outcome.Committed.class);
     }
 
     private void buy(Tx tx) {

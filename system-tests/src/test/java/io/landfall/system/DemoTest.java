@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /// A newcomer's first minutes: the demo, and the README's examples against it.
 class DemoTest {
+    private static final String TIME = "\\d{4}-\\d\\d-\\d\\dT[\\d:.]+Z";
     private static final Pattern BLOCK = Pattern.compile("^```(\\w*)\n(.*?)^```$", Pattern.DOTALL | Pattern.MULTILINE);
     private static final String BOOKINGS_FLOW = "(?s).* [1-9][\\d,]* committed.*";
 
@@ -121,8 +122,8 @@ class DemoTest {
                     output = shell(command);
                 }
                 case "json" -> {
-                    assertThat(((ObjectNode) Http.json(output)).<ObjectNode>without("message"))
-                            .isEqualTo(Http.json(text));
+                    assertThat(((ObjectNode) Http.json(output.replaceAll(TIME, "TIME"))).<ObjectNode>without("message"))
+                            .isEqualTo(Http.json(text.replaceAll(TIME, "TIME")));
                     compared++;
                 }
                 case "text" -> {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -11,6 +12,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /// One node's HTTP/JSON API, as a program that has only the documents would use it.
@@ -39,6 +41,11 @@ record Http(String address) {
         } catch (IOException e) {
             throw new UncheckedIOException("Not JSON: " + text, e);
         }
+    }
+
+    /// An answer without what depends on who asks and when.
+    static JsonNode outcomeIn(JsonNode answer) {
+        return answer.<ObjectNode>deepCopy().without(List.of("replay", "fate"));
     }
 
     Reply get(String path) {

@@ -60,8 +60,10 @@ class HttpTest {
                 """)));
         for (int node : cluster.running()) {
             Http any = cluster.http(node);
-            assertThat(any.submit(booking).ok()).isEqualTo(outcome);
-            assertThat(any.get("/v1/transactions/" + id).ok()).isEqualTo(outcome);
+            JsonNode resent = any.submit(booking).ok();
+            assertThat(resent.path("replay").asBoolean()).isTrue();
+            assertThat(Http.outcomeIn(resent)).isEqualTo(outcome);
+            assertThat(Http.outcomeIn(any.get("/v1/transactions/" + id).ok())).isEqualTo(outcome);
             assertThat(any.read(capacity, "lane")).isEqualTo(json(fill("""
                     {"key": "lane", "revision": "1", "int": "2", "transaction": "$ID"}""")));
         }

@@ -158,7 +158,7 @@ class PartialsTest {
                 {"collection": "%s", "state": "NOT_LANDED", "reason": "OUT_OF_BOUNDS", "key": "lane",
                  "actions": [{"add": {"key": "lane", "delta": "-2", "min": "0"}}]}
                 """.formatted(capacity)));
-        assertThat(http.get("/v1/partials").ok().path("partials")).contains(partial);
+        assertThat(http.get("/v1/partials").ok().path("partials")).contains(Http.outcomeIn(partial));
         assertThat(http.read(invoices, "owed").path("transaction").asText()).isEqualTo(victim);
         assertThat(http.read(capacity, "lane").path("transaction").asText()).isEqualTo(rival);
     }

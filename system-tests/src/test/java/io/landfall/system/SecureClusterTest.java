@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
+import io.landfall.api.Attempt;
+import io.landfall.api.Fate.State;
 import io.landfall.api.Faults;
 import io.landfall.client.Credentials;
 import io.landfall.client.Draft;
+import io.landfall.client.Fate;
 import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
 import io.landfall.client.Outcome;
@@ -101,6 +104,43 @@ class SecureClusterTest {
                     Status.Code.PERMISSION_DENIED, () -> shop.transact("salary", tx -> tx.put("orders-1", "k", 1)));
             assertThat(admin.read("payroll", "ann").getInt()).isEqualTo(9);
             assertThat(admin.lookup("raise")).isEmpty();
+        }
+    }
+
+    @Test
+    void aTokenLearnsOnlyThatItMustNotRetryANameThatIsHeldWhereItMayNotRead() {
+        try (Landfall admin = client(authority.resolve("admin.token"), nodes.addresses());
+                Landfall shop = client(token("nosy", "write:orders-").file, nodes.addresses())) {
+            for (String name : List.of("reward", "loan", "open")) {
+                shop.submit(new Draft().expect("orders-1", name, 99).build(name));
+                admin.submit(new Draft().expect("payroll", name, 99).build(name + "~2"));
+            }
+            admin.submit(new Draft().put("payroll", "bob", 1).build("reward~3"));
+            admin.transact("secret", tx -> tx.giveUp("earns " + tx.readInt("payroll", "bob")));
+            admin.decline("loan", "too poor");
+
+            for (String id : List.of("reward", "reward~4")) {
+                Fate hidden = shop.fate(id).orElseThrow();
+                assertThat(hidden.state()).isEqualTo(State.WITHHELD);
+                assertThat(hidden.toString()).doesNotContain("payroll", "COMMITTED", "committed", "~", "retryable");
+            }
+            assertRefused(
+                    Status.Code.PERMISSION_DENIED, () -> shop.transact("reward", tx -> tx.put("orders-1", "k", 1)));
+            assertRefused(Status.Code.PERMISSION_DENIED, () -> shop.fate("secret"));
+            assertRefused(Status.Code.PERMISSION_DENIED, () -> shop.decline("secret", "mine"));
+            assertRefused(Status.Code.PERMISSION_DENIED, () -> shop.decline("open", "mine"));
+            assertThat(shop.fate("open").orElseThrow().attempts())
+                    .extracting(Attempt::getId)
+                    .containsExactly("open");
+            assertThat(admin.fate("open").map(Fate::state)).contains(State.LOST);
+            assertThat(shop.transact("own", tx -> tx.giveUp("has " + tx.readInt("orders-1", "none")))
+                            .message())
+                    .isEqualTo("has 0");
+        }
+        try (Landfall clerk = client(token("peeker", "read:orders-").file, nodes.addresses())) {
+            assertThat(clerk.fate("loan").orElseThrow().toString())
+                    .contains("WITHHELD")
+                    .doesNotContain("poor", "eclined");
         }
     }
 

@@ -195,7 +195,10 @@ final class Answers implements Witness {
         }
 
         private boolean lost(Outcome.Lost loss) {
-            if (loss.retryable() || loss.reason() == Reason.OTHER_ATTEMPT) {
+            // A booking that was pending is resolved by its ID, and another attempt may hold its name by then.
+            boolean isSuperseded =
+                    !loss.answer().hasDeclined() && loss.answer().getFate().hasOutcome();
+            if (loss.retryable() || loss.reason() == Reason.OTHER_ATTEMPT || isSuperseded) {
                 return false;
             }
             boolean repeated =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.landfall.api.Change;
 import io.landfall.api.Entry;
+import io.landfall.api.Outcome.Kind;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.Reason;
@@ -16,7 +17,6 @@ import io.landfall.client.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,7 +64,12 @@ class AuditTest {
 
     @Test
     void catchesALossThatLanded() {
-        answer(new Outcome.Lost("b", List.of(), Reason.BUSY, true, "", ""), take(1));
+        answer(
+                Outcome.of(outcome("b", Kind.LOST)
+                        .setReason(Reason.BUSY)
+                        .setRetryable(true)
+                        .build()),
+                take(1));
         store("b", stock(0));
         assertCaught("which no outcome reported");
     }
@@ -136,7 +141,7 @@ class AuditTest {
                 .setCollection("c")
                 .setState(PartOutcome.State.NOT_LANDED)
                 .build();
-        answer(new Outcome.Partial("b", List.of(missing), "", "b~repair", Optional.empty()), take(1));
+        answer(Outcome.of(outcome("b", Kind.PARTIAL).addParts(missing).build()), take(1));
         store("b", stock(0));
         assertCaught("which no outcome reported");
     }
@@ -224,11 +229,17 @@ class AuditTest {
 
     private static Outcome committed(String id, long revision) {
         var part = PartOutcome.newBuilder().setCollection("c").setState(PartOutcome.State.LANDED);
-        return new Outcome.Committed(id, List.of(part.setRevision(revision).build()));
+        return Outcome.of(
+                outcome(id, Kind.COMMITTED).addParts(part.setRevision(revision)).build());
     }
 
     private static Outcome refused(String id, Reason reason, String key) {
         var part = PartOutcome.newBuilder().setCollection("c").setReason(reason).setKey(key);
-        return new Outcome.Lost(id, List.of(part.build()), reason, false, "", "");
+        return Outcome.of(
+                outcome(id, Kind.LOST).addParts(part).setReason(reason).build());
+    }
+
+    private static io.landfall.api.Outcome.Builder outcome(String id, Kind kind) {
+        return io.landfall.api.Outcome.newBuilder().setId(id).setOutcome(kind);
     }
 }

@@ -55,7 +55,7 @@ public final class Dossier {
     /// Decides which content owns the ID. When several were sent and no answer tells, it is one that fits the facts.
     void settle(Predicate<List<Part>> fitsCommitOrders) {
         List<Operation> all = calls.stream()
-                .filter(call -> call.call().hasSubmit())
+                .filter(call -> call.call().hasSubmit() && !call.wasOtherRequest())
                 .sorted(Comparator.comparingLong(Operation::startNanos))
                 .toList();
         parts = all.stream()
@@ -80,6 +80,10 @@ public final class Dossier {
     }
 
     public String name() {
+        return nameOf(id);
+    }
+
+    public static String nameOf(String id) {
         int mark = id.lastIndexOf('~');
         return mark < 0 || id.endsWith(REPAIR) ? id : id.substring(0, mark);
     }
@@ -96,7 +100,7 @@ public final class Dossier {
                 .min(Comparator.comparingLong(each -> each.by().endNanos()));
     }
 
-    /// Every submit, lookup, resolve and acknowledgement of the ID.
+    /// Every submit, lookup, resolve and acknowledgement of the ID, and for a first attempt every decline of its name.
     public List<Operation> calls() {
         return calls;
     }
@@ -175,6 +179,7 @@ public final class Dossier {
     private boolean wasRejected(List<Part> content) {
         return calls.stream()
                 .anyMatch(call -> call.failedWith(Status.Code.ALREADY_EXISTS)
+                        && !call.wasOtherRequest()
                         && content(call).equals(content));
     }
 }

@@ -27,6 +27,7 @@ public final class Facts {
     private static final Timeline NOTHING_SEEN = new Timeline(new ArrayList<>(), new ArrayList<>());
 
     private final History history;
+    private final List<Name> names;
     private final Map<String, Dossier> dossiers = new LinkedHashMap<>();
     private final Map<String, CommitOrder> orders = new TreeMap<>();
     private final Map<String, Timeline> timelines = new HashMap<>();
@@ -36,6 +37,7 @@ public final class Facts {
         gatherOrders();
         gatherDossiers();
         gatherTimelines();
+        names = Name.of(dossiers());
     }
 
     /// The revision that a read, scan or list of changes was answered at.
@@ -66,6 +68,11 @@ public final class Facts {
 
     public Collection<Dossier> dossiers() {
         return dossiers.values();
+    }
+
+    /// The attempts of each name.
+    public Collection<Name> names() {
+        return names;
     }
 
     public @Nullable Dossier dossier(String id) {
@@ -118,7 +125,7 @@ public final class Facts {
                 Dossier dossier = dossiers.computeIfAbsent(operation.id(), Dossier::new);
                 dossier.asked(operation);
                 Answer answer = operation.heard();
-                if (answer.hasOutcome()) {
+                if (answer.hasOutcome() && !operation.call().hasDecline()) {
                     dossier.heard(operation, answer.getOutcome());
                 } else if (answer.getFailure().hasFirst()) {
                     dossier.heard(operation, answer.getFailure().getFirst());
@@ -126,7 +133,7 @@ public final class Facts {
             }
         }
         for (Operation operation : operations()) {
-            for (Outcome listed : operation.partials()) {
+            for (Outcome listed : outcomesOfOthers(operation)) {
                 Dossier dossier = dossiers.get(listed.getId());
                 if (dossier != null) {
                     dossier.heard(operation, listed);
@@ -135,6 +142,14 @@ public final class Facts {
         }
         dossiers()
                 .forEach(dossier -> dossier.settle(parts -> parts.stream().allMatch(part -> fits(dossier.id(), part))));
+    }
+
+    /// The outcomes in an answer, other than that of the ID which was asked about.
+    private static List<Outcome> outcomesOfOthers(Operation operation) {
+        if (operation.call().hasDecline() && operation.heard().hasOutcome()) {
+            return List.of(operation.outcome());
+        }
+        return operation.fate().hasOutcome() ? List.of(operation.fate().getOutcome()) : operation.partials();
     }
 
     private boolean fits(String id, Part part) {

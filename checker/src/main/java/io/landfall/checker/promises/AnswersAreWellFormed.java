@@ -2,6 +2,7 @@ package io.landfall.checker.promises;
 
 import io.grpc.Status;
 import io.landfall.api.Answer;
+import io.landfall.api.Fate;
 import io.landfall.api.Outcome;
 import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
@@ -57,6 +58,8 @@ final class AnswersAreWellFormed extends Promise {
             case CHANGES -> answer.hasChanges();
             case SUBMIT, LOOKUP, RESOLVE, ACKNOWLEDGE ->
                 answer.getOutcome().getId().equals(operation.id()) && consistent(answer.getOutcome());
+            case DECLINE ->
+                Dossier.nameOf(answer.getOutcome().getId()).equals(operation.id()) && consistent(answer.getOutcome());
             case PARTIALS -> answer.hasPartials();
             case PARTIAL_FEED -> answer.hasPartialFeed();
             case REQUEST_NOT_SET -> false;
@@ -90,8 +93,9 @@ final class AnswersAreWellFormed extends Promise {
 
     private static boolean saysWhetherToRetry(Outcome loss) {
         return switch (loss.getReason()) {
-            case STALE, EXISTS, BUSY, OVERTAKEN, TIMED_OUT, INTERRUPTED, RESOLVED -> loss.getRetryable();
-            case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW, PARTIAL_CLOSED -> !loss.getRetryable();
+            case STALE, EXISTS, BUSY, OVERTAKEN, TIMED_OUT, INTERRUPTED, RESOLVED ->
+                loss.getRetryable() == (!loss.hasFate() || loss.getFate().getState() == Fate.State.LOST);
+            case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW, PARTIAL_CLOSED, DECLINED -> !loss.getRetryable();
             case OTHER_ATTEMPT -> true;
             case NO_ACTIONS, REASON_UNSPECIFIED, UNRECOGNIZED -> false;
         };

@@ -33,6 +33,8 @@ final class EverythingFinishes extends Promise {
                                     .anyMatch(call ->
                                             facts.afterHealing(call) && call.failedWith(Status.Code.OUT_OF_RANGE))
                             || dossier.told().stream()
+                                    .filter(told -> told.by().id().isEmpty()
+                                            || told.by().id().equals(dossier.id()))
                                     .anyMatch(told -> facts.afterHealing(told.by()) && Dossier.isFinal(told.outcome())),
                     "%s has no final outcome after healing; the last answer was %s",
                     dossier.id(),

@@ -18,6 +18,7 @@ final class OneOutcome extends Promise {
             Outcome first = dossier.outcome();
             for (Dossier.Told told : dossier.told()) {
                 if (Dossier.isFinal(told.outcome())) {
+                    findings.require(told.outcome().hasTime(), "%s gave no time for %s", told.by(), told.outcome());
                     findings.require(
                             same(first, told.outcome()), "first %s, but %s said %s", first, told.by(), told.outcome());
                 }
@@ -30,12 +31,18 @@ final class OneOutcome extends Promise {
         }
     }
 
-    /// Only the words for people may differ, and a partial's closure, which [ClosedOnce] judges.
+    /// Only the words for people may differ, and what [ClosedOnce], [FatesAreTrue] and [ReplaysAreMarked] judge.
     private static boolean same(Outcome a, Outcome b) {
         return a.equals(b) || lasting(a).equals(lasting(b));
     }
 
     private static Outcome lasting(Outcome outcome) {
-        return outcome.toBuilder().clearMessage().clearClosure().build();
+        return outcome.toBuilder()
+                .clearMessage()
+                .clearClosure()
+                .clearRetryable()
+                .clearFate()
+                .clearReplay()
+                .build();
     }
 }

@@ -2,6 +2,7 @@ package io.landfall.checker.promises;
 
 import io.grpc.Status;
 import io.landfall.api.Outcome;
+import io.landfall.api.Transaction;
 import io.landfall.checker.Findings;
 import io.landfall.checker.Operation;
 import io.landfall.checker.facts.Dossier;
@@ -16,7 +17,7 @@ final class ReuseIsAnError extends Promise {
     public void check(Facts facts, Findings findings) {
         for (Dossier dossier : facts.dossiers()) {
             for (Operation call : dossier.calls()) {
-                if (!call.call().hasSubmit()) {
+                if (!call.call().hasSubmit() || call.wasOtherRequest()) {
                     continue;
                 }
                 boolean owner = Dossier.content(call).equals(dossier.parts());
@@ -48,7 +49,13 @@ final class ReuseIsAnError extends Promise {
 
     /// The documents leave open whether the timeout and the hold count as content.
     private static boolean differsInTiming(Operation call, Dossier dossier) {
-        return dossier.submits().stream()
-                .anyMatch(other -> !other.call().getSubmit().equals(call.call().getSubmit()));
+        return dossier.submits().stream().anyMatch(other -> !anonymous(other).equals(anonymous(call)));
+    }
+
+    private static Transaction anonymous(Operation submit) {
+        return submit.call().getSubmit().toBuilder()
+                .clearCallId()
+                .clearFingerprint()
+                .build();
     }
 }

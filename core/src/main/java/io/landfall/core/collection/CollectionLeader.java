@@ -246,7 +246,7 @@ final class CollectionLeader implements Leader {
 
     @Override
     public void age(Retention retention, long wallMillis) {
-        ageClock.tick(retention.changesMillis());
+        ageClock.tick(retention.changesMillis(), wallMillis);
     }
 
     @Override

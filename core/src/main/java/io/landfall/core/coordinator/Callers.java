@@ -5,29 +5,53 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
 import io.landfall.core.group.Rounds;
+import io.landfall.core.ledger.Entry;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// Those who wait for one transaction's outcome.
 final class Callers {
-    private record Caller(Address address, long deadlineNanos) {}
+    /// @param submitted whether it sent the transaction, and so needs no more than its outcome if that is a commit
+    /// @param instead what to do in place of answering it with the outcome
+    private record Caller(
+            Address address,
+            long deadlineNanos,
+            boolean submitted,
+            @Nullable Runnable instead) {}
 
     private final Host host;
     private final Rounds rounds;
+    private final Entry entry;
     private final Supplier<Outcome> soFar;
     private final List<Caller> callers = new ArrayList<>(1);
 
-    Callers(Host host, Rounds rounds, Supplier<Outcome> soFar) {
+    Callers(Host host, Rounds rounds, Entry entry, Supplier<Outcome> soFar) {
         this.host = host;
         this.rounds = rounds;
+        this.entry = entry;
         this.soFar = soFar;
     }
 
-    void add(Address address, int waitMillis) {
+    void addSubmit(Address address, int waitMillis) {
+        add(address, waitMillis, true, null);
+    }
+
+    void addLookup(Address address, int waitMillis) {
+        add(address, waitMillis, false, null);
+    }
+
+    /// The task runs as soon as the outcome is decided, before any other attempt can begin. If the wait ends first,
+    /// the caller is told "pending" and the task is dropped.
+    void addTask(Address address, int waitMillis, Runnable task) {
+        add(address, waitMillis, false, task);
+    }
+
+    private void add(Address address, int waitMillis, boolean submitted, @Nullable Runnable instead) {
         if (waitMillis == 0) {
             answerPending(address);
             return;
@@ -37,7 +61,7 @@ final class Callers {
                 return;
             }
         }
-        callers.add(new Caller(address, host.nanoTime() + MILLISECONDS.toNanos(waitMillis)));
+        callers.add(new Caller(address, host.nanoTime() + MILLISECONDS.toNanos(waitMillis), submitted, instead));
     }
 
     void answerImpatient(long nowNanos) {
@@ -48,19 +72,28 @@ final class Callers {
         }
     }
 
-    /// "Committed everywhere" need not wait for the ledger, since any successor would find the same. The rest must.
+    /// "Committed everywhere" need not wait for the ledger, since any successor would find the same. The rest must, and
+    /// so must a name's fate.
     void answerAll(Outcome outcome) {
-        ToGateway.Verdict verdict = new ToGateway.Verdict(outcome, false);
-        if (outcome.kind() == Outcome.Kind.COMMITTED) {
-            host.mark(Mark.COMMITTED);
-            callers.forEach(caller -> host.reply(caller.address, verdict));
-        } else {
-            host.mark(outcome.kind() == Outcome.Kind.LOST ? Mark.LOST : Mark.PARTIAL);
-            callers.forEach(caller -> rounds.answer(caller.address, verdict));
+        boolean committed = outcome.kind() == Outcome.Kind.COMMITTED;
+        host.mark(committed ? Mark.COMMITTED : outcome.kind() == Outcome.Kind.LOST ? Mark.LOST : Mark.PARTIAL);
+        for (Caller caller : callers) {
+            if (committed && caller.submitted) {
+                host.reply(caller.address, new ToGateway.Verdict(outcome, false, null));
+            } else if (caller.instead == null) {
+                rounds.answer(caller.address, new ToGateway.Verdict(outcome, false, entry.fate()));
+            }
+        }
+        // A task may bind the name to a fingerprint that the others were not checked against, so it goes last.
+        for (Caller caller : callers) {
+            if (caller.instead != null) {
+                caller.instead.run();
+            }
         }
     }
 
     private void answerPending(Address address) {
-        rounds.answer(address, new ToGateway.Verdict(soFar.get(), false));
+        Outcome pending = soFar.get();
+        rounds.answer(address, new ToGateway.Verdict(pending, false, entry.fateWhileOpen(pending)));
     }
 }

@@ -13,20 +13,23 @@ import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Fate;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Origin;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Retention;
+import io.landfall.core.model.Stamp;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /// A ledger shard's leader. It gives each ID at most one ticket and one outcome, and runs a [Run] for every open
 /// ticket, its predecessors' too.
 ///
-/// This class decides what a submit or a lookup gets. [Partials] and [Orphans] take the other requests.
+/// This class decides what a submit, a lookup or a decline gets. [Partials] and [Orphans] take the other requests.
 public final class Coordinator implements Leader {
     private static final int MAX_OPEN = 20_000;
     private static final long MAX_OPEN_BYTES = 128 << 20;
@@ -54,16 +57,24 @@ public final class Coordinator implements Leader {
     public void receive(Address from, Message message) {
         switch (message) {
             case ToLedger.Submit submit ->
-                entries.unlessExpired(from, submit.header().id(), entry -> submit(from, submit, entry));
+                entries.unlessRefused(
+                        from, submit.header().id(), submit.origin(), entry -> submit(from, submit, entry));
             case ToLedger.Lookup lookup ->
-                entries.unlessExpired(from, lookup.id(), entry -> lookUp(from, lookup, entry));
+                entries.unlessRefused(from, lookup.id(), lookup.origin(), entry -> lookUp(from, lookup, entry));
+            case ToLedger.DeclineName request ->
+                entries.unlessRefused(
+                        from,
+                        new TransactionId(request.name(), 1),
+                        request.origin(),
+                        entry -> decline(from, request, entry));
             case ToLedger.Stands stands -> runs.ifOpen(stands.ticket(), run -> run.hear(stands));
             case ToLedger.Wound(Ticket ticket) -> runs.ifOpen(ticket, Run::wound);
             case ToLedger.Overdue overdue -> orphans.overdue(overdue);
             case ToLedger.ListPartials request -> partials.list(from, request);
             case ToLedger.FeedPartials request -> partials.feed(from, request);
             case ToLedger.Acknowledge request ->
-                entries.unlessExpired(from, request.id(), entry -> partials.acknowledge(from, request, entry));
+                entries.unlessRefused(
+                        from, request.id(), Origin.NONE, entry -> partials.acknowledge(from, request, entry));
             default -> {}
         }
     }
@@ -74,11 +85,12 @@ public final class Coordinator implements Leader {
         Run open = runs.ofName(header.id().name());
         if (known != null) {
             boolean reused = entry.differsFrom(header);
-            if (partials.answerIfClosed(from, entry, reused)) {
-                return;
+            if (reused) {
+                host.mark(Mark.ID_REUSED);
+            } else if (entry.wasRecordedBefore(rounds.term())) {
+                host.mark(Mark.HIDDEN_OUTCOME);
             }
-            answerResend(
-                    from, reused ? known : withOtherAttempt(known, entry, open), reused, entry.term() < rounds.term());
+            answer(from, header.id(), entry, known, reused);
         } else if (open != null && open.header().id().equals(header.id())) {
             join(from, submit, open);
         } else if (open != null || entry.landedAttempt() != 0) {
@@ -99,26 +111,22 @@ public final class Coordinator implements Leader {
             host.reply(
                     from, new ToGateway.Declined(ToGateway.Declined.Why.OVERLOADED, "too many transactions are open"));
         } else {
-            runs.begin(entry.aged(header), submit).callers().add(from, submit.waitMillis());
+            runs.begin(entry.aged(header), submit).callers().addSubmit(from, submit.waitMillis());
         }
     }
 
-    private void answerResend(Address from, Outcome outcome, boolean reused, boolean recordedEarlier) {
-        if (reused) {
-            host.mark(Mark.ID_REUSED);
-        } else if (recordedEarlier) {
-            host.mark(Mark.HIDDEN_OUTCOME);
-        }
-        rounds.answer(from, new ToGateway.Verdict(outcome, reused));
+    private void answer(Address to, TransactionId id, Entry entry, Outcome outcome, boolean reused) {
+        rounds.answer(to, new ToGateway.Verdict(outcome, reused, runs.fateOf(id.name(), entry)));
     }
 
     private void join(Address from, ToLedger.Submit submit, Run run) {
         if (run.header().fingerprint() != submit.header().fingerprint()) {
-            answerResend(from, run.soFar(), true, false);
+            host.mark(Mark.ID_REUSED);
+            answer(from, submit.header().id(), run.entry(), run.soFar(), true);
             return;
         }
         host.mark(run.isInherited() ? Mark.HIDDEN_BEGIN : Mark.JOINED);
-        run.callers().add(from, submit.waitMillis());
+        run.callers().addSubmit(from, submit.waitMillis());
     }
 
     /// A name admits an attempt only while no other is open or has landed, so it lands at most once.
@@ -131,48 +139,55 @@ public final class Coordinator implements Leader {
         List<Outcome.Share> parts = submit.collections().stream()
                 .map(collection -> new Outcome.Share(collection, Standing.absent()))
                 .toList();
-        Outcome loss = new Outcome(Outcome.Kind.LOST, reason, other, parts);
-        ledger.lose(entry, submit.header(), loss);
-        rounds.answer(from, new ToGateway.Verdict(loss, false));
+        Outcome loss = new Outcome(Outcome.Kind.LOST, reason, other, parts, Stamp.NONE);
+        ledger.lose(entry, submit.header(), submit.origin().call(), loss);
+        answer(from, submit.header().id(), entry, requireNonNull(entry.outcome()), false);
     }
 
     private void lookUp(Address from, ToLedger.Lookup lookup, Entry entry) {
         if (entry.isCommittedForGood()) {
             // Even a deposed leader is right about this, so it needs no round.
-            host.reply(from, new ToGateway.Verdict(requireNonNull(entry.outcome()), false));
+            host.reply(from, new ToGateway.Verdict(requireNonNull(entry.outcome()), false, entry.fate()));
             return;
         }
         Run open = runs.ofId(lookup.id());
         if (open != null) {
-            open.callers().add(from, lookup.waitMillis());
-            return;
-        }
-        if (partials.answerIfClosed(from, entry, false)) {
+            open.callers().addLookup(from, lookup.waitMillis());
             return;
         }
         if (entry.outcome() == null && lookup.resolve()) {
             host.mark(Mark.RESOLVED);
-            ledger.lose(entry, null, Outcome.lost(Reason.RESOLVED, List.of()));
+            ledger.lose(entry, null, 0, Outcome.lost(Reason.RESOLVED, List.of()));
         }
         Outcome outcome = entry.outcome();
-        rounds.answer(
-                from,
-                outcome != null
-                        ? new ToGateway.Verdict(
-                                withOtherAttempt(
-                                        outcome, entry, runs.ofName(lookup.id().name())),
-                                false)
-                        : new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, "", entry.landedId()));
+        if (outcome != null) {
+            answer(from, lookup.id(), entry, outcome, false);
+        } else {
+            Fate fate = runs.fateOf(lookup.id().name(), entry);
+            rounds.answer(
+                    from, new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, "", fate.isBlank() ? null : fate));
+        }
     }
 
-    /// A loss that is asked for again names the attempt that has gone on since, lest it be taken for the name's end.
-    /// An open one counts, since a predecessor may have answered "committed" before the ledger had it.
-    private static Outcome withOtherAttempt(Outcome known, Entry entry, @Nullable Run open) {
-        if (known.kind() != Outcome.Kind.LOST || known.reason() == Reason.OTHER_ATTEMPT) {
-            return known;
+    /// An open attempt may already have landed, also one that a predecessor began, so a decline waits for its outcome.
+    /// The answer is the outcome that decided the name, whichever that is.
+    private void decline(Address from, ToLedger.DeclineName request, Entry entry) {
+        Run open = runs.ofName(request.name());
+        if (open != null) {
+            host.mark(Mark.DECLINE_WAITED);
+            open.callers().addTask(from, request.waitMillis(), () -> {
+                if (!entries.refusedAsOtherRequest(from, request.name(), request.origin(), open.entry())) {
+                    decline(from, request, open.entry());
+                }
+            });
+            return;
         }
-        int other = open != null ? open.header().id().attempt() : entry.landedAttempt();
-        return new Outcome(known.kind(), known.reason(), other, known.parts());
+        if (!entry.isDecided()) {
+            host.mark(Mark.DECLINED);
+            ledger.decline(entry, request.why(), request.origin());
+        }
+        Fate fate = entry.fate();
+        rounds.answer(from, new ToGateway.Verdict(requireNonNull(fate.outcome()), false, fate));
     }
 
     @Override

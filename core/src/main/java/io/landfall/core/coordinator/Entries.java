@@ -9,10 +9,14 @@ import io.landfall.core.ledger.Entry;
 import io.landfall.core.ledger.Ledger;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.Fate;
+import io.landfall.core.model.Origin;
 import io.landfall.core.model.TransactionId;
+import io.landfall.core.wire.Bytes;
 import java.util.function.Consumer;
 
-/// Loads an ID's [Entry] for as long as a request needs it, and turns away IDs that have expired.
+/// Loads an ID's [Entry] for as long as a request needs it, and turns away IDs that have expired, and names that
+/// belong to another request.
 ///
 /// A task may run later, so it must look at the open runs only then.
 final class Entries {
@@ -28,14 +32,32 @@ final class Entries {
         rounds = ledger.rounds();
     }
 
-    void unlessExpired(Address from, TransactionId id, Consumer<Entry> task) {
+    void unlessRefused(Address from, TransactionId id, Origin origin, Consumer<Entry> task) {
         withEntry(id, entry -> {
             if (hasExpired(id, entry)) {
-                declineExpired(from, id, entry);
-            } else {
+                refuseExpired(from, id, entry);
+            } else if (!refusedAsOtherRequest(from, id.name(), origin, entry)) {
                 task.accept(entry);
             }
         });
+    }
+
+    /// Says whether the caller was refused because the name, or its open attempt, has another fingerprint.
+    boolean refusedAsOtherRequest(Address from, Bytes name, Origin origin, Entry entry) {
+        if (origin.request() == 0) {
+            return false;
+        }
+        Run open = runs.ofName(name);
+        if (!origin.differsFrom(entry.request())
+                && (open == null || !origin.differsFrom(open.origin().request()))) {
+            return false;
+        }
+        host.mark(Mark.NAME_REUSED);
+        rounds.answer(
+                from,
+                new ToGateway.Declined(
+                        ToGateway.Declined.Why.OTHER_REQUEST, "'" + name + "'", runs.fateOf(name, entry)));
+        return true;
     }
 
     boolean hasExpired(TransactionId id, Entry entry) {
@@ -46,12 +68,13 @@ final class Entries {
                         && runs.ofName(requireNonNull(id.repairedName())) == null);
     }
 
-    /// Of an expired name only an open partial is kept, so nothing else may be pointed to.
-    private void declineExpired(Address from, TransactionId id, Entry entry) {
-        String partial = entry.hasOpenPartial() ? entry.landedId() : "";
+    /// An expired name is kept only while it is pending or an open partial. Otherwise its rows may or may not be gone
+    /// yet, so nothing may be said of it.
+    private void refuseExpired(Address from, TransactionId id, Entry entry) {
+        boolean isKept = entry.hasOpenPartial() || runs.ofName(id.name()) != null;
+        Fate fate = isKept ? runs.fateOf(id.name(), entry) : null;
         host.mark(Mark.EXPIRED);
-        rounds.answer(
-                from, new ToGateway.Declined(ToGateway.Declined.Why.EXPIRED, "'" + id + "' has expired", partial));
+        rounds.answer(from, new ToGateway.Declined(ToGateway.Declined.Why.EXPIRED, "'" + id + "' has expired", fate));
     }
 
     void withEntry(TransactionId id, Consumer<Entry> task) {

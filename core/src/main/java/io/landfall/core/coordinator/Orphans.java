@@ -40,7 +40,7 @@ final class Orphans {
         entries.withEntry(id, entry -> {
             if (entry.outcome() == null && runs.ofId(id) == null && !entries.hasExpired(id, entry)) {
                 host.mark(Mark.ORPHAN_LOST);
-                ledger.lose(entry, overdue.header(), Outcome.lost(Reason.INTERRUPTED, List.of()));
+                ledger.lose(entry, overdue.header(), 0, Outcome.lost(Reason.INTERRUPTED, List.of()));
             }
             host.mark(Mark.OVERDUE_DISCARDED);
             rounds.hold(

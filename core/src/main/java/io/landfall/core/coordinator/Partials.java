@@ -11,7 +11,6 @@ import io.landfall.core.ledger.Ledger;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
-import io.landfall.core.model.Closure;
 
 /// A shard's partial outcomes: listing them, following them, and closing one by acknowledgement. The other way to
 /// close one is a repair, which is submitted like any transaction.
@@ -54,21 +53,13 @@ final class Partials {
                     from,
                     ToGateway.Declined.Why.BEING_REPAIRED,
                     "'" + repair.header().id() + "' is under way");
-        } else if (!answerIfClosed(from, entry, false)) {
-            host.mark(Mark.ACKNOWLEDGED);
-            ledger.acknowledge(entry, request.note());
-            answerIfClosed(from, entry, false);
+        } else {
+            if (entry.hasOpenPartial()) {
+                host.mark(Mark.ACKNOWLEDGED);
+                ledger.acknowledge(entry, request.note());
+            }
+            rounds.answer(from, new ToGateway.Verdict(requireNonNull(entry.outcome()), false, entry.fate()));
         }
-    }
-
-    /// Answers with the outcome and its closure, if this is a partial that has been dealt with.
-    boolean answerIfClosed(Address from, Entry entry, boolean reused) {
-        Closure closure = entry.closure();
-        if (closure == null || closure instanceof Closure.Open) {
-            return false;
-        }
-        rounds.answer(from, new ToGateway.Closed(requireNonNull(entry.outcome()), closure, reused));
-        return true;
     }
 
     /// Says whether anyone still waits for the feed.

@@ -14,6 +14,7 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Origin;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Standing;
@@ -47,6 +48,7 @@ final class Run {
     private final Ledger ledger;
     private final Runs runs;
     private final Ticket ticket;
+    private final Binding binding;
     private final Header header;
     private final Entry entry;
     private final List<Leg> legs;
@@ -67,6 +69,7 @@ final class Run {
         this.runs = runs;
         this.ticket = ticket;
         startNanos = host.nanoTime();
+        this.binding = binding;
         header = binding.header();
         entry = ledger.pin(header.id());
         legs = new ArrayList<>(binding.collections().size());
@@ -74,7 +77,7 @@ final class Run {
         long question = ToCollection.Pend.QUESTION + ((long) (ledger.rounds().term() - ticket.term()) << 32);
         binding.collections()
                 .forEach(collection -> legs.add(new Leg(host, runs.contacts().of(collection), ticket, question)));
-        callers = new Callers(host, ledger.rounds(), this::soFar);
+        callers = new Callers(host, ledger.rounds(), entry, this::soFar);
     }
 
     /// Starts as the first coordinator. If a collection has gone quiet, the others are asked only once it answers, so
@@ -223,9 +226,10 @@ final class Run {
         legs.forEach(Leg::discard);
     }
 
-    private void close(Outcome outcome) {
+    private void close(Outcome found) {
         phase = Phase.CLOSED;
-        ledger.close(ticket, entry, header, outcome);
+        Outcome outcome = found.stamped(binding.stamp());
+        ledger.close(ticket, entry, binding, outcome);
         legs.forEach(Leg::close);
         runs.remove(this);
         callers.answerAll(outcome);
@@ -267,7 +271,7 @@ final class Run {
     }
 
     Outcome soFar() {
-        return Outcome.pending(shares());
+        return Outcome.pending(shares()).stamped(binding.stamp());
     }
 
     /// Only this coordinator has the parts, so a successor could not stage them. One that waits for a quiet collection
@@ -294,6 +298,10 @@ final class Run {
 
     Header header() {
         return header;
+    }
+
+    Origin origin() {
+        return binding.origin();
     }
 
     Entry entry() {

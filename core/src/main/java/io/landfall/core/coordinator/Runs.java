@@ -3,8 +3,10 @@ package io.landfall.core.coordinator;
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
 import io.landfall.core.ledger.Binding;
+import io.landfall.core.ledger.Entry;
 import io.landfall.core.ledger.Ledger;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Fate;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
@@ -33,7 +35,7 @@ final class Runs {
 
     /// BEGIN and the PENDs go out together.
     Run begin(Header header, ToLedger.Submit submit) {
-        Binding binding = new Binding(header, submit.collections());
+        Binding binding = new Binding(header, submit.collections(), submit.origin(), host.wallMillis());
         Run run = add(ledger.begin(binding), binding);
         run.pend(submit);
         bodyBytes += run.bodyBytes();
@@ -62,6 +64,12 @@ final class Runs {
     Run ofId(TransactionId id) {
         Run run = byName.get(id.name());
         return run != null && run.header().id().equals(id) ? run : null;
+    }
+
+    /// @param entry that of any ID of the name
+    Fate fateOf(Bytes name, Entry entry) {
+        Run open = byName.get(name);
+        return open == null ? entry.fate() : open.entry().fateWhileOpen(open.soFar());
     }
 
     boolean isOpen(Ticket ticket) {

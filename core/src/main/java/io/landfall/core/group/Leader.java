@@ -20,6 +20,8 @@ public interface Leader {
     default void beforeRound() {}
 
     /// Called about once a second while the operator has set a retention.
+    ///
+    /// @param wallMillis a time that a majority of some group's nodes have reached, and this node too
     default void age(Retention retention, long wallMillis) {}
 
     /// Transactions or parts that have yet to finish.

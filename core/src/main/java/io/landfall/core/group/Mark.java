@@ -33,6 +33,10 @@ public enum Mark {
     ID_REUSED,
     OTHER_ATTEMPT,
     RESOLVED,
+    /// The application declined a name; it tried to while an attempt was open; a name came with another fingerprint.
+    DECLINED,
+    DECLINE_WAITED,
+    NAME_REUSED,
     ACKNOWLEDGED,
     REPAIRED,
     /// The loser of a race between acknowledging a partial and repairing it.

@@ -1,9 +1,15 @@
 package io.landfall.core.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.core.model.Closure;
+import io.landfall.core.model.Fate;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Losses;
 import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Reason;
 import io.landfall.core.model.TransactionId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// One ID's place in the ledger, as the leader has decided it so far. Its rows stay pinned until it is released.
@@ -17,6 +23,10 @@ public final class Entry {
     /// For a repair, the row of the name that it repairs.
     final @Nullable IdRow repaired;
 
+    /// The row of the attempt that has landed, once [Ledger#whenLoaded] has found that it is neither of those.
+    @Nullable
+    IdRow landed;
+
     Entry(TransactionId id, IdRow own, IdRow name, @Nullable IdRow repaired) {
         this.repaired = repaired;
         this.id = id;
@@ -24,22 +34,64 @@ public final class Entry {
         this.name = name;
     }
 
+    /// Once a name is declined, that is the outcome of every ID of it that had none. So no attempt can begin, and
+    /// nothing more is written.
     public @Nullable Outcome outcome() {
-        return own.outcome;
+        return own.outcome != null || name.declined == null ? own.outcome : lossOf(name.declined);
+    }
+
+    /// The name's fate while no attempt of it is open.
+    public Fate fate() {
+        Losses losses = losses();
+        if (name.declined != null) {
+            return new Fate(losses.next(), lossOf(name.declined), null, name.declined.why(), losses);
+        }
+        int attempt = landedAttempt();
+        if (attempt == 0) {
+            return new Fate(0, null, null, null, losses);
+        }
+        IdRow row = attempt == 1 ? name : attempt == id.attempt() ? own : requireNonNull(landed);
+        return new Fate(attempt, requireNonNull(row.outcome), name.closure, null, losses);
+    }
+
+    /// The name's fate while this attempt of it is open.
+    public Fate fateWhileOpen(Outcome soFar) {
+        return new Fate(id.attempt(), soFar, null, null, losses());
+    }
+
+    private Losses losses() {
+        return name.outcome == null || name.outcome.landed()
+                ? name.laterLosses
+                : name.laterLosses.withFirst(name.outcome);
+    }
+
+    private static Outcome lossOf(IdRow.Declined declined) {
+        return Outcome.lost(Reason.DECLINED, List.of()).stamped(declined.stamp());
+    }
+
+    /// Whether the name has landed or was declined.
+    public boolean isDecided() {
+        return landedAttempt() != 0 || name.declined != null;
+    }
+
+    /// The fingerprint of the request that the name is bound to, or 0.
+    public long request() {
+        return name.request;
     }
 
     /// Whether no later entry of the log can change what is said of this ID. A loss may yet name a later attempt, a
     /// partial may be closed, and a timed name may expire.
     public boolean isCommittedForGood() {
         return own.wasStored
+                && name.wasStored
                 && own.outcome != null
                 && own.outcome.kind() == Outcome.Kind.COMMITTED
                 && IdKeys.millis(own.key) == IdKeys.UNTIMED;
     }
 
-    /// The term in which the outcome was recorded.
-    public int term() {
-        return own.term;
+    /// Whether an earlier term recorded this ID's outcome.
+    public boolean wasRecordedBefore(int term) {
+        return own.outcome != null && own.term < term;
     }
 
     /// Whether the outcome is that of a transaction with other content.
@@ -50,11 +102,6 @@ public final class Entry {
     /// The attempt of this name that is committed or partial, or 0.
     public int landedAttempt() {
         return name.outcome != null && name.outcome.landed() ? 1 : name.landedAttempt;
-    }
-
-    /// The ID of [#landedAttempt], or empty.
-    public String landedId() {
-        return landedAttempt() == 0 ? "" : new TransactionId(id.name(), landedAttempt()).toString();
     }
 
     /// Whether an attempt of this name is a partial that nobody has dealt with.

@@ -8,8 +8,9 @@ import io.landfall.core.model.Retention;
 
 /// The time before which a shard's finished names have expired, as its leader has decided it. It only advances.
 ///
-/// That cannot be undone, so one wall clock is not trusted with it: from where the operator's call put it, the horizon
-/// moves at most twice as fast as time passes. A clock that leaps years ahead thus expires nothing at once.
+/// That cannot be undone, so it follows a time that a majority of nodes agree has passed, and never one node's clock.
+/// All clocks may share one bad source, so from where the operator's call put it, the horizon also moves at most twice
+/// as fast as time passes. Clocks that leap years ahead together thus expire nothing at once.
 final class Horizon {
     private static final int FASTEST = 2;
 

@@ -2,7 +2,10 @@ package io.landfall.core.ledger;
 
 import io.landfall.core.group.CachedRow;
 import io.landfall.core.model.Closure;
+import io.landfall.core.model.Decline;
+import io.landfall.core.model.Losses;
 import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Stamp;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
@@ -12,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class IdRow extends CachedRow {
     /// The fingerprint of an ID that was lost before its content was known.
     static final long ANY_CONTENT = 0;
+
+    /// A row starts with one number: these flags, for the parts that few rows have, and above them [#landedAttempt].
+    private static final int HAS_CLOSURE = 1;
+    private static final int HAS_REQUEST = 2;
+    private static final int HAS_LOSSES = 4;
+    private static final int IS_DECLINED = 8;
+    private static final int FLAG_BITS = 4;
+
+    record Declined(Decline why, Stamp stamp) {}
 
     @Nullable
     Outcome outcome;
@@ -24,12 +36,21 @@ final class IdRow extends CachedRow {
     /// The term in which the outcome was recorded.
     int term;
 
-    /// Whether the outcome came from the rows, which hold only what the log has committed.
+    /// Whether all of this came from the rows, which hold only what the log has committed.
     boolean wasStored;
 
     /// Null unless an attempt of this name is partial.
     @Nullable
     Closure closure;
+
+    /// The fingerprint of the request that this name is bound to; else 0.
+    long request;
+
+    /// The attempts after the first that were lost before the name landed or was declined.
+    Losses laterLosses = Losses.NONE;
+
+    @Nullable
+    Declined declined;
 
     IdRow(Bytes key) {
         super(key);
@@ -40,22 +61,39 @@ final class IdRow extends CachedRow {
         if (row != null) {
             Decoder in = new Decoder(row);
             long head = in.number();
-            landedAttempt = (int) (head >> 1);
-            closure = (head & 1) == 0 ? null : Closure.read(in);
+            landedAttempt = (int) (head >> FLAG_BITS);
+            closure = (head & HAS_CLOSURE) == 0 ? null : Closure.read(in);
+            request = (head & HAS_REQUEST) == 0 ? 0 : in.fixed();
+            laterLosses = (head & HAS_LOSSES) == 0 ? Losses.NONE : Losses.read(in);
+            declined = (head & IS_DECLINED) == 0 ? null : new Declined(Decline.read(in), Stamp.read(in));
+            wasStored = true;
             if (in.hasMore()) {
                 fingerprint = in.fixed();
                 sinceMicros = in.number();
                 term = in.integer();
                 outcome = Outcome.read(in);
-                wasStored = true;
             }
         }
     }
 
     byte[] encode() {
-        Encoder out = new Encoder().number(2L * landedAttempt + (closure == null ? 0 : 1));
+        boolean hasLosses = !laterLosses.listed().isEmpty();
+        int flags = (closure == null ? 0 : HAS_CLOSURE)
+                | (request == 0 ? 0 : HAS_REQUEST)
+                | (hasLosses ? HAS_LOSSES : 0)
+                | (declined == null ? 0 : IS_DECLINED);
+        Encoder out = new Encoder().number((long) landedAttempt << FLAG_BITS | flags);
         if (closure != null) {
             closure.write(out);
+        }
+        if (request != 0) {
+            out.fixed(request);
+        }
+        if (hasLosses) {
+            laterLosses.write(out);
+        }
+        if (declined != null) {
+            declined.stamp.write(declined.why.write(out));
         }
         if (outcome != null) {
             outcome.write(out.fixed(fingerprint).number(sinceMicros).number(term));

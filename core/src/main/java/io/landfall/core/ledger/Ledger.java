@@ -10,9 +10,12 @@ import io.landfall.core.message.Address;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Closure;
+import io.landfall.core.model.Decline;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Origin;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Retention;
+import io.landfall.core.model.Stamp;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Bytes;
@@ -70,7 +73,18 @@ public final class Ledger {
                 entry.repaired == null
                         ? List.of(entry.name, entry.own)
                         : List.of(entry.name, entry.own, entry.repaired),
-                task);
+                () -> whenLandedIsLoaded(entry, task));
+    }
+
+    /// A name's fate includes the outcome of the attempt that landed. Which one that is never changes once it is set.
+    private void whenLandedIsLoaded(Entry entry, Runnable task) {
+        int attempt = entry.landedAttempt();
+        if (attempt <= 1 || attempt == entry.id.attempt() || entry.landed != null) {
+            task.run();
+        } else {
+            entry.landed = cache.pin(IdKeys.of(new TransactionId(entry.id.name(), attempt).bytes()));
+            cache.whenLoaded(List.of(entry.landed), task);
+        }
     }
 
     public void release(Entry entry) {
@@ -80,6 +94,9 @@ public final class Ledger {
         }
         if (entry.repaired != null) {
             cache.unpin(entry.repaired);
+        }
+        if (entry.landed != null) {
+            cache.unpin(entry.landed);
         }
     }
 
@@ -91,17 +108,36 @@ public final class Ledger {
     }
 
     /// Closes the ticket that the ID is bound to, and records its outcome, in one step.
-    public void close(Ticket ticket, Entry entry, Header header, Outcome outcome) {
+    public void close(Ticket ticket, Entry entry, Binding binding, Outcome outcome) {
         Encoder decision = ticket.write(rounds.decide().choice(LedgerReplica.Decision.CLOSE));
-        record(decision, entry, header.fingerprint(), header.sinceMicros(), outcome);
+        bindRequest(entry, binding.origin());
+        record(decision, entry, binding.header().fingerprint(), binding.header().sinceMicros(), outcome);
     }
 
     /// Records a loss for an ID that is neither bound nor finished.
     ///
     /// @param header null if its content was never seen
-    public void lose(Entry entry, @Nullable Header header, Outcome loss) {
+    /// @param call the call that submitted it, or 0
+    public void lose(Entry entry, @Nullable Header header, int call, Outcome loss) {
         long fingerprint = header == null ? IdRow.ANY_CONTENT : header.fingerprint();
-        record(rounds.decide(), entry, fingerprint, header == null ? 0 : header.sinceMicros(), loss);
+        Outcome stamped = loss.stamped(new Stamp(host.wallMillis(), call));
+        record(rounds.decide(), entry, fingerprint, header == null ? 0 : header.sinceMicros(), stamped);
+    }
+
+    /// Ends a name that is not decided, and of which no attempt is open.
+    public void decline(Entry entry, Decline why, Origin origin) {
+        if (entry.isDecided()) {
+            throw new IllegalStateException(entry.id.name() + " has already landed or been declined");
+        }
+        bindRequest(entry, origin);
+        entry.name.declined = new IdRow.Declined(why, new Stamp(host.wallMillis(), origin.call()));
+        put(rounds.decide(), entry.name);
+    }
+
+    private static void bindRequest(Entry entry, Origin origin) {
+        if (entry.name.request == 0) {
+            entry.name.request = origin.request();
+        }
     }
 
     public void listPartials(Address from, ToLedger.ListPartials request) {
@@ -160,9 +196,10 @@ public final class Ledger {
     }
 
     private void record(Encoder decision, Entry entry, long fingerprint, long sinceMicros, Outcome outcome) {
-        if (entry.own.outcome != null) {
+        if (entry.outcome() != null) {
             throw new IllegalStateException(entry.id + " already has an outcome");
         }
+        boolean wasDecided = entry.isDecided();
         entry.own.outcome = outcome;
         entry.own.fingerprint = fingerprint;
         entry.own.sinceMicros = outcome.landed() ? 0 : sinceMicros;
@@ -172,8 +209,12 @@ public final class Ledger {
             entry.id.write(decision.choice(LedgerReplica.Decision.OPEN_PARTIAL));
         }
         put(decision, entry.own);
-        if (outcome.landed() && entry.id.attempt() > 1) {
+        if (entry.id.attempt() > 1 && outcome.landed()) {
             entry.name.landedAttempt = entry.id.attempt();
+            put(decision, entry.name);
+        } else if (entry.id.attempt() > 1 && !wasDecided) {
+            // The row of a name that has landed may hold a megabyte, so later losses do not rewrite it.
+            entry.name.laterLosses = entry.name.laterLosses.withLater(entry.id.attempt(), outcome);
             put(decision, entry.name);
         }
         if (outcome.landed() && entry.repaired != null) {
@@ -199,6 +240,7 @@ public final class Ledger {
     private void put(Encoder decision, IdRow row) {
         decision.choice(LedgerReplica.Decision.PUT).bytes(row.key).array(row.encode());
         cache.written(row);
+        row.wasStored = false;
         boolean ofPartial = row.closure != null || (row.outcome != null && row.outcome.kind() == Outcome.Kind.PARTIAL);
         if (ofPartial && IdKeys.millis(row.key) != IdKeys.UNTIMED) {
             decision.choice(LedgerReplica.Decision.PUT)

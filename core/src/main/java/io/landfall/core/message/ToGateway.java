@@ -2,7 +2,7 @@ package io.landfall.core.message;
 
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.model.Change;
-import io.landfall.core.model.Closure;
+import io.landfall.core.model.Fate;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Partial;
@@ -10,6 +10,7 @@ import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// What the node that took a client's call is told.
 public sealed interface ToGateway extends Message {
@@ -62,29 +63,19 @@ public sealed interface ToGateway extends Message {
     }
 
     /// @param reused whether the ID belongs to a transaction with other content, whose outcome this is
-    record Verdict(Outcome outcome, boolean reused) implements ToGateway {
+    /// @param fate null for a commit that is answered before the ledger has it
+    record Verdict(
+            Outcome outcome, boolean reused, @Nullable Fate fate) implements ToGateway {
         @Override
         public void write(Encoder out) {
             outcome.write(out.flag(reused));
+            out.optional(fate, (known, o) -> known.write(o, outcome));
         }
 
         static Verdict read(Decoder in) {
             boolean reused = in.flag();
-            return new Verdict(Outcome.read(in), reused);
-        }
-    }
-
-    /// A [Verdict] on a partial that has been dealt with.
-    record Closed(Outcome outcome, Closure closure, boolean reused) implements ToGateway {
-        @Override
-        public void write(Encoder out) {
-            outcome.write(out);
-            closure.write(out);
-            out.flag(reused);
-        }
-
-        static Closed read(Decoder in) {
-            return new Closed(Outcome.read(in), Closure.read(in), in.flag());
+            Outcome outcome = Outcome.read(in);
+            return new Verdict(outcome, reused, in.flag() ? Fate.read(in, outcome) : null);
         }
     }
 
@@ -142,10 +133,10 @@ public sealed interface ToGateway extends Message {
 
     /// The request had no effect.
     ///
-    /// @param landed beside an unknown or expired ID, another attempt that can be looked up; or empty
-    record Declined(Why why, String message, String landed) implements ToGateway {
+    /// @param fate beside an unknown or expired ID, or a reused name: what is known of the name, if anything
+    record Declined(Why why, String message, @Nullable Fate fate) implements ToGateway {
         public Declined(Why why, String message) {
-            this(why, message, "");
+            this(why, message, null);
         }
 
         public enum Why {
@@ -155,18 +146,33 @@ public sealed interface ToGateway extends Message {
             OVERLOADED,
             INVALID,
             NOT_PARTIAL,
-            BEING_REPAIRED
+            BEING_REPAIRED,
+            OTHER_REQUEST
         }
 
         private static final List<Why> WHYS = List.of(Why.values());
 
         @Override
         public void write(Encoder out) {
-            out.choice(why).text(message).text(landed);
+            out.choice(why).text(message).optional(fate, (known, o) -> known.write(o, null));
         }
 
         static Declined read(Decoder in) {
-            return new Declined(in.choice(WHYS), in.text(), in.text());
+            return new Declined(in.choice(WHYS), in.text(), in.optional(i -> Fate.read(i, null)));
+        }
+    }
+
+    /// From another node: what does this node's wall clock show?
+    record AskClock() implements ToGateway {
+        @Override
+        public void write(Encoder out) {}
+    }
+
+    /// The answer to [AskClock].
+    record Clock(long wallMillis) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            out.number(wallMillis);
         }
     }
 

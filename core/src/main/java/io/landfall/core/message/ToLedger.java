@@ -1,6 +1,8 @@
 package io.landfall.core.message;
 
+import io.landfall.core.model.Decline;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Origin;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
@@ -13,8 +15,23 @@ import java.util.List;
 public sealed interface ToLedger extends Message {
     /// @param bodies the encoded part for each collection
     /// @param waitMillis when to answer "pending"
-    record Submit(Header header, List<Integer> collections, List<byte[]> bodies, int timeoutMillis, int waitMillis)
+    record Submit(
+            Header header,
+            List<Integer> collections,
+            List<byte[]> bodies,
+            int timeoutMillis,
+            int waitMillis,
+            Origin origin)
             implements ToLedger {
+        public Submit(
+                Header header, List<Integer> collections, List<byte[]> bodies, int timeoutMillis, int waitMillis) {
+            this(header, collections, bodies, timeoutMillis, waitMillis, Origin.NONE);
+        }
+
+        public Submit waiting(int millis) {
+            return new Submit(header, collections, bodies, timeoutMillis, millis, origin);
+        }
+
         public int bodyBytes() {
             int bytes = 0;
             for (byte[] body : bodies) {
@@ -26,12 +43,17 @@ public sealed interface ToLedger extends Message {
         @Override
         public void write(Encoder out) {
             header.write(out).integers(collections).list(bodies, (body, o) -> o.array(body));
-            out.number(timeoutMillis).number(waitMillis);
+            origin.write(out.number(timeoutMillis).number(waitMillis));
         }
 
         static Submit read(Decoder in) {
-            Submit submit =
-                    new Submit(Header.read(in), in.integers(), in.list(Decoder::array), in.integer(), in.integer());
+            Submit submit = new Submit(
+                    Header.read(in),
+                    in.integers(),
+                    in.list(Decoder::array),
+                    in.integer(),
+                    in.integer(),
+                    Origin.read(in));
             if (submit.collections.isEmpty() || submit.collections.size() != submit.bodies.size()) {
                 throw new Decoder.Malformed("a transaction needs one body for each collection");
             }
@@ -40,14 +62,30 @@ public sealed interface ToLedger extends Message {
     }
 
     /// @param resolve whether an unknown ID becomes lost
-    record Lookup(TransactionId id, boolean resolve, int waitMillis) implements ToLedger {
+    record Lookup(TransactionId id, boolean resolve, int waitMillis, Origin origin) implements ToLedger {
+        public Lookup(TransactionId id, boolean resolve, int waitMillis) {
+            this(id, resolve, waitMillis, Origin.NONE);
+        }
+
         @Override
         public void write(Encoder out) {
-            id.write(out).flag(resolve).number(waitMillis);
+            origin.write(id.write(out).flag(resolve).number(waitMillis));
         }
 
         static Lookup read(Decoder in) {
-            return new Lookup(TransactionId.read(in), in.flag(), in.integer());
+            return new Lookup(TransactionId.read(in), in.flag(), in.integer(), Origin.read(in));
+        }
+    }
+
+    /// @param waitMillis how long to wait for an attempt that is open
+    record DeclineName(Bytes name, Decline why, int waitMillis, Origin origin) implements ToLedger {
+        @Override
+        public void write(Encoder out) {
+            origin.write(why.write(out.bytes(name)).number(waitMillis));
+        }
+
+        static DeclineName read(Decoder in) {
+            return new DeclineName(in.bytes(), Decline.read(in), in.integer(), Origin.read(in));
         }
     }
 

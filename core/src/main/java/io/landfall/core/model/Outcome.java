@@ -8,9 +8,8 @@ import java.util.List;
 /// What became of a transaction.
 ///
 /// @param reason why it was lost
-/// @param otherAttempt for [Reason#OTHER_ATTEMPT], the attempt that was open or had landed. For any other loss it is 0
-///     in the ledger, and in an answer it is the attempt that is open or has landed by now, if any
-public record Outcome(Kind kind, Reason reason, int otherAttempt, List<Share> parts) {
+/// @param otherAttempt for [Reason#OTHER_ATTEMPT], the attempt that was open or had landed; else 0
+public record Outcome(Kind kind, Reason reason, int otherAttempt, List<Share> parts, Stamp stamp) {
     public enum Kind {
         COMMITTED,
         LOST,
@@ -24,7 +23,7 @@ public record Outcome(Kind kind, Reason reason, int otherAttempt, List<Share> pa
     private static final List<Kind> KINDS = List.of(Kind.values());
 
     public static Outcome pending(List<Share> parts) {
-        return new Outcome(Kind.PENDING, Reason.NONE, 0, parts);
+        return new Outcome(Kind.PENDING, Reason.NONE, 0, parts, Stamp.NONE);
     }
 
     /// Only for a transaction of which no COMMIT can ever be sent, or none has had any effect.
@@ -38,7 +37,7 @@ public record Outcome(Kind kind, Reason reason, int otherAttempt, List<Share> pa
             };
             causes.add(new Share(part.collection, cause));
         }
-        return new Outcome(Kind.LOST, reason, 0, causes);
+        return new Outcome(Kind.LOST, reason, 0, causes, Stamp.NONE);
     }
 
     /// The outcome once every part is final. Parts without actions leave no effects, so they cannot make a partial.
@@ -53,7 +52,7 @@ public record Outcome(Kind kind, Reason reason, int otherAttempt, List<Share> pa
             }
         }
         if (allCommitted || anyEffects) {
-            return new Outcome(allCommitted ? Kind.COMMITTED : Kind.PARTIAL, Reason.NONE, 0, parts);
+            return new Outcome(allCommitted ? Kind.COMMITTED : Kind.PARTIAL, Reason.NONE, 0, parts, Stamp.NONE);
         }
         return lost(cause(parts), parts);
     }
@@ -73,6 +72,10 @@ public record Outcome(Kind kind, Reason reason, int otherAttempt, List<Share> pa
         return Reason.INTERRUPTED;
     }
 
+    public Outcome stamped(Stamp begun) {
+        return new Outcome(kind, reason, otherAttempt, parts, begun);
+    }
+
     public boolean landed() {
         return kind == Kind.COMMITTED || kind == Kind.PARTIAL;
     }
@@ -83,12 +86,14 @@ public record Outcome(Kind kind, Reason reason, int otherAttempt, List<Share> pa
             out.choice(reason).number(otherAttempt);
         }
         out.list(parts, (part, o) -> part.standing.write(o.number(part.collection)));
+        stamp.write(out);
     }
 
     public static Outcome read(Decoder in) {
         Kind kind = in.choice(KINDS);
         Reason reason = kind == Kind.LOST ? in.choice(Reason.ALL) : Reason.NONE;
         int otherAttempt = kind == Kind.LOST ? in.integer() : 0;
-        return new Outcome(kind, reason, otherAttempt, in.list(i -> new Share(i.integer(), Standing.read(i))));
+        return new Outcome(
+                kind, reason, otherAttempt, in.list(i -> new Share(i.integer(), Standing.read(i))), Stamp.read(in));
     }
 }

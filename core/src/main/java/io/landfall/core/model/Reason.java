@@ -17,7 +17,8 @@ public enum Reason {
     RESOLVED,
     OTHER_ATTEMPT,
     NO_ACTIONS,
-    PARTIAL_CLOSED;
+    PARTIAL_CLOSED,
+    DECLINED;
 
     static final List<Reason> ALL = List.of(values());
 }

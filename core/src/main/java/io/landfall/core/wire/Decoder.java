@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /// Reads what an [Encoder] wrote. Anything else is [Malformed], and never allocates more than its own size allows.
 public final class Decoder {
@@ -70,6 +71,14 @@ public final class Decoder {
         return value;
     }
 
+    public int fixedInt() {
+        int value = 0;
+        for (int i = take(Integer.BYTES); i < position; i++) {
+            value = value << 8 | (buffer[i] & 0xFF);
+        }
+        return value;
+    }
+
     public boolean flag() {
         return number() != 0;
     }
@@ -106,6 +115,10 @@ public final class Decoder {
             items.add(reader.apply(this));
         }
         return items;
+    }
+
+    public <T> @Nullable T optional(Function<Decoder, T> reader) {
+        return flag() ? reader.apply(this) : null;
     }
 
     public List<Integer> integers() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /// Writes the one binary form that messages, log entries and rows share. [Decoder] reads it.
 public final class Encoder {
@@ -49,6 +50,15 @@ public final class Encoder {
         return this;
     }
 
+    /// Four bytes, for a number that is as likely to be large as small.
+    public Encoder fixedInt(int value) {
+        reserve(Integer.BYTES);
+        for (int shift = 24; shift >= 0; shift -= 8) {
+            buffer[size++] = (byte) (value >>> shift);
+        }
+        return this;
+    }
+
     public Encoder flag(boolean value) {
         return number(value ? 1 : 0);
     }
@@ -73,6 +83,14 @@ public final class Encoder {
     public <T> Encoder list(Collection<T> items, BiConsumer<? super T, Encoder> writer) {
         number(items.size());
         for (T item : items) {
+            writer.accept(item, this);
+        }
+        return this;
+    }
+
+    public <T> Encoder optional(@Nullable T item, BiConsumer<? super T, Encoder> writer) {
+        flag(item != null);
+        if (item != null) {
             writer.accept(item, this);
         }
         return this;

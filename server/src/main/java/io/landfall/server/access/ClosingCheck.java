@@ -3,6 +3,7 @@ package io.landfall.server.access;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.Fate;
 import io.landfall.api.Outcome;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.core.model.TransactionId;
@@ -14,7 +15,6 @@ import java.util.function.Consumer;
 /// Holds back an acknowledgement or a repair until its partial has been looked up and checked, because neither names
 /// the partial's collections. A partial is final, so what was checked cannot change before the call runs.
 final class ClosingCheck {
-    private static final int MOST_LOOKUPS = 16;
 
     private final Front front;
     private final Call call;
@@ -41,14 +41,13 @@ final class ClosingCheck {
         lookUp(
                 call.hasAcknowledge()
                         ? call.getAcknowledge().getId()
-                        : id.substring(0, id.lastIndexOf(TransactionId.REPAIR)),
-                1);
+                        : id.substring(0, id.lastIndexOf(TransactionId.REPAIR)));
     }
 
-    private void lookUp(String id, int count) {
+    private void lookUp(String id) {
         front.call(List.of(lookupOf(id)), found -> {
             try {
-                consider(found, count);
+                consider(found);
             } catch (Refusal refusal) {
                 answers.accept(Permissions.refuse(call.getTag(), refusal));
             }
@@ -70,16 +69,20 @@ final class ClosingCheck {
         });
     }
 
-    /// A repair names a name, and any attempt of that may be the partial. A lost, unknown or expired ID points to it.
-    private void consider(Answer found, int count) {
-        Outcome outcome = found.getOutcome();
-        String next = found.getOtherAttempt().isEmpty() ? outcome.getOtherAttempt() : found.getOtherAttempt();
+    /// A repair names a name, and any attempt of that may be the partial. The fate of a lost, unknown or expired ID has
+    /// it.
+    private void consider(Answer found) {
+        Fate fate = found.hasOutcome()
+                ? found.getOutcome().getFate()
+                : found.getFailure().getFate();
+        boolean isElsewhere = fate.hasOutcome() && !call.hasAcknowledge();
+        Outcome outcome = isElsewhere ? fate.getOutcome() : found.getOutcome();
         boolean unknown = found.getFailure().getCode() == Status.Code.NOT_FOUND.value();
-        if (!next.isEmpty() && !call.hasAcknowledge() && count < MOST_LOOKUPS) {
-            lookUp(next, count + 1);
-        } else if (found.getFailure().getCode() == Status.Code.OUT_OF_RANGE.value() && !call.hasAcknowledge()) {
+        if (!isElsewhere
+                && found.getFailure().getCode() == Status.Code.OUT_OF_RANGE.value()
+                && !call.hasAcknowledge()) {
             passIfKnown(found);
-        } else if (found.hasFailure() && (call.hasAcknowledge() || !unknown)) {
+        } else if (!isElsewhere && found.hasFailure() && (call.hasAcknowledge() || !unknown)) {
             answers.accept(found);
         } else {
             requireMayClose.accept(outcome);

@@ -9,7 +9,10 @@ import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.Declined;
+import io.landfall.api.Fate;
 import io.landfall.api.Outcome;
+import io.landfall.api.OutcomeRequest;
 import io.landfall.api.OverviewRequest;
 import io.landfall.api.StatusRequest;
 import io.landfall.api.Transaction;
@@ -29,6 +32,8 @@ import java.util.function.Predicate;
 final class Permissions implements Caller {
     private final Token token;
     private final Predicate<String> isRevoked;
+    private final VisibleFates fates =
+            new VisibleFates(outcome -> mayInAll(READ, outcome), collection -> may(READ, collection));
 
     Permissions(Token token, Predicate<String> isRevoked) {
         this.token = token;
@@ -77,6 +82,7 @@ final class Permissions implements Caller {
             case CHANGES -> require(READ, call.getChanges().getCollection());
             case CREATE_COLLECTION -> require(ADMIN, call.getCreateCollection().getName());
             case RESOLVE -> requireCouldSubmit(call.getResolve().getId());
+            case DECLINE -> requireCouldSubmit(call.getDecline().getName());
             case ACKNOWLEDGE -> requireCouldSubmit(call.getAcknowledge().getId());
             // Their answers are cut down instead.
             case LOOKUP, PARTIALS, PARTIAL_FEED, LIST_COLLECTIONS, REQUEST_NOT_SET -> {}
@@ -88,8 +94,14 @@ final class Permissions implements Caller {
     private Answer visiblePartOf(Answer answer, Grant.Level level) {
         switch (answer.getResponseCase()) {
             case READ, SCAN, COLLECTION -> {}
-            case OUTCOME -> requireInAll(level, answer.getOutcome());
-            case FAILURE -> requireInAll(READ, answer.getFailure().getFirst());
+            case OUTCOME -> {
+                requireInAll(level, answer.getOutcome());
+                return fates.narrow(answer);
+            }
+            case FAILURE -> {
+                requireInAll(READ, answer.getFailure().getFirst());
+                return fates.narrow(answer);
+            }
             // It may have waited minutes for news.
             case CHANGES -> requireCurrent();
             case COLLECTIONS -> {
@@ -136,6 +148,8 @@ final class Permissions implements Caller {
                 new ClosingCheck(front, call, partial -> requireInAll(WRITE, partial), showing(WRITE, answers)).start();
             } else if (call.hasPartials() && !may(READ, EVERYWHERE)) {
                 new VisiblePartials(front, call, partial -> mayInAll(READ, partial), showing(READ, answers)).start();
+            } else if (call.hasDecline() && !may(WRITE, EVERYWHERE)) {
+                declineIfWriter(front, call, showing(READ, answers));
             } else if (call.hasResolve()) {
                 front.call(List.of(call), showing(WRITE, answers));
             } else {
@@ -143,6 +157,30 @@ final class Permissions implements Caller {
             }
         }
         front.call(together, showing(READ, answers));
+    }
+
+    /// A decline names no parts, so the name is looked up first. The token must be able to write where its attempts
+    /// did.
+    private void declineIfWriter(Front front, Call decline, Consumer<Answer> answers) {
+        var name = OutcomeRequest.newBuilder().setId(decline.getDecline().getName());
+        front.call(List.of(decline.toBuilder().setLookup(name).build()), found -> {
+            Fate fate = found.hasOutcome()
+                    ? found.getOutcome().getFate()
+                    : found.getFailure().getFate();
+            boolean isWriter = fate.getAttemptsList().stream()
+                    .flatMap(attempt -> attempt.getCollectionsList().stream())
+                    .allMatch(collection -> may(WRITE, collection));
+            if (found.hasFailure() && found.getFailure().getCode() != Status.Code.NOT_FOUND.value()) {
+                answers.accept(found);
+            } else if (isWriter
+                    && mayInAll(
+                            WRITE,
+                            found.getOutcome().toBuilder().clearDeclined().build())) {
+                front.call(List.of(decline), answers);
+            } else {
+                answers.accept(refuse(decline.getTag(), lacking(WRITE)));
+            }
+        });
     }
 
     private Consumer<Answer> showing(Grant.Level level, Consumer<Answer> answers) {
@@ -176,12 +214,16 @@ final class Permissions implements Caller {
         requireOwn(id);
     }
 
-    /// Names no collection, since that is part of what is hidden.
     private void requireInAll(Grant.Level level, Outcome outcome) {
         if (!mayInAll(level, outcome)) {
-            throw denied("the ID belongs to a transaction in collections where this token lacks '" + level
-                    + "': use a token that has it, or another ID");
+            throw lacking(level);
         }
+    }
+
+    /// Names no collection, since that is part of what is hidden.
+    private static Refusal lacking(Grant.Level level) {
+        return denied("the ID belongs to a transaction in collections where this token lacks '" + level
+                + "': use a token that has it, or another ID");
     }
 
     private boolean mayInAll(Grant.Level level, Outcome outcome) {
@@ -190,7 +232,14 @@ final class Permissions implements Caller {
                 return false;
             }
         }
-        return true;
+        return !outcome.hasDeclined() || maySee(outcome.getDeclined(), outcome.getId());
+    }
+
+    /// The reason for a decline may quote the data that led to it.
+    private boolean maySee(Declined why, String id) {
+        return why.getCollectionsCount() > 0
+                ? why.getCollectionsList().stream().allMatch(collection -> may(READ, collection))
+                : may(READ, EVERYWHERE) || (token.allowsSomewhere(WRITE) && id.startsWith(token.idPrefix()));
     }
 
     private static <T> List<T> those(List<T> items, Predicate<T> visible) {

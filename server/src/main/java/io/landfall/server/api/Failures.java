@@ -5,6 +5,8 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.protobuf.StatusProto;
 import io.landfall.api.Failure;
+import io.landfall.api.Fate;
+import io.landfall.api.Outcome;
 import io.landfall.server.Refusal;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -44,13 +46,33 @@ final class Failures {
         if (message.codePointCount(0, message.length()) > MOST_MESSAGE_CHARS) {
             detail.setMessage(message.substring(0, message.offsetByCodePoints(0, MOST_MESSAGE_CHARS)) + "...");
         }
-        if (detail.hasFirst() && detail.build().getSerializedSize() > MOST_DETAIL_BYTES) {
-            detail.getFirstBuilder().clearParts().setMessage("Its parts do not fit here: look the ID up.");
+        if (detail.build().getSerializedSize() > MOST_DETAIL_BYTES) {
+            if (detail.hasFirst()) {
+                shorten(detail.getFirstBuilder());
+            }
+            if (detail.hasFate()) {
+                shorten(detail.getFateBuilder());
+            }
         }
         return StatusProto.toStatusRuntimeException(com.google.rpc.Status.newBuilder()
                 .setCode(failure.getCode())
                 .setMessage(detail.getMessage())
                 .addDetails(Any.pack(detail.build()))
                 .build());
+    }
+
+    private static void shorten(Outcome.Builder outcome) {
+        outcome.clearParts().setMessage("Its parts do not fit here: look the ID up.");
+        if (outcome.hasFate()) {
+            shorten(outcome.getFateBuilder());
+        }
+    }
+
+    /// What is left says which attempt holds the name, and in what state.
+    private static void shorten(Fate.Builder fate) {
+        long losses = fate.getAttemptsList().stream()
+                .filter(each -> !each.getId().equals(fate.getAttempt()))
+                .count();
+        fate.setUnlisted(fate.getUnlisted() + (int) losses).clearAttempts().clearOutcome();
     }
 }

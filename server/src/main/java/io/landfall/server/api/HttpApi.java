@@ -1,5 +1,8 @@
 package io.landfall.server.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.api.AnnotationsProto;
 import com.google.api.HttpRule;
 import com.google.protobuf.Message;
@@ -27,6 +30,9 @@ import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
 import io.landfall.api.OverviewRequest;
 import io.landfall.server.Refusal;
+import java.net.URLDecoder;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +89,7 @@ final class HttpApi implements ServerErrorHandler {
             // Armeria would drop it and all after it, which leaves another transaction's ID.
             throw Refusal.invalid("write ';' as %3B in a URL");
         }
+        requireUtf8(context.rawPath());
         List<Map.Entry<String, String>> parameters =
                 new ArrayList<>(context.pathParams().entrySet());
         context.queryParams().forEach((name, value) -> parameters.add(Map.entry(name, value)));
@@ -95,6 +102,16 @@ final class HttpApi implements ServerErrorHandler {
         return HttpResponse.of(
                 methods.invoke(route.method(), request, context.request().headers())
                         .thenApplyAsync(response -> respond(response).toHttpResponse(), printer));
+    }
+
+    /// Armeria decodes bytes that are not UTF-8, such as half a surrogate pair, as U+FFFD, so two IDs would become one.
+    private static void requireUtf8(String rawUrl) {
+        try {
+            String bytes = URLDecoder.decode(rawUrl, ISO_8859_1);
+            var _ = UTF_8.newDecoder().decode(ISO_8859_1.newEncoder().encode(CharBuffer.wrap(bytes)));
+        } catch (CharacterCodingException | IllegalArgumentException _) {
+            throw Refusal.invalid("the path and the query must be percent-encoded UTF-8");
+        }
     }
 
     /// A browser that reconnects keeps its URL, and says in a header how far it got.

@@ -8,6 +8,7 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.CreateCollectionRequest;
+import io.landfall.api.DeclineRequest;
 import io.landfall.api.DrainRequest;
 import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
@@ -30,6 +31,7 @@ import io.landfall.security.Grant;
 import io.landfall.server.Refusal;
 import io.landfall.server.access.Access;
 import io.landfall.server.access.Caller;
+import io.landfall.server.gateway.UnknownFields;
 import io.landfall.server.watch.Overviews;
 import java.util.List;
 import java.util.Set;
@@ -71,6 +73,7 @@ final class Methods {
         Caller caller = access.identify(headers);
         if (!APPLICATION_METHODS.contains(method)) {
             caller.requireAllowed(request);
+            UnknownFields.refuseAnywhereIn(request);
         }
         return switch (request) {
             case StatusRequest status ->
@@ -121,6 +124,7 @@ final class Methods {
             case PartialsRequest partials -> call.setPartials(partials);
             case PartialFeedRequest feed -> call.setPartialFeed(feed);
             case AcknowledgeRequest acknowledge -> call.setAcknowledge(acknowledge);
+            case DeclineRequest decline -> call.setDecline(decline);
             default -> throw new IllegalStateException("no call for " + method);
         };
     }

@@ -8,6 +8,7 @@ import io.landfall.api.Answers;
 import io.landfall.api.Call;
 import io.landfall.api.Calls;
 import io.landfall.server.Refusal;
+import io.landfall.server.gateway.UnknownFields;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -62,9 +63,10 @@ final class Session extends ServerCall.Listener<Calls> {
             int chargedBytes = BYTES_CHARGED_PER_CALL + calls.getSerializedSize() / count;
             unansweredBytes += (long) chargedBytes * count;
             try {
-                front.accept(calls.getCallsList(), answer -> arrive(new Arrival(answer, chargedBytes)));
-            } catch (Refusal tokenHasEnded) {
-                end(Failures.toStatus(tokenHasEnded.toFailure()).getStatus());
+                front.accept(
+                        UnknownFields.own(calls).getCallsList(), answer -> arrive(new Arrival(answer, chargedBytes)));
+            } catch (Refusal refusal) {
+                end(Failures.toStatus(refusal.toFailure()).getStatus());
             }
         }
         wake();

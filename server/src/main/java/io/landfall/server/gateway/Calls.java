@@ -122,10 +122,12 @@ public final class Calls {
     }
 
     private Plan planChecked(Call call, Catalog known) {
+        UnknownFields.refuseAny(call);
         return switch (call.getRequestCase()) {
             case SUBMIT -> ledger.submit(requests.submit(call.getSubmit(), known));
             case LOOKUP -> ledger.lookUp(call.getLookup(), false);
             case RESOLVE -> ledger.lookUp(call.getResolve(), true);
+            case DECLINE -> ledger.decline(requests.decline(call.getDecline()));
             case PARTIALS -> ledger.partials(call.getPartials());
             case PARTIAL_FEED -> FeedPage.plan(call.getPartialFeed(), shards, ledger);
             case ACKNOWLEDGE -> ledger.acknowledge(call.getAcknowledge());

@@ -114,30 +114,37 @@ final class Exchange {
                 .toFailure().toBuilder().setPrunedThrough(through).build());
     }
 
-    private void failBeside(String landedId, Status.Code code, String message) {
-        answer(Answer.newBuilder()
-                .setFailure(new Refusal(code, message).toFailure())
-                .setOtherAttempt(landedId));
+    private void decline(ToGateway.Declined declined) {
+        if (declined.why() == ToGateway.Declined.Why.OVERLOADED) {
+            overloaded(declined.message());
+        } else {
+            fail(failureOf(declined));
+        }
     }
 
-    private void decline(ToGateway.Declined declined) {
-        switch (declined.why()) {
-            case INVALID -> fail(Status.Code.INVALID_ARGUMENT, declined.message());
-            case OVERLOADED -> overloaded(declined.message());
-            case NOT_PARTIAL -> fail(Status.Code.FAILED_PRECONDITION, declined.message() + "; look it up");
+    static Failure failureOf(ToGateway.Declined declined) {
+        String what = declined.message();
+        Refusal refusal = switch (declined.why()) {
+            case INVALID -> Refusal.invalid(what);
+            case OVERLOADED -> new Refusal(Status.Code.RESOURCE_EXHAUSTED, what);
+            case NOT_PARTIAL -> new Refusal(Status.Code.FAILED_PRECONDITION, what + "; look it up");
             case BEING_REPAIRED ->
-                fail(Status.Code.ABORTED, "the repair " + declined.message() + "; send this again once that has ended");
+                new Refusal(Status.Code.ABORTED, "the repair " + what + "; send this again once that has ended");
             case EXPIRED ->
-                failBeside(
-                        declined.landed(),
+                new Refusal(
                         Status.Code.OUT_OF_RANGE,
-                        declined.message() + ": its time is behind the retention of outcomes. It"
+                        what + ": its time is behind the retention of outcomes. It"
                                 + " will not run now, but may have landed before. Read the data to find out, and use a new ID");
             case UNKNOWN_ID ->
-                failBeside(
-                        declined.landed(),
+                new Refusal(
                         Status.Code.NOT_FOUND,
                         "the ledger has not seen this ID, but it may still arrive; send it again, or resolve it");
-        }
+            case OTHER_REQUEST ->
+                new Refusal(
+                        Status.Code.ALREADY_EXISTS,
+                        "the name " + what
+                                + " belongs to a request with another fingerprint; give this one a name of its own");
+        };
+        return refusal.toFailure();
     }
 }

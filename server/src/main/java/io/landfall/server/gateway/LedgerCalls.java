@@ -1,8 +1,12 @@
 package io.landfall.server.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.Status;
 import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Answer;
+import io.landfall.api.Failure;
+import io.landfall.api.Fate.State;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.api.PartialsRequest;
 import io.landfall.api.PartialsResponse;
@@ -10,6 +14,8 @@ import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Fate;
+import io.landfall.core.model.Origin;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Standing;
@@ -21,8 +27,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
-/// The calls that ledger shards answer: submit, lookup, resolve, acknowledge and partials.
+/// The calls that ledger shards answer: submit, lookup, resolve, decline, acknowledge and partials.
 final class LedgerCalls {
     private final CatalogCache catalog;
 
@@ -33,30 +40,37 @@ final class LedgerCalls {
     /// Silence says nothing about a transaction, so at the deadline it is pending.
     Calls.Plan submit(ToLedger.Submit submit) {
         TransactionId id = submit.header().id();
-        return askAbout(
-                id,
-                wait -> new ToLedger.Submit(
-                        submit.header(), submit.collections(), submit.bodies(), submit.timeoutMillis(), wait),
-                exchange -> {
-                    List<Outcome.Share> unknown = submit.collections().stream()
-                            .map(collection -> new Outcome.Share(collection, Standing.absent()))
-                            .toList();
-                    respond(exchange, id, new ToGateway.Verdict(Outcome.pending(unknown), false));
-                });
+        return askAbout(id, submit.origin(), submit::waiting, exchange -> {
+            List<Outcome.Share> unknown = submit.collections().stream()
+                    .map(collection -> new Outcome.Share(collection, Standing.absent()))
+                    .toList();
+            respond(exchange, id, submit.origin(), new ToGateway.Verdict(Outcome.pending(unknown), false, null));
+        });
     }
 
     Calls.Plan lookUp(OutcomeRequest request, boolean resolve) {
         TransactionId id = Names.id(request.getIdBytes());
         int asked = Requests.millis("wait", request.getWait(), Duration.ZERO, Limits.DEADLINE);
-        return askAbout(id, wait -> new ToLedger.Lookup(id, resolve, Math.min(wait, asked)), Exchange::timedOut);
+        Origin origin = Requests.origin(request.getCallId(), request.getFingerprint());
+        return askAbout(
+                id,
+                origin,
+                wait -> new ToLedger.Lookup(id, resolve, Math.min(wait, asked), origin),
+                Exchange::timedOut);
+    }
+
+    Calls.Plan decline(ToLedger.DeclineName request) {
+        return askAbout(
+                new TransactionId(request.name(), 1),
+                request.origin(),
+                wait -> new ToLedger.DeclineName(request.name(), request.why(), wait, request.origin()),
+                Exchange::timedOut);
     }
 
     Calls.Plan acknowledge(AcknowledgeRequest request) {
         TransactionId id = Names.id(request.getIdBytes());
-        if (request.getNoteBytes().size() > Limits.NOTE_BYTES) {
-            throw Refusal.invalid("a note may have " + Limits.NOTE_BYTES + " bytes at most; shorten it");
-        }
-        return askAbout(id, _ -> new ToLedger.Acknowledge(id, request.getNote()), Exchange::timedOut);
+        Requests.requireShortNote(request.getNoteBytes());
+        return askAbout(id, Origin.NONE, _ -> new ToLedger.Acknowledge(id, request.getNote()), Exchange::timedOut);
     }
 
     /// Goes through the shards in order. A page token is the last ID given out, which also names its shard.
@@ -97,7 +111,8 @@ final class LedgerCalls {
                 }));
     }
 
-    private Calls.Plan askAbout(TransactionId id, IntFunction<Message> request, Consumer<Exchange> atDeadline) {
+    private Calls.Plan askAbout(
+            TransactionId id, Origin origin, IntFunction<Message> request, Consumer<Exchange> atDeadline) {
         int shard = catalog.get().shardOf(id.name());
         return new Calls.Plan(
                 shard,
@@ -115,11 +130,13 @@ final class LedgerCalls {
 
                             @Override
                             public void answered(ToGateway answer) {
-                                if (answer instanceof ToGateway.Closed closed) {
-                                    respond(exchange, id, closed);
+                                if (answer instanceof ToGateway.Declined declined && declined.fate() != null) {
+                                    refuse(exchange, id, origin, declined, declined.fate());
                                 } else {
                                     exchange.expect(
-                                            answer, ToGateway.Verdict.class, verdict -> respond(exchange, id, verdict));
+                                            answer,
+                                            ToGateway.Verdict.class,
+                                            verdict -> respond(exchange, id, origin, verdict));
                                 }
                             }
 
@@ -131,52 +148,64 @@ final class LedgerCalls {
                         exchange.deadlineNanos));
     }
 
-    private void respond(Exchange exchange, TransactionId id, ToGateway.Verdict verdict) {
-        named(exchange, List.of(verdict.outcome()), known -> {
-            io.landfall.api.Outcome outcome = Outcomes.of(id, verdict.outcome(), known);
+    private void respond(Exchange exchange, TransactionId asked, Origin origin, ToGateway.Verdict verdict) {
+        Fate fate = verdict.fate();
+        TransactionId id = exchange.call.hasDecline()
+                ? new TransactionId(asked.name(), requireNonNull(fate).attempt())
+                : asked;
+        named(exchange, known -> Outcomes.canName(verdict.outcome(), known) && Fates.canName(fate, known), known -> {
+            io.landfall.api.Outcome outcome =
+                    new Fates(id.name(), origin.call(), known).outcome(id, verdict.outcome(), fate);
             if (verdict.reused()) {
                 refuseReuse(exchange, id, outcome);
-            } else {
-                if (exchange.call.hasSubmit() && verdict.outcome().kind() == Outcome.Kind.COMMITTED) {
-                    exchange.gateway.gate().committed(exchange.gateway.loop().nanoTime() - exchange.startNanos);
-                }
-                exchange.answer(withNews(Answer.newBuilder().setOutcome(outcome), id, verdict.outcome()));
+                return;
             }
-        });
-    }
-
-    private void respond(Exchange exchange, TransactionId id, ToGateway.Closed closed) {
-        named(exchange, List.of(closed.outcome()), known -> {
-            io.landfall.api.Outcome outcome = Outcomes.of(id, closed.outcome(), closed.closure(), known);
-            if (closed.reused()) {
-                refuseReuse(exchange, id, outcome);
-            } else {
-                exchange.answer(Answer.newBuilder().setOutcome(outcome));
+            if (exchange.call.hasSubmit() && verdict.outcome().kind() == Outcome.Kind.COMMITTED) {
+                exchange.gateway.gate().committed(exchange.gateway.loop().nanoTime() - exchange.startNanos);
             }
+            Answer.Builder answer = Answer.newBuilder().setOutcome(outcome);
+            if (verdict.outcome().kind() == Outcome.Kind.LOST
+                    && verdict.outcome().reason() != Reason.OTHER_ATTEMPT
+                    && outcome.getFate().getState() != State.DECLINED) {
+                answer.setOtherAttempt(outcome.getFate().getAttempt());
+            }
+            exchange.answer(answer);
         });
     }
 
     private static void refuseReuse(Exchange exchange, TransactionId id, io.landfall.api.Outcome first) {
         String advice = "ID '" + id + "' already belongs to a transaction with other content; choose a new ID";
-        exchange.fail(new Refusal(Status.Code.ALREADY_EXISTS, advice)
-                .toFailure().toBuilder().setFirst(first).build());
+        Failure.Builder failure = new Refusal(Status.Code.ALREADY_EXISTS, advice)
+                .toFailure().toBuilder().setFirst(first);
+        Advice.give(failure, first.getFate());
+        exchange.fail(failure.build());
     }
 
-    /// An outcome never changes, so what the ledger adds about a loss's later attempts goes beside it.
-    private static Answer.Builder withNews(Answer.Builder answer, TransactionId id, Outcome outcome) {
-        boolean news = outcome.otherAttempt() > 0 && outcome.reason() != Reason.OTHER_ATTEMPT;
-        return news ? answer.setOtherAttempt(new TransactionId(id.name(), outcome.otherAttempt()).toString()) : answer;
+    private void refuse(Exchange exchange, TransactionId id, Origin origin, ToGateway.Declined declined, Fate fate) {
+        named(exchange, known -> Fates.canName(fate, known), known -> {
+            io.landfall.api.Fate described = new Fates(id.name(), origin.call(), known).describe(fate, 0);
+            Failure.Builder failure = Exchange.failureOf(declined).toBuilder()
+                    .setFate(described)
+                    .setOtherRequest(declined.why() == ToGateway.Declined.Why.OTHER_REQUEST);
+            Advice.give(failure, described);
+            boolean landed = described.getState() == State.COMMITTED || described.getState() == State.PARTIAL;
+            exchange.answer(Answer.newBuilder()
+                    .setFailure(failure)
+                    .setOtherAttempt(landed && !failure.getOtherRequest() ? described.getAttempt() : ""));
+        });
     }
 
     /// Continues with a catalog that can name the outcomes' collections.
     void named(Exchange exchange, List<Outcome> outcomes, Consumer<Catalog> next) {
+        named(exchange, known -> outcomes.stream().allMatch(outcome -> Outcomes.canName(outcome, known)), next);
+    }
+
+    private void named(Exchange exchange, Predicate<Catalog> canName, Consumer<Catalog> next) {
         Catalog known = catalog.get();
-        for (Outcome outcome : outcomes) {
-            if (!Outcomes.canName(outcome, known)) {
-                catalog.refresh(exchange.gateway, exchange.deadlineNanos, next, exchange::timedOut);
-                return;
-            }
+        if (canName.test(known)) {
+            next.accept(known);
+        } else {
+            catalog.refresh(exchange.gateway, exchange.deadlineNanos, next, exchange::timedOut);
         }
-        next.accept(known);
     }
 }

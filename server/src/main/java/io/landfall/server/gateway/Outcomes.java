@@ -3,6 +3,7 @@ package io.landfall.server.gateway;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Timestamp;
 import io.landfall.api.Add;
 import io.landfall.api.Delete;
 import io.landfall.api.PartOutcome;
@@ -17,21 +18,10 @@ import io.landfall.core.model.Standing;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 
-/// Turns an [Outcome] into the API's form, with advice for people.
+/// Turns an [Outcome] into the API's form.
 final class Outcomes {
-    private static final Set<Reason> RETRYABLE = EnumSet.of(
-            Reason.STALE,
-            Reason.EXISTS,
-            Reason.BUSY,
-            Reason.OVERTAKEN,
-            Reason.TIMED_OUT,
-            Reason.INTERRUPTED,
-            Reason.RESOLVED);
-
     private Outcomes() {}
 
     /// Whether the catalog can name every collection in it.
@@ -44,7 +34,8 @@ final class Outcomes {
         return true;
     }
 
-    static io.landfall.api.Outcome of(TransactionId id, Outcome outcome, Catalog catalog) {
+    /// A loss has no advice yet, since that depends on its name's fate: see [Fates].
+    static io.landfall.api.Outcome.Builder of(TransactionId id, Outcome outcome, Catalog catalog) {
         io.landfall.api.Outcome.Builder out =
                 io.landfall.api.Outcome.newBuilder().setIdBytes(Responses.wrap(id.bytes()));
         for (Outcome.Share part : outcome.parts()) {
@@ -62,20 +53,27 @@ final class Outcomes {
                         .setMessage("only the LANDED parts took effect; do not retry it, but acknowledge it, or submit"
                                 + " a repair as '" + id.repairName() + "'");
             case LOST -> {
-                out.setOutcome(io.landfall.api.Outcome.Kind.LOST)
-                        .setReason(reason(outcome.reason()))
-                        .setRetryable(RETRYABLE.contains(outcome.reason()))
-                        .setMessage(advice(outcome.reason(), id));
+                out.setOutcome(io.landfall.api.Outcome.Kind.LOST).setReason(reason(outcome.reason()));
                 if (outcome.reason() == Reason.OTHER_ATTEMPT) {
                     out.setOtherAttempt(new TransactionId(id.name(), outcome.otherAttempt()).toString());
                 }
             }
         }
-        return out.build();
+        if (outcome.stamp().millis() != 0) {
+            out.setTime(time(outcome.stamp().millis()));
+        }
+        return out;
     }
 
-    static io.landfall.api.Outcome of(TransactionId id, Outcome partial, Closure closure, Catalog catalog) {
-        io.landfall.api.Outcome.Builder out = of(id, partial, catalog).toBuilder();
+    static Timestamp time(long millis) {
+        return Timestamp.newBuilder()
+                .setSeconds(millis / 1000)
+                .setNanos((int) (millis % 1000) * 1_000_000)
+                .build();
+    }
+
+    static io.landfall.api.Outcome.Builder of(TransactionId id, Outcome partial, Closure closure, Catalog catalog) {
+        io.landfall.api.Outcome.Builder out = of(id, partial, catalog);
         switch (closure) {
             case Closure.Open _ -> {}
             case Closure.Acknowledged(String note) ->
@@ -89,7 +87,7 @@ final class Outcomes {
                         .setRepair(repair);
             }
         }
-        return out.build();
+        return out;
     }
 
     private static PartOutcome.Builder part(Outcome.Kind kind, Standing standing) {
@@ -141,28 +139,9 @@ final class Outcomes {
                 .build();
     }
 
-    private static io.landfall.api.Reason reason(Reason reason) {
+    static io.landfall.api.Reason reason(Reason reason) {
         return reason == Reason.NONE
                 ? io.landfall.api.Reason.REASON_UNSPECIFIED
                 : io.landfall.api.Reason.valueOf(reason.name());
-    }
-
-    private static String advice(Reason reason, TransactionId id) {
-        String next = "'" + new TransactionId(id.name(), id.attempt() + 1) + "'";
-        return switch (reason) {
-            case STALE -> "something that it checked has changed; read again and retry as " + next;
-            case EXISTS -> "a key that had to be absent exists; read it, and if need be retry as " + next;
-            case OUT_OF_BOUNDS -> "an add would pass its min or max; ask for less, or give up";
-            case NOT_AN_INTEGER -> "an add met a value that is not an integer; put an int there first";
-            case OVERFLOW -> "an add would overflow 64 bits; use a smaller delta, or put a new value";
-            case BUSY -> "it gave way to a rival; retry as " + next;
-            case OVERTAKEN ->
-                "its hold ran out, and a rival for its keys committed first; read again and retry as " + next;
-            case TIMED_OUT -> "a collection did not stage it in time; check `landfall status`, and retry as " + next;
-            case RESOLVED -> "it was resolved before it arrived; retry as " + next;
-            case OTHER_ATTEMPT -> "another attempt of this name was open or had landed; look that one up";
-            case PARTIAL_CLOSED -> "its partial had already been closed; look that up to see how";
-            case NONE, NO_ACTIONS, INTERRUPTED -> "its coordinator failed before it was staged; retry as " + next;
-        };
     }
 }

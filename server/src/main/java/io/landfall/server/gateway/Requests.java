@@ -1,9 +1,13 @@
 package io.landfall.server.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import io.landfall.api.Add;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.Check;
+import io.landfall.api.DeclineRequest;
+import io.landfall.api.Declined;
 import io.landfall.api.Put;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.ScanRequest;
@@ -12,8 +16,11 @@ import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Action;
+import io.landfall.core.model.Decline;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Origin;
 import io.landfall.core.model.Part;
+import io.landfall.core.model.Reason;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
@@ -29,6 +36,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +47,11 @@ public final class Requests {
     private final NodeSettings settings;
     private final LongSupplier wallMicros;
 
-    public Requests(NodeSettings settings, LongSupplier wallMicros) {
+    private final AtomicInteger calls;
+
+    /// @param firstCall random, so that no two nodes give their calls the same numbers
+    public Requests(NodeSettings settings, LongSupplier wallMicros, int firstCall) {
+        calls = new AtomicInteger(firstCall);
         this.settings = settings;
         this.wallMicros = wallMicros;
     }
@@ -78,7 +90,66 @@ public final class Requests {
                 since(transaction.getSinceMicros()),
                 hold,
                 transaction.getUrgent());
-        return new ToLedger.Submit(header, collections, bodies, timeout, 0);
+        return new ToLedger.Submit(
+                header,
+                collections,
+                bodies,
+                timeout,
+                0,
+                origin(call(transaction.getCallId()), transaction.getFingerprint()));
+    }
+
+    ToLedger.DeclineName decline(DeclineRequest request) {
+        TransactionId id = Names.id(request.getNameBytes());
+        if (id.repairedName() != null) {
+            throw Refusal.invalid(
+                    "a repair cannot be declined, since its partial would stay open; acknowledge that instead");
+        }
+        if (id.attempt() > 1) {
+            throw Refusal.invalid("a whole name is declined, not one attempt; leave out '~" + id.attempt() + "'");
+        }
+        Declined why = request.getWhy();
+        requireShortNote(why.getNoteBytes());
+        if (why.getCollectionsCount() > Limits.PARTS) {
+            throw Refusal.invalid("a decline may name " + Limits.PARTS + " collections at most");
+        }
+        Reason cause = switch (why.getCause()) {
+            case REASON_UNSPECIFIED -> Reason.NONE;
+            case STALE -> Reason.STALE;
+            case EXISTS -> Reason.EXISTS;
+            default -> throw Refusal.invalid("the cause of a decline may only be STALE or EXISTS; leave it out");
+        };
+        List<String> collections =
+                why.getCollectionsList().stream().map(Names::collectionName).toList();
+        Origin origin = origin(call(request.getCallId()), request.getFingerprint());
+        return new ToLedger.DeclineName(id.name(), new Decline(why.getNote(), cause, collections), 0, origin);
+    }
+
+    static void requireShortNote(ByteString note) {
+        if (note.size() > Limits.NOTE_BYTES) {
+            throw Refusal.invalid("a note may have " + Limits.NOTE_BYTES + " bytes at most; shorten it");
+        }
+    }
+
+    /// A request without a call's number is a call of its own. It needs one all the same, because this node may send
+    /// it to the ledger several times.
+    private int call(int given) {
+        int call = given;
+        while (call == 0) {
+            call = calls.incrementAndGet();
+        }
+        return call;
+    }
+
+    static Origin origin(int call, String fingerprint) {
+        if (fingerprint.isEmpty()) {
+            return new Origin(call, 0);
+        }
+        byte[] bytes = fingerprint.getBytes(UTF_8);
+        if (bytes.length > Limits.FINGERPRINT_BYTES) {
+            throw Refusal.invalid("a fingerprint may have " + Limits.FINGERPRINT_BYTES + " bytes at most; hash it");
+        }
+        return new Origin(call, shorten(SHA_256.get().digest(bytes)));
     }
 
     ToCollection read(ReadRequest request) {
@@ -228,7 +299,12 @@ public final class Requests {
         bodies.forEach(body -> outline.number(body.length));
         digest.update(outline.buffer(), 0, outline.size());
         bodies.forEach(digest::update);
-        long fingerprint = ByteBuffer.wrap(digest.digest()).getLong();
+        return shorten(digest.digest());
+    }
+
+    /// Never 0, which stands for none.
+    private static long shorten(byte[] hash) {
+        long fingerprint = ByteBuffer.wrap(hash).getLong();
         return fingerprint == 0 ? 1 : fingerprint;
     }
 

@@ -11,6 +11,7 @@ import io.landfall.server.post.LoopServices;
 import io.landfall.server.post.Marks;
 import io.landfall.server.post.Post;
 import io.landfall.server.post.Routes;
+import java.util.function.LongSupplier;
 
 /// Gives a group the loop, network and store that it shares with others.
 final class LoopHost implements Host {
@@ -20,10 +21,12 @@ final class LoopHost implements Host {
     private final Marks marks;
     private final Rows rows;
     private final Settings settings;
+    private final LongSupplier wallMicros;
     private final Address address;
     private final Contention contention = new Contention();
 
-    LoopHost(int group, LoopServices services, Rows rows, Settings settings) {
+    LoopHost(int group, LoopServices services, Rows rows, Settings settings, LongSupplier wallMicros) {
+        this.wallMicros = wallMicros;
         this.group = group;
         post = services.post();
         routes = services.routes();
@@ -51,6 +54,11 @@ final class LoopHost implements Host {
     @Override
     public long nanoTime() {
         return post.loop().nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+        return wallMicros.getAsLong() / 1000;
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /// This node's members of groups.
 public final class Members implements StateMachine.Factory {
@@ -33,10 +34,18 @@ public final class Members implements StateMachine.Factory {
     private final Settings settings;
     private final Balancing balancing;
     private final Catalog founded;
+    private final LongSupplier wallMicros;
 
     private final Map<Integer, Member> byGroup = new ConcurrentHashMap<>();
 
-    public Members(List<LoopServices> loops, Store store, Settings settings, Balancing balancing, Catalog founded) {
+    public Members(
+            List<LoopServices> loops,
+            Store store,
+            Settings settings,
+            Balancing balancing,
+            Catalog founded,
+            LongSupplier wallMicros) {
+        this.wallMicros = wallMicros;
         this.loops = loops;
         this.lookups = loops.stream()
                 .map(services -> new Lookups(services.loop(), store, services.marks()))
@@ -52,7 +61,7 @@ public final class Members implements StateMachine.Factory {
         int loop = group % loops.size();
         LoopServices services = loops.get(loop);
         StoredRows rows = new StoredRows(group, services.loop(), store, lookups.get(loop));
-        LoopHost host = new LoopHost(group, services, rows, settings);
+        LoopHost host = new LoopHost(group, services, rows, settings, wallMicros);
         Member member =
                 new Member(group, services, host, store.readNow(group, view -> load(host, StoredRows.view(view))));
         byGroup.put(group, member);

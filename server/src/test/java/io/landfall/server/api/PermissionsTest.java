@@ -11,6 +11,7 @@ import com.linecorp.armeria.common.HttpMethod;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.Fate;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartialsResponse;
 import io.landfall.security.Authority;
@@ -166,10 +167,15 @@ class PermissionsTest {
     @Test
     void onlyAWriterOfAllItsCollectionsClosesAPartial() throws Exception {
         secured.node.script = call -> switch (call.getLookup().getId()) {
-            case "a" ->
-                outcome(Outcome.Kind.LOST, "orders-1").toBuilder()
-                        .setOtherAttempt("a~2")
-                        .build();
+            case "a" -> {
+                Answer.Builder lost = outcome(Outcome.Kind.LOST, "orders-1").toBuilder();
+                lost.getOutcomeBuilder()
+                        .getFateBuilder()
+                        .setState(Fate.State.PARTIAL)
+                        .setOutcome(outcome(Outcome.Kind.PARTIAL, "orders-1", "payroll")
+                                .getOutcome());
+                yield lost.build();
+            }
             case "a~2" -> outcome(Outcome.Kind.PARTIAL, "orders-1", "payroll");
             default -> outcome(Outcome.Kind.COMMITTED, "orders-1");
         };

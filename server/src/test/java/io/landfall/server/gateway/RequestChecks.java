@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /// The checks that a call passes before it reaches a loop, in a cluster with collections `a` and `b`.
 public final class RequestChecks {
     private static final List<Integer> NODES = List.of(0, 1, 2, 3, 4);
-    private static final Requests REQUESTS = new Requests(NodeSettings.defaults(), () -> 1);
+    private static final Requests REQUESTS = new Requests(NodeSettings.defaults(), () -> 1, 0);
     private static final Catalog CATALOG = Catalog.founded(
                     IntStream.range(0, 5)
                             .mapToObj(id -> new Catalog.Node(id, "api" + id, "peer" + id, "", ""))
@@ -53,6 +53,7 @@ public final class RequestChecks {
             case PARTIAL_FEED ->
                 Cursor.parse(call.getPartialFeed().getCursor(), 3).toString();
             case ACKNOWLEDGE -> Names.id(call.getAcknowledge().getIdBytes());
+            case DECLINE -> REQUESTS.decline(call.getDecline());
             case LIST_COLLECTIONS, REQUEST_NOT_SET -> call;
         };
     }

@@ -1,0 +1,48 @@
+package io.landfall.core.model;
+
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+/// What has become of a name, over all its attempts. At most one attempt *holds* a name: the one that is open, has
+/// landed or was declined. While one does, no other can begin.
+///
+/// @param attempt the number of the attempt that holds the name, or 0
+/// @param outcome that attempt's outcome so far
+/// @param closure null unless that outcome is a partial
+/// @param decline null unless the application declined the name
+import org.jspecify.annotations.Nullable;
+
+public record Fate(
+        int attempt,
+        @Nullable Outcome outcome,
+        @Nullable Closure closure,
+        @Nullable Decline decline,
+        Losses losses) {
+    public boolean isHeld() {
+        return attempt != 0;
+    }
+
+    /// Whether the ledger knows no attempt of the name.
+    public boolean isBlank() {
+        return !isHeld() && losses.listed().isEmpty();
+    }
+
+    /// @param beside an outcome that the reader has already. A partial can be a megabyte, so it is not written twice.
+    public void write(Encoder out, @Nullable Outcome beside) {
+        boolean isOther = outcome != null && !outcome.equals(beside);
+        out.number(attempt).flag(isOther);
+        if (outcome != null && isOther) {
+            outcome.write(out);
+        }
+        out.optional(closure, Closure::write).optional(decline, Decline::write);
+        losses.write(out);
+    }
+
+    public static Fate read(Decoder in, @Nullable Outcome beside) {
+        int attempt = in.integer();
+        Outcome outcome = in.flag() ? Outcome.read(in) : attempt == 0 ? null : beside;
+        if ((attempt == 0) != (outcome == null)) {
+            throw new Decoder.Malformed("a fate has an outcome exactly if an attempt holds the name");
+        }
+        return new Fate(attempt, outcome, in.optional(Closure::read), in.optional(Decline::read), Losses.read(in));
+    }
+}

@@ -1,0 +1,60 @@
+package io.landfall.core.model;
+
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+/// A name's lost attempts in brief, so that one row can say what became of the name however its attempts are numbered.
+///
+/// @param listed in the order of their numbers
+/// @param unlisted how many were dropped from the list to bound its size
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+public record Losses(List<Loss> listed, int unlisted) {
+    public static final Losses NONE = new Losses(List.of(), 0);
+
+    private static final int MOST_LATER_ATTEMPTS = 16;
+
+    public record Loss(int attempt, Reason reason, long millis, List<Integer> collections) {
+        private static Loss of(int attempt, Outcome loss) {
+            List<Integer> collections =
+                    loss.parts().stream().map(Outcome.Share::collection).toList();
+            return new Loss(attempt, loss.reason(), loss.stamp().millis(), collections);
+        }
+    }
+
+    /// Adds an attempt after the first. The lowest number makes room, so the highest is always listed.
+    public Losses withLater(int attempt, Outcome loss) {
+        List<Loss> all = new ArrayList<>(listed);
+        all.add(Loss.of(attempt, loss));
+        all.sort(Comparator.comparingInt(Loss::attempt));
+        int dropped = Math.max(0, all.size() - MOST_LATER_ATTEMPTS);
+        return new Losses(List.copyOf(all.subList(dropped, all.size())), unlisted + dropped);
+    }
+
+    public Losses withFirst(Outcome loss) {
+        List<Loss> all = new ArrayList<>(listed);
+        all.addFirst(Loss.of(1, loss));
+        return new Losses(all, unlisted);
+    }
+
+    /// The lowest number above all of these.
+    public int next() {
+        return listed.isEmpty() ? 1 : listed.getLast().attempt + 1;
+    }
+
+    public Encoder write(Encoder out) {
+        return out.list(
+                        listed,
+                        (loss, o) -> o.number(loss.attempt)
+                                .choice(loss.reason)
+                                .number(loss.millis)
+                                .integers(loss.collections))
+                .number(unlisted);
+    }
+
+    public static Losses read(Decoder in) {
+        return new Losses(
+                in.list(i -> new Loss(i.integer(), i.choice(Reason.ALL), i.number(), i.integers())), in.integer());
+    }
+}
