@@ -41,6 +41,9 @@ Giving up takes one round instead of two. A repair is never declined, because it
 failed: resolving a known ID changes nothing, but declining ends someone else's name. A limited token's decline now looks the name up first.
 The reason for a decline may quote data, and has no parts to say whose, so the client sends the collections that the function touched.
 
+A fingerprint is often the request's own text. A lookup that carries one is refused if it differs, so any reader could have tried amounts until one
+fitted. Only a token that could have submitted the name may send one.
+
 ## Replays
 
 | Option | Verdict |

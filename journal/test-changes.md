@@ -128,4 +128,5 @@ No fault test was changed after failing. These changed because the promise did, 
 | `one-outcome`, in the checker and the audit, no longer compares `retryable`, and ignores the new `fate` and `replay` | A loss must stop being retryable once its name has landed | It now demands one `time`. `well-formed` and `true-reasons` judge `retryable` in every answer against that answer's fate, and `name-fate` judges the fate |
 | `ClientTest.aCallThatGaveUpShutsOutALateSubmitButNotALaterCall` became `…AndALaterCall` | It asserted the defect: a declined name committed when it was called again | It asserts the opposite, and that a new name still books |
 | `HttpTest`, `PartialsTest` and the Node.js tests compare outcomes without `fate` and `replay`. So does `Outcome.equals` in Java, also without the advice | Those depend on who asks, and when | The rest is compared whole, with the time, and `replay` is asserted |
+| The torture's clients also race declines, second deliveries and other fingerprints | To reach the new paths | Each of the five earlier kinds of race still meets 3% of submits |
 | The simulator's clients also decline, and send calls' numbers and fingerprints | To reach the new paths | The seeds and limits are the same, but each seed now draws another run |

@@ -11,6 +11,8 @@ import static io.landfall.torture.Requests.resolve;
 import static io.landfall.torture.Requests.submit;
 
 import io.landfall.api.Call;
+import io.landfall.api.DeclineRequest;
+import io.landfall.api.Declined;
 import io.landfall.api.Part;
 import io.landfall.api.Transaction;
 import io.landfall.checker.Operation;
@@ -28,6 +30,8 @@ final class Booker {
     private final RandomGenerator random;
     private final String name;
     private final RandomParts parts;
+    private final int callId;
+    private final String fingerprint;
 
     Booker(Recorder recorder, List<String> collections, RandomGenerator random, String name) {
         this.recorder = recorder;
@@ -35,6 +39,8 @@ final class Booker {
         this.random = random;
         this.name = name;
         parts = new RandomParts(recorder, random, name);
+        callId = percent(50) ? random.nextInt() : 0;
+        fingerprint = percent(50) ? "request of " + name : "";
     }
 
     /// Returns whether it was told that it committed.
@@ -57,7 +63,7 @@ final class Booker {
     }
 
     private Transaction transaction(String id) {
-        var transaction = Transaction.newBuilder().setId(id);
+        var transaction = Transaction.newBuilder().setId(id).setCallId(callId).setFingerprint(fingerprint);
         random.ints(0, collections.size())
                 .distinct()
                 .limit(random.nextInt(1, 5))
@@ -78,14 +84,24 @@ final class Booker {
 
     /// Now and then something races the submit, most likely through another node.
     private Operation submitWithRival(Transaction transaction) {
-        if (!percent(15)) {
+        if (!percent(21)) {
             return recorder.ask(submit(transaction));
         }
-        Call.Builder rival = switch (random.nextInt(5)) {
+        Call.Builder rival = switch (random.nextInt(7)) {
             case 0 -> submit(transaction);
             case 1 -> resolve(transaction.getId());
             case 2 -> lookup(transaction.getId(), Duration.ZERO);
             case 3 -> submit(otherContent(transaction.getId()));
+            case 4 ->
+                Call.newBuilder()
+                        .setDecline(DeclineRequest.newBuilder()
+                                .setName(name)
+                                .setWhy(Declined.newBuilder().setNote("racing " + transaction.getId())));
+            case 5 ->
+                submit(transaction.toBuilder()
+                        .setCallId(random.nextInt())
+                        .setFingerprint(percent(50) ? fingerprint : "another request")
+                        .build());
             default -> submit(otherContent(name + "~" + (MAX_ATTEMPTS + 1)));
         };
         Duration delay = Duration.ofNanos(random.nextLong(-2_000_000, 8_000_000));

@@ -84,8 +84,15 @@ final class Permissions implements Caller {
             case RESOLVE -> requireCouldSubmit(call.getResolve().getId());
             case DECLINE -> requireCouldSubmit(call.getDecline().getName());
             case ACKNOWLEDGE -> requireCouldSubmit(call.getAcknowledge().getId());
-            // Their answers are cut down instead.
-            case LOOKUP, PARTIALS, PARTIAL_FEED, LIST_COLLECTIONS, REQUEST_NOT_SET -> {}
+            // Whether a fingerprint is refused tells whether it was guessed right, so only the name's own writers may
+            // try.
+            case LOOKUP -> {
+                if (!call.getLookup().getFingerprint().isEmpty()) {
+                    requireCouldSubmit(call.getLookup().getId());
+                }
+            }
+            // Their answers are cut down instead, as is that of a lookup.
+            case PARTIALS, PARTIAL_FEED, LIST_COLLECTIONS, REQUEST_NOT_SET -> {}
             default -> require(ADMIN, EVERYWHERE);
         }
     }

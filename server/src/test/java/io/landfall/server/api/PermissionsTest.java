@@ -165,6 +165,21 @@ class PermissionsTest {
     }
 
     @Test
+    void onlyOneWhoCouldHaveSubmittedANameDeclinesItOrTriesAFingerprintOnIt() throws Exception {
+        for (String token : List.of(secured.bearer("", "read"), secured.bearer("bank-", "write"))) {
+            assertThat(post("/v1/transactions/shop-1/decline", token, "{}")).isEqualTo(PERMISSION_DENIED);
+            assertThat(get("/v1/transactions/shop-1?fingerprint=guess", token).code())
+                    .isEqualTo(PERMISSION_DENIED);
+        }
+        assertThat(secured.node.calls).isEmpty();
+
+        String shop = secured.bearer("shop-", "write:orders-");
+        assertThat(post("/v1/transactions/shop-1/decline", shop, "{}")).isEqualTo(OK);
+        assertThat(get("/v1/transactions/shop-1?fingerprint=guess", shop).code())
+                .isEqualTo(OK);
+    }
+
+    @Test
     void onlyAWriterOfAllItsCollectionsClosesAPartial() throws Exception {
         secured.node.script = call -> switch (call.getLookup().getId()) {
             case "a" -> {
