@@ -74,4 +74,7 @@ Our first version probed only the node that it had asked and the one that it wou
 five members of a ledger shard then kept moving on to a member to which it had no path yet, and `aCancelGoesRoundABrokenLink`
 failed at 15 nodes. Now all the members are probed, unless the node follows the leader itself.
 
+It also sent every hop through the relay of a large cluster. That reaches a node only from its porter, so no detour could
+go round that one link. Hops within a cell are now direct. `DetoursTest` breaks each link of a dozen relayed routes in turn.
+
 Clients' requests and the catalog do not take detours. They hold no keys, and a client can ask another node.

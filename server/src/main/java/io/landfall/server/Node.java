@@ -53,7 +53,8 @@ public final class Node implements Front {
         Routes routes = new Routes(catalog::get);
         stalls = new Stalls(catalog::get);
         Network relay = new Relay(identity.node(), platform.network(), catalog::get, settings.relayAbove());
-        Detours detours = new Detours(identity.node(), platform.loops().getFirst(), relay, catalog::get);
+        Detours detours =
+                new Detours(identity.node(), platform.loops().getFirst(), platform.network(), relay, catalog::get);
         List<LoopServices> loops = platform.loops().stream()
                 .map(loop -> new Post(identity.node(), loop, platform.loops().size(), relay, detours, routes, stalls))
                 .map(post -> new LoopServices(post, new Marks(), routes, stalls))

@@ -8,6 +8,7 @@ import io.landfall.core.message.ToLedger;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,30 +26,28 @@ public final class Detours {
     private static final byte SEARCH = 1;
 
     private final int self;
-    private final Network network;
+    private final Loop first;
+    private final Network direct;
+    private final Network usual;
+    private final Supplier<Catalog> catalog;
     private final PathSearch search;
     private volatile Network.@Nullable Receiver receiver;
 
     /// @param first the node's loop number 0
-    public Detours(int self, Loop first, Network network, Supplier<Catalog> catalog) {
+    /// @param usual how messages go without a detour, which in a large cluster is through the [Relay]
+    public Detours(int self, Loop first, Network direct, Network usual, Supplier<Catalog> catalog) {
         this.self = self;
-        this.network = network;
-        search = new PathSearch(
-                self,
-                first,
-                catalog,
-                (node, bytes) -> network.send(
-                        first,
-                        node,
-                        Network.Channel.DETOUR,
-                        0,
-                        frame -> frame.writeByte(SEARCH).writeBytes(bytes)));
+        this.first = first;
+        this.direct = direct;
+        this.usual = usual;
+        this.catalog = catalog;
+        search = new PathSearch(self, first, catalog, this::sendProbe);
     }
 
     /// The receiver is told who first sent a message, as if it had come directly.
     public void listen(Network.Receiver own) {
         receiver = own;
-        network.listen(Network.Channel.DETOUR, this::arrived);
+        usual.listen(Network.Channel.DETOUR, this::arrived);
     }
 
     /// Says that a group here has had no answer from a group on that node. Any thread may call.
@@ -62,7 +61,7 @@ public final class Detours {
         if (stops == null || !isAboutAPart(message, inbox)) {
             return false;
         }
-        network.send(loop, stops[0], Network.Channel.DETOUR, inbox, frame -> {
+        networkTo(stops[0]).send(loop, stops[0], Network.Channel.DETOUR, inbox, frame -> {
             frame.writeByte(CARRIED).writeInt(self).writeByte(stops.length);
             for (int i = 1; i < stops.length; i++) {
                 frame.writeInt(stops[i]);
@@ -70,6 +69,25 @@ public final class Detours {
             writer.accept(frame.writeInt(node));
         });
         return true;
+    }
+
+    private void sendProbe(int node, boolean endToEnd, byte[] probe) {
+        Network network = endToEnd ? usual : networkTo(node);
+        network.send(
+                first,
+                node,
+                Network.Channel.DETOUR,
+                0,
+                frame -> frame.writeByte(SEARCH).writeBytes(probe));
+    }
+
+    /// The relay reaches a node over one link alone, which may be the broken one. So a detour goes directly within a
+    /// cell, whose nodes have connections to each other anyway.
+    private Network networkTo(int node) {
+        List<Catalog.Node> nodes = catalog.get().nodes();
+        boolean sameCell = Math.max(self, node) < nodes.size()
+                && nodes.get(self).cell() == nodes.get(node).cell();
+        return sameCell ? direct : usual;
     }
 
     /// A client's own requests hold no keys, and it can ask another node.
@@ -100,15 +118,16 @@ public final class Detours {
         } else if (nodesLeft > 0 && message.isReadable(Integer.BYTES)) {
             int next = message.readInt();
             if (next >= 0) {
-                network.send(
-                        loop,
-                        next,
-                        Network.Channel.DETOUR,
-                        key,
-                        frame -> frame.writeByte(CARRIED)
-                                .writeInt(from)
-                                .writeByte(nodesLeft - 1)
-                                .writeBytes(message));
+                networkTo(next)
+                        .send(
+                                loop,
+                                next,
+                                Network.Channel.DETOUR,
+                                key,
+                                frame -> frame.writeByte(CARRIED)
+                                        .writeInt(from)
+                                        .writeByte(nodesLeft - 1)
+                                        .writeBytes(message));
             }
         }
     }

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +41,11 @@ final class PathSearch {
 
     private static final long LAPSE_NANOS = MILLISECONDS.toNanos(6_000);
     private static final int MAX_REMEMBERED_PROBES = 4096;
+
+    interface Sender {
+        /// @param endToEnd whether this copy tests the way that messages take without a detour
+        void send(int node, boolean endToEnd, byte[] probe);
+    }
 
     private enum Trip {
         THERE,
@@ -84,7 +88,7 @@ final class PathSearch {
     private final int self;
     private final Loop loop;
     private final Supplier<Catalog> catalog;
-    private final BiConsumer<Integer, byte[]> sender;
+    private final Sender sender;
     /// By destination. A node that is reached directly has no entry.
     private final Map<Integer, int[]> stops = new ConcurrentHashMap<>();
 
@@ -98,7 +102,7 @@ final class PathSearch {
     private long lastSearch = Long.MIN_VALUE;
     private int nextHelper;
 
-    PathSearch(int self, Loop loop, Supplier<Catalog> catalog, BiConsumer<Integer, byte[]> sender) {
+    PathSearch(int self, Loop loop, Supplier<Catalog> catalog, Sender sender) {
         this.self = self;
         this.loop = loop;
         this.catalog = catalog;
@@ -217,10 +221,10 @@ final class PathSearch {
 
     private void send(Probe probe) {
         byte[] bytes = probe.encode();
-        sender.accept(probe.name.to, bytes);
+        sender.send(probe.name.to, probe.passed.isEmpty(), bytes);
         for (int helper : probe.helpers) {
             if (!probe.passed.contains(helper)) {
-                sender.accept(helper, bytes);
+                sender.send(helper, false, bytes);
             }
         }
     }

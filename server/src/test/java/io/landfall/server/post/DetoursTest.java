@@ -63,6 +63,36 @@ class DetoursTest {
         assertThat(arrives(0, 1) && arrives(1, 0)).isTrue();
     }
 
+    /// A relayed message crosses up to four links, and a node's porter is the only one that delivers to it.
+    @Test
+    void noOneBrokenLinkPartsTwoLeadersWhoseMessagesAreRelayed() {
+        Catalog catalog = Catalog.founded(
+                IntStream.range(0, 60)
+                        .mapToObj(id -> new Catalog.Node(id, "api" + id, "peer" + id, "z" + id / 20, "m" + id / 4))
+                        .toList(),
+                12);
+        int one = catalog.groups().get(SHARD).home();
+        for (Catalog.Group group : catalog.groups()) {
+            int other = group.home();
+            Set<List<Integer>> used = new HashSet<>();
+            form(catalog, 0, (from, to) -> {
+                used.add(List.of(from, to));
+                return true;
+            });
+            assertThat(arrives(one, other) && arrives(other, one)).isTrue();
+            for (List<Integer> broken : List.copyOf(used)) {
+                form(catalog, 0, (from, to) -> from.equals(to) || !broken.equals(List.of(from, to)));
+                peers.get(one).detours.doubt(other, SHARD, group.id());
+                loop.run(SECONDS.toNanos(1));
+                assertThat(arrives(one, other) && arrives(other, one))
+                        .as("%d and %d, without %s", one, other, broken)
+                        .isTrue();
+                isOpen = (_, _) -> false;
+                loop.run(SECONDS.toNanos(10));
+            }
+        }
+    }
+
     @Test
     void aDetourLastsWhileTheLinkIsBrokenAndEndsOnceItIsBack() {
         form(5, (from, to) -> from + to != 1);
@@ -111,8 +141,15 @@ class DetoursTest {
                         .mapToObj(id -> new Catalog.Node(id, "api" + id, "peer" + id, "z", "m" + id))
                         .toList(),
                 1);
-        peers = IntStream.range(0, size).mapToObj(id -> new Peer(id, catalog)).toList();
-        isOpen = (from, to) -> to < size && links.test(from, to);
+        form(catalog, Integer.MAX_VALUE, (from, to) -> to < size && links.test(from, to));
+        peers = peers.subList(0, size);
+    }
+
+    private void form(Catalog catalog, int relayAbove, BiPredicate<Integer, Integer> links) {
+        peers = catalog.nodes().stream()
+                .map(node -> new Peer(node.id(), catalog, relayAbove))
+                .toList();
+        isOpen = links;
     }
 
     private void doubt(int from, int to) {
@@ -124,7 +161,7 @@ class DetoursTest {
         Consumer<ByteBuf> writer = out -> out.writeInt(77);
         Peer sender = peers.get(from);
         if (!sender.detours.carry(loop, to, SHARD, new ToLedger.Wound(new Ticket(1, 1, 1)), writer)) {
-            sender.send(loop, to, Network.Channel.APPLICATION, SHARD, writer);
+            sender.relay.send(loop, to, Network.Channel.APPLICATION, SHARD, writer);
         }
         loop.run(MILLISECONDS.toNanos(20));
         return peers.get(to).received.remove(List.of(from, SHARD, 77, 0));
@@ -144,17 +181,19 @@ class DetoursTest {
 
     private final class Peer implements Network {
         final int self;
+        final Relay relay;
         final Detours detours;
         final List<List<Integer>> received = new ArrayList<>();
         final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
 
-        Peer(int self, Catalog catalog) {
+        Peer(int self, Catalog catalog, int relayAbove) {
             this.self = self;
-            detours = new Detours(self, loop, this, () -> catalog);
+            relay = new Relay(self, this, () -> catalog, relayAbove);
+            detours = new Detours(self, loop, this, relay, () -> catalog);
             Receiver own = (_, from, key, message) -> received.add(List.of(
                     from, key, message.isReadable(Integer.BYTES) ? message.readInt() : 0, message.readableBytes()));
             detours.listen(own);
-            listen(Channel.APPLICATION, own);
+            relay.listen(Channel.APPLICATION, own);
         }
 
         @Override

@@ -150,7 +150,7 @@ class SurveyorTest {
 
         Peer(int id) {
             this.id = id;
-            Detours detours = new Detours(id, loop, this, () -> CATALOG);
+            Detours detours = new Detours(id, loop, this, this, () -> CATALOG);
             post = new Post(id, loop, 1, this, detours, new Routes(() -> CATALOG), new Stalls(() -> CATALOG));
             post.listen((_, _, _, letter) -> receive(letter));
             surveyor =
