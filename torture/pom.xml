@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.landfall</groupId>
+      <artifactId>landfall-bench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.landfall</groupId>
       <artifactId>landfall-checker</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -52,6 +52,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--timeline", description = "Adds the rate and the waits of each second.")
     boolean timeline;
 
+    @Option(names = "--hostile", description = "Runs a client beside it that uses every route at and past every limit.")
+    boolean hostile;
+
     @Option(names = "--json", description = "Prints the result as one JSON object.")
     boolean json;
 
@@ -93,7 +96,8 @@ public final class BenchCommand implements Callable<Integer> {
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command, e.getMessage(), e);
         }
-        var plan = new Benchmark.Plan(traffic.seconds(), warmup, traffic.clients(), maxInFlight, timeline);
+        var plan = new Benchmark.Plan(
+                traffic.seconds(), warmup, traffic.clients(), maxInFlight, timeline, hostile ? seeds : List.of());
         try (workload;
                 Team team = generators.isEmpty()
                         ? Team.alone()

@@ -2,11 +2,13 @@ package io.landfall.bench;
 
 import io.landfall.bench.audit.Audit;
 import io.landfall.bench.audit.Problems;
+import io.landfall.bench.hostile.HostileProcess;
 import io.landfall.bench.team.Team;
 import io.landfall.bench.traffic.OneKey;
 import io.landfall.bench.traffic.Workload;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Benchmark {
     /// @param seconds includes the warm-up
     /// @param clients 0 for open-loop
-    record Plan(double seconds, double warmup, int clients, int maxInFlight, boolean timeline) {}
+    /// @param abused the nodes that a hostile client calls meanwhile, if any
+    record Plan(double seconds, double warmup, int clients, int maxInFlight, boolean timeline, List<String> abused) {}
 
     private static final long SECOND = 1_000_000_000;
 
@@ -41,7 +44,7 @@ final class Benchmark {
         this.progress = progress;
     }
 
-    Report execute() throws InterruptedException {
+    Report execute() throws IOException, InterruptedException {
         say("Setting up " + workload.collections().size() + " collections for " + workload.name() + ".");
         Setup.run(
                 landfall, workload, team, keys -> sayNowAndThen(String.format(Locale.ROOT, "Loaded %,d keys.", keys)));
@@ -56,7 +59,8 @@ final class Benchmark {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private Report measure(ReadAhead lines, Audit audit) throws InterruptedException {
+    private Report measure(ReadAhead lines, Audit audit) throws IOException, InterruptedException {
+        HostileProcess hostile = plan.abused.isEmpty() ? null : new HostileProcess(plan.abused, 1, this::say);
         team.meet();
         Mark start = Mark.start(nodes);
         team.meet();
@@ -67,7 +71,7 @@ final class Benchmark {
         Mark end;
         var timers =
                 Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().factory());
-        try {
+        try (hostile) {
             timers.scheduleAtFixedRate(
                     () -> say(tally.progress() + ", " + driver.inFlight() + " open"), 1, 1, TimeUnit.SECONDS);
             timers.schedule(
@@ -89,6 +93,9 @@ final class Benchmark {
             timers.shutdownNow();
         }
 
+        if (hostile != null) {
+            say("The hostile client was told: " + hostile.answers());
+        }
         check(audit, tally);
         Usage usage = merge(Usage.between(warm.getNow(start), end), tally, audit.problems(), driver.errors);
         var extras = new Report.Extras(

@@ -26,6 +26,7 @@ final class Cluster implements AutoCloseable {
     private final List<Link> links = new ArrayList<>();
     private final NodeChooser chooser = new NodeChooser(links);
     private final Window window = new Window(this);
+    private final BulkQueue bulk = new BulkQueue(this);
     private final AtomicInteger openCalls = new AtomicInteger();
     private volatile boolean closed;
 
@@ -64,6 +65,8 @@ final class Cluster implements AutoCloseable {
                     Status.Code.INVALID_ARGUMENT,
                     "A key, name or text has half a surrogate pair, which UTF-8 cannot hold. Nothing was sent. Cut strings"
                             + " between code points, or use bytes."));
+        } else if (BulkQueue.isBulk(call)) {
+            bulk.add(exchange, deadline);
         } else {
             send(exchange, null);
         }

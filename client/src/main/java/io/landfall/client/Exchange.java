@@ -26,8 +26,10 @@ final class Exchange {
 
     private final Cluster cluster;
     private final Call.Builder call;
-    private final long deadline;
+
     private final boolean untilFinal;
+    private long deadline;
+    private boolean expired;
     private long tryDeadline;
     private int tries;
     private int setbacks;
@@ -45,6 +47,17 @@ final class Exchange {
 
     CallOrBuilder call() {
         return call;
+    }
+
+    /** Before it is first sent. */
+    void putOffDeadline(long later) {
+        deadline = later;
+        tryDeadline = later;
+    }
+
+    /** Whether it ended for lack of a final answer. */
+    boolean hasExpired() {
+        return expired;
     }
 
     /** Builds the next copy to send. */
@@ -85,7 +98,10 @@ final class Exchange {
             case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED, ABORTED, INTERNAL, UNKNOWN ->
                 onNoAnswer(from, failure.getMessage());
             case RESOURCE_EXHAUSTED -> {
-                cluster.window().overloaded();
+                // Bulk calls have their own share of a node, so their refusals say nothing about the others.
+                if (!BulkQueue.isBulk(call)) {
+                    cluster.window().overloaded();
+                }
                 if (cluster.waitsOutOverload() || mayHaveArrived) {
                     lastProblem = failure.getMessage();
                     retry(from, TimeUnit.MILLISECONDS.toNanos(failure.getRetryAfterMillis()) + pause());
@@ -132,6 +148,7 @@ final class Exchange {
     }
 
     void expire() {
+        expired = true;
         if (lastPending != null) {
             cluster.finished();
             result.complete(lastPending);

@@ -51,7 +51,10 @@ public final class Settings implements Cloneable {
         return copy;
     }
 
-    /** How long a call, or a whole {@code transact}, keeps trying. 30 s by default. */
+    /**
+     * How long a call, or a whole {@code transact}, keeps trying. 30 s by default. Large calls are sent a few at a
+     * time, and waiting behind others that are being answered does not count.
+     */
     public Settings withDeadline(Duration deadline) {
         Settings copy = clone();
         copy.deadline = deadline;

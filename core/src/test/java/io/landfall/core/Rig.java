@@ -18,11 +18,13 @@ import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -263,12 +265,15 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     }
 
     @Override
-    public void lookUp(Bytes key, Consumer<byte @Nullable []> found) {
-        schedule(lookUpNanos, () -> found.accept(get(Table.KEYS, key.array())));
+    public void lookUp(Bytes key, int mostBytes, Consumer<byte @Nullable []> found) {
+        schedule(lookUpNanos, () -> {
+            byte[] row = get(Table.KEYS, key.array());
+            found.accept(row == null || row.length <= mostBytes ? row : Arrays.copyOf(row, mostBytes));
+        });
     }
 
     @Override
-    public <T> void read(Function<View, T> reader, Consumer<T> result) {
+    public void read(Address asker, Function<View, Optional<Message>> reader, Consumer<Optional<Message>> result) {
         schedule(readNanos, () -> result.accept(reader.apply(this)));
     }
 

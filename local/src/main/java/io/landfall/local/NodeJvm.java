@@ -4,12 +4,17 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /// The one place that decides a node's JVM flags: an equal share of the machine for each JVM on it.
 ///
 /// `LANDFALL_NODE_JAVA_OPTS` is added last, so it overrides any of them. No collector is named for that reason: the
-/// JVM picks G1, or the serial one when the share is a single core.
+/// JVM picks G1, or the serial one when the share is a single core. The other sizes follow an `-Xmx` that is given
+/// there.
 public record NodeJvm(int machineCores, long machineMiB, int jvms) {
+    private static final Pattern MAX_HEAP = Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)([0-9]{1,15})([kmgtKMGT]?)");
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_HEAP_MIB = 4096;
     private static final int BEAT_MILLIS_PER_SHARER = 7;
@@ -53,13 +58,37 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
     }
 
     public List<String> flags() {
+        String given = System.getenv("LANDFALL_NODE_JAVA_OPTS");
+        return flags(
+                given == null || given.isBlank()
+                        ? List.of()
+                        : List.of(given.strip().split("\\s+", -1)));
+    }
+
+    /// The heap that the last `-Xmx` among the flags asks for, or else this node's share of the machine.
+    private long heapMiB(List<String> given) {
+        long heap = heapMiB();
+        for (String flag : given) {
+            Matcher size = MAX_HEAP.matcher(flag);
+            if (size.matches()) {
+                int shift = size.group(2).isEmpty()
+                        ? 0
+                        : 10 + 10 * "kmgt".indexOf(size.group(2).toLowerCase(Locale.ROOT));
+                heap = (Long.parseLong(size.group(1)) << shift) >> 20;
+            }
+        }
+        return heap;
+    }
+
+    List<String> flags(List<String> given) {
+        long heap = heapMiB(given);
         List<String> flags = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-Xms" + heapMiB() / (isCrowded() ? 4 : 2) + "m",
+                "-Xms" + heap / (isCrowded() ? 4 : 2) + "m",
                 // Fixed, and large enough that what a booking leaves in memory dies before it would be promoted.
-                "-Xmn" + heapMiB() / (isCrowded() ? 6 : 3) + "m",
-                "-Xmx" + heapMiB() + "m",
+                "-Xmn" + heap / (isCrowded() ? 6 : 3) + "m",
+                "-Xmx" + heap + "m",
                 // Sizes the collector's, the compiler's and every library's thread pools.
                 "-XX:ActiveProcessorCount=" + cores(),
                 "-XX:+UseTransparentHugePages",
@@ -81,10 +110,11 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
             // With Netty's usual allocator each half-read frame can pin 4 MiB, which a small node cannot afford.
             flags.addAll(List.of("-Dio.netty.allocator.type=pooled", "-Dio.netty.allocator.maxOrder=7"));
         }
-        String extra = System.getenv("LANDFALL_NODE_JAVA_OPTS");
-        if (extra != null && !extra.isBlank()) {
-            flags.addAll(List.of(extra.strip().split("\\s+", -1)));
+        if (heap < MAX_HEAP_MIB) {
+            // G1 would choose smaller regions, and an array of a megabyte would then take two megabytes.
+            flags.add("-XX:G1HeapRegionSize=4m");
         }
+        flags.addAll(given);
         return flags;
     }
 }

@@ -5,7 +5,8 @@ import java.time.Duration;
 /// The timers and sizes of one node's Raft groups.
 ///
 /// @param heartbeat how often an idle leader is heard from; five missed ones start an election
-/// @param heapLogBytes the most that all groups together keep of committed entries on the heap
+/// @param heapLogBytes the most that all groups together keep of committed entries on the heap, and again of entries
+///     that wait for the disk
 /// @param heapLogEntries the most committed entries that one group keeps on the heap
 /// @param checkpointBytes how much the shared log grows between flushes of the state
 /// @param keptLogBytes how much of the shared log is kept for members that fall behind

@@ -24,6 +24,11 @@ public interface StateMachine {
         return false;
     }
 
+    /// Whether its writes wait for a slow store. A follower takes no entries meanwhile, and catches up afterwards.
+    default boolean isBacklogged() {
+        return false;
+    }
+
     /// A hint for routing: the node that leads, or -1.
     void leaderChanged(int node);
 

@@ -9,6 +9,7 @@ import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.api.Retention;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.watch.Readings;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +19,16 @@ import java.util.function.Consumer;
 /// A node of a cluster as its API sees it. Any thread may call, and nothing blocks.
 public interface Front {
     /// Checks and runs the calls. Each gets exactly one answer, with its tag, on any thread, by about its deadline.
-    void call(List<Call> calls, Consumer<Answer> answers);
+    /// They use the requester's share of the cluster, and are given up once it has gone.
+    void call(Requester requester, List<Call> calls, Consumer<Answer> answers);
+
+    default CallRunner runnerFor(Requester requester) {
+        return (calls, answers) -> call(requester, calls, answers);
+    }
+
+    default void call(List<Call> calls, Consumer<Answer> answers) {
+        call(Requester.NODE, calls, answers);
+    }
 
     /// Everything but the process's CPU time.
     CompletableFuture<NodeStatus> status(boolean withGroups);

@@ -68,6 +68,7 @@ final class Inbox implements Network.Receiver, Post.Local {
             case ToGateway.AskClock _ -> clocks.asked(letter.from());
             case ToGateway.Clock(long wallMillis) ->
                 clocks.answered(letter.from().node(), wallMillis);
+            case ToGateway.Cancel _ -> members.cancel(inbox, letter.from());
             case ToGateway answer -> gateway.answered(letter.from().call(), answer);
             default -> members.receive(gateway.post(), inbox, letter);
         }

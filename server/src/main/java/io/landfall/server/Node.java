@@ -13,6 +13,8 @@ import io.landfall.core.message.ToDirectory;
 import io.landfall.replication.Groups;
 import io.landfall.replication.RaftGroups;
 import io.landfall.replication.net.Network;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.gateway.Calls;
 import io.landfall.server.gateway.CatalogCache;
 import io.landfall.server.gateway.Gateway;
@@ -20,7 +22,6 @@ import io.landfall.server.gateway.Requests;
 import io.landfall.server.member.Members;
 import io.landfall.server.post.Detours;
 import io.landfall.server.post.LoopServices;
-import io.landfall.server.post.Marks;
 import io.landfall.server.post.Post;
 import io.landfall.server.post.Relay;
 import io.landfall.server.post.Routes;
@@ -45,10 +46,11 @@ public final class Node implements Front {
     private final Calls calls;
     private final Retentions retentions;
     private final StatusReport report;
+
     private final Meters meters;
     private final Surveyor surveyor;
 
-    private Node(Identity identity, Platform platform, NodeSettings settings) {
+    private Node(Identity identity, Platform platform, NodeSettings settings, MemoryBudget budget) {
         catalog = new CatalogCache(identity, platform);
         Routes routes = new Routes(catalog::get);
         stalls = new Stalls(catalog::get);
@@ -57,7 +59,7 @@ public final class Node implements Front {
                 new Detours(identity.node(), platform.loops().getFirst(), platform.network(), relay, catalog::get);
         List<LoopServices> loops = platform.loops().stream()
                 .map(loop -> new Post(identity.node(), loop, platform.loops().size(), relay, detours, routes, stalls))
-                .map(post -> new LoopServices(post, new Marks(), routes, stalls))
+                .map(post -> new LoopServices(post, routes, stalls, budget))
                 .toList();
         // The first loop also does the node's chores.
         Post first = loops.getFirst().post();
@@ -102,13 +104,18 @@ public final class Node implements Front {
     }
 
     /// Replays the log and starts every member that it holds. Waits for no loop.
+    public static Node start(Identity identity, Platform platform, NodeSettings settings, MemoryBudget budget) {
+        return new Node(identity, platform, settings, budget);
+    }
+
+    /// With the budget of the largest heap that a node has by default.
     public static Node start(Identity identity, Platform platform, NodeSettings settings) {
-        return new Node(identity, platform, settings);
+        return start(identity, platform, settings, MemoryBudget.forHeap(4L << 30));
     }
 
     @Override
-    public void call(List<Call> batch, Consumer<Answer> answers) {
-        calls.run(batch, answers);
+    public void call(Requester requester, List<Call> batch, Consumer<Answer> answers) {
+        calls.run(requester, batch, answers);
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.landfall.api.Failure;
 
 /// A request that was not carried out. The message says what to do next.
 public final class Refusal extends RuntimeException {
+    public static final int RETRY_AFTER_MILLIS = 50;
+
     private final Status.Code code;
 
     public Refusal(Status.Code code, String message) {
@@ -20,6 +22,7 @@ public final class Refusal extends RuntimeException {
         return Failure.newBuilder()
                 .setCode(code.value())
                 .setMessage(String.valueOf(getMessage()))
+                .setRetryAfterMillis(code == Status.Code.RESOURCE_EXHAUSTED ? RETRY_AFTER_MILLIS : 0)
                 .build();
     }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -142,16 +143,12 @@ final class Database implements AutoCloseable {
         });
     }
 
-    /// Finds each row, or null. RocksDB's `multiGetAsList` will not do: it gives null for a corrupt row too.
-    List<byte @Nullable []> getAll(Table table, List<byte[]> keys) {
-        return call(open -> {
-            List<byte @Nullable []> found = new ArrayList<>(keys.size());
-            for (byte[] key : keys) {
-                // A get that finds nothing is slow in Java. This asks only memory, and says yes when in doubt.
-                found.add(open.keyMayExist(family(table), key, null) ? open.get(family(table), key) : null);
-            }
-            return found;
-        });
+    /// Finds a row, or null. RocksDB's `multiGetAsList` will not do for many: it gives null for a corrupt row too.
+    byte @Nullable [] get(Table table, byte[] key) {
+        // A get that finds nothing is slow in Java. This asks only memory, and says yes when in doubt.
+        return call(open -> Optional.ofNullable(
+                        open.keyMayExist(family(table), key, null) ? open.get(family(table), key) : null))
+                .orElse(null);
     }
 
     /// Through direct buffers: for arrays, RocksDB's binding looks a Java class up by name on every call.

@@ -24,6 +24,12 @@ public final class RocksStore implements Store {
 
     private static final int HEAP_PER_FILTER_BYTE = 8;
 
+    /// A batch of lookups that has read this much moves to a thread of its own, and holds up no small batch.
+    private static final long QUICK_LOOKUP_BYTES = 4 << 20;
+
+    /// Stands for the work of finding a row, however small that is.
+    private static final int LOOKUP_BYTES = 1024;
+
     private final Database database;
     private final Generations generations;
     private final Absences absences;
@@ -31,7 +37,11 @@ public final class RocksStore implements Store {
     private final List<Lane> lanes = List.of(new Lane(), new Lane(), new Lane(), new Lane());
 
     private final ExecutorService lookups = threads("lookup", 2);
-    private final ExecutorService slowReads = threads("read", 2);
+    private final ExecutorService slowLookups = threads("slow-lookup", 1);
+
+    /// One more than readers may use, so that they cannot hold up a copy.
+    private final ExecutorService slowReads = threads("read", READ_THREADS + 1);
+
     private final ExecutorService flushes = threads("flush", 1);
     private final ExecutorService upkeep = threads("upkeep", 3);
 
@@ -118,19 +128,27 @@ public final class RocksStore implements Store {
 
     @Override
     public CompletableFuture<List<byte @Nullable []>> lookUp(List<Lookup> wanted) {
-        return supply(lookups, () -> {
-            while (true) {
-                Generations.Live live = generations.live();
-                List<byte[]> keys = new ArrayList<>(wanted.size());
-                for (Lookup lookup : wanted) {
-                    keys.add(live.of(lookup.group()).before(lookup.key()));
-                }
-                List<byte @Nullable []> found = database.getAll(Table.KEYS, keys);
-                if (generations.isCurrent(live)) {
-                    return found;
-                }
+        List<byte @Nullable []> found = new ArrayList<>(wanted.size());
+        return supply(lookups, () -> lookUp(wanted, found, QUICK_LOOKUP_BYTES))
+                .thenCompose(done -> done
+                        ? CompletableFuture.completedFuture(found)
+                        : run(slowLookups, () -> lookUp(wanted, found, Long.MAX_VALUE))
+                                .thenApply(_ -> found));
+    }
+
+    /// Adds the rows that `found` lacks, and says whether it got through all of them before reading `mostBytes`.
+    private boolean lookUp(List<Lookup> wanted, List<byte @Nullable []> found, long mostBytes) {
+        for (long bytes = 0; found.size() < wanted.size() && bytes < mostBytes; ) {
+            Lookup lookup = wanted.get(found.size());
+            Generations.Live live = generations.live();
+            byte[] row = database.get(Table.KEYS, live.of(lookup.group()).before(lookup.key()));
+            bytes += LOOKUP_BYTES + (row == null ? 0 : row.length);
+            if (generations.isCurrent(live)) {
+                found.add(
+                        row == null || row.length <= lookup.mostBytes() ? row : Arrays.copyOf(row, lookup.mostBytes()));
             }
-        });
+        }
+        return found.size() == wanted.size();
     }
 
     @Override
@@ -169,7 +187,7 @@ public final class RocksStore implements Store {
             database.reclaimer().cancel();
         }
         lanes.forEach(lane -> lane.thread.close());
-        List.of(lookups, slowReads, flushes, upkeep).forEach(ExecutorService::close);
+        List.of(lookups, slowLookups, slowReads, flushes, upkeep).forEach(ExecutorService::close);
         database.close();
     }
 

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /// Any thread may call. The work, and the functions passed in, run on the store's threads unless a method says
 /// otherwise. Corruption or a failed write stops the node.
 public interface Store extends AutoCloseable {
+    /// How many calls of [#read] can run at once.
+    int READ_THREADS = 4;
+
     enum Table {
         /// A few small rows for each group, rewritten often.
         STATE,
@@ -43,7 +46,13 @@ public interface Store extends AutoCloseable {
     }
 
     /// One row of [Table#KEYS].
-    record Lookup(int group, byte[] key) {}
+    ///
+    /// @param mostBytes a longer row may be cut to this length
+    record Lookup(int group, byte[] key, int mostBytes) {
+        public Lookup(int group, byte[] key) {
+            this(group, key, Integer.MAX_VALUE);
+        }
+    }
 
     /// What memory alone says of a row.
     ///

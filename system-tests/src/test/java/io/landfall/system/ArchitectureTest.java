@@ -36,7 +36,7 @@ class ArchitectureTest {
             entry("local", List.of("api", "client")),
             entry("bench", List.of("api", "client")),
             entry("checker", List.of("api")),
-            entry("torture", List.of("api", "checker", "client", "local")),
+            entry("torture", List.of("api", "bench", "checker", "client", "local")),
             entry("simulator", List.of("api", "checker", "core", "replication", "server", "storage")),
             entry(
                     "cli",

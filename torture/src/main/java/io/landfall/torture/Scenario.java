@@ -23,6 +23,8 @@ public enum Scenario {
     LIFETIME,
     /// Faults beyond the promised ones on 5 to 30 nodes, where the only right answers are the truth or a refusal.
     DISASTERS,
+    /// A client uses every route at and past every limit.
+    HOSTILE_CLIENTS,
     COORDINATOR_CRASH,
     SUCCESSOR_DIES,
     COORDINATOR_PAUSED,
@@ -64,6 +66,7 @@ public enum Scenario {
             case RESIZING -> deal(run, random -> new Resizings(run, nodes, random).all(), network);
             case LIFETIME -> new Lifetime(run, nodes).playByTheManual();
             case DISASTERS -> new Lifetime(run, nodes).playDisasters();
+            case HOSTILE_CLIENTS -> new HostileClients(run, nodes).play();
             case COORDINATOR_CRASH -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.KILLED).play();
             case SUCCESSOR_DIES -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.SUCCESSOR_DIES).play();
             case COORDINATOR_PAUSED -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.PAUSED).play();

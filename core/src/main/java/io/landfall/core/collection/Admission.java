@@ -10,12 +10,21 @@ import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Reason;
 import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// Decides who gets a collection's keys. Before each round it goes through the waiting parts and turns, oldest first,
 /// so commits and cancels that have arrived always go ahead of new work.
 final class Admission {
     private static final long WOUND_AGAIN_NANOS = MILLISECONDS.toNanos(100);
+
+    /// Each pass looks at everything that waits. Past this many keys, passes come less often in proportion, so that a
+    /// long line slows its own collection and not its loop.
+    private static final int UNPACED_KEYS = 4_000;
+
+    private static final long NANOS_PER_WAITING_KEY = 2_000;
 
     private final Host host;
     private final Rounds rounds;
@@ -25,6 +34,10 @@ final class Admission {
     private final List<Waiter> queue = new ArrayList<>();
     private long pass;
     private long nowNanos;
+    private long nextPassNanos;
+
+    /// Made for one pass, and only if it is needed.
+    private @Nullable Map<Bytes, LivePart> stagedByName;
 
     Admission(Host host, Rounds rounds, Parts parts, Turns turns) {
         this.host = host;
@@ -32,6 +45,7 @@ final class Admission {
         this.parts = parts;
         this.turns = turns;
         patienceNanos = host.settings().patience().toNanos();
+        nextPassNanos = host.nanoTime();
     }
 
     int size() {
@@ -52,8 +66,12 @@ final class Admission {
     }
 
     void admit() {
-        pass++;
         nowNanos = host.nanoTime();
+        if (nowNanos - nextPassNanos < 0) {
+            return; // The leader's tick asks for another round.
+        }
+        pass++;
+        long keysLeftWaiting = 0;
         queue.sort(Waiter.OLDEST_FIRST);
         int kept = 0;
         for (int i = 0; i < queue.size(); i++) {
@@ -67,9 +85,12 @@ final class Admission {
             waiter.listed = waiter.waiting;
             if (waiter.waiting) {
                 queue.set(kept++, waiter);
+                keysLeftWaiting += waiter instanceof LivePart part ? part.needs.size() : ((Turn) waiter).slots.size();
             }
         }
         queue.subList(kept, queue.size()).clear();
+        stagedByName = null;
+        nextPassNanos = nowNanos + Math.max(0, keysLeftWaiting - UNPACED_KEYS) * NANOS_PER_WAITING_KEY;
     }
 
     /// The whole of admission, for a PEND and equally for the RESTAGE or COMMIT of a revoked part. An overtaken
@@ -167,20 +188,50 @@ final class Admission {
 
     /// Revokes the holders whose hold has run out, and wounds the younger ones that have kept the waiter too long.
     /// Within its hold, a staged part is never displaced by its collection.
+    ///
+    /// Waiters come oldest first, so a later one of the same kind would do nothing more to a holder than an earlier
+    /// one has. It stops at the first holder that such a waiter has seen in this pass, and so a pass is linear.
     private void pressHolders(Waiter waiter, Slot slot, boolean mayRevoke) {
         boolean impatient = host.settings().rivalry() == Settings.Rivalry.WOUND_WAIT
                 && nowNanos - waiter.waitingSinceNanos >= patienceNanos;
-        for (Need need = slot.firstHolder(); need != null; need = need.next) {
+        boolean revoked = waiter instanceof LivePart part && !part.isNew();
+        int kind = (mayRevoke ? 1 : 0) + (impatient ? 2 : 0) + (revoked ? 4 : 0);
+        Need need = slot.firstHolder();
+        for (; need != null && need.markPressed(pass, kind); need = need.next) {
             LivePart holder = need.part;
             if (mayRevoke && nowNanos - holder.holdStartNanos >= holdAgainst(waiter, holder)) {
                 parts.revoke(holder);
-            } else if (isLeftOver(holder, waiter) && nowNanos - holder.nextWoundNanos >= 0) {
-                holder.nextWoundNanos = nowNanos + WOUND_AGAIN_NANOS;
-                host.send(holder.ticket.shard(), new ToLedger.Overdue(holder.ticket, host.group(), holder.header));
+            } else if (isLeftOver(holder, waiter)) {
+                reportLeftOver(holder);
             } else if (impatient && waiter.isOlderThan(holder) && nowNanos - holder.nextWoundNanos >= 0) {
                 holder.nextWoundNanos = nowNanos + WOUND_AGAIN_NANOS;
                 host.send(holder.ticket.shard(), new ToLedger.Wound(holder.ticket));
             }
+        }
+        if (need != null && waiter instanceof LivePart) {
+            LivePart namesake = earliestStaged(waiter.name);
+            if (namesake != null && namesake.isStaged() && isLeftOver(namesake, waiter)) {
+                reportLeftOver(namesake);
+            }
+        }
+    }
+
+    private @Nullable LivePart earliestStaged(Bytes name) {
+        if (stagedByName == null) {
+            stagedByName = new HashMap<>();
+            for (LivePart part : parts.live()) {
+                if (part.isStaged()) {
+                    stagedByName.merge(part.name, part, (a, b) -> a.ticket.isBefore(b.ticket) ? a : b);
+                }
+            }
+        }
+        return stagedByName.get(name);
+    }
+
+    private void reportLeftOver(LivePart holder) {
+        if (nowNanos - holder.nextWoundNanos >= 0) {
+            holder.nextWoundNanos = nowNanos + WOUND_AGAIN_NANOS;
+            host.send(holder.ticket.shard(), new ToLedger.Overdue(holder.ticket, host.group(), holder.header));
         }
     }
 

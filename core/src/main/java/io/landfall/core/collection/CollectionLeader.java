@@ -30,8 +30,6 @@ import io.landfall.core.wire.Bytes;
 final class CollectionLeader implements Leader {
     private static final long OVERDUE_NANOS = SECONDS.toNanos(1);
     private static final long OVERDUE_CHECK_NANOS = MILLISECONDS.toNanos(100);
-    private static final int MAX_LIVE_PARTS = 50_000;
-    private static final long MAX_LIVE_BYTES = 64 << 20;
 
     private final Host host;
     private final Rounds rounds;
@@ -71,7 +69,7 @@ final class CollectionLeader implements Leader {
             case ToCollection.Scan scan -> reads.scan(from, scan);
             case ToCollection.ListChanges changes -> reads.changes(from, changes);
             case ToCollection.AwaitChanges(ToCollection.ListChanges changes, int waitMillis) ->
-                watchers.await(from, changes.after(), waitMillis, () -> reads.changes(from, changes));
+                watchers.await(changes.after(), waitMillis, () -> reads.changes(from, changes));
             default -> {}
         }
     }
@@ -93,11 +91,13 @@ final class CollectionLeader implements Leader {
     }
 
     private void pendNew(Address from, ToCollection.Pend pend) {
-        if (parts.live().size() >= MAX_LIVE_PARTS || parts.liveBytes() >= MAX_LIVE_BYTES) {
+        if (!host.memory().tryCharge(pend.client(), pend.stagedBytes())) {
+            host.mark(Mark.OVERLOADED);
             parts.tell(from, pend.ticket(), ToCollection.Pend.QUESTION, parts.shutOut(pend.ticket(), Reason.BUSY));
             return;
         }
         LivePart part = parts.add(pend.ticket(), pend.header(), pend.body());
+        part.client = pend.client();
         part.asker = from;
         part.question = ToCollection.Pend.QUESTION;
         part.deadlineNanos = host.nanoTime() + MILLISECONDS.toNanos(pend.timeoutMillis());
@@ -210,6 +210,19 @@ final class CollectionLeader implements Leader {
     private static void askedBy(Address from, ToCollection.Step step, LivePart part) {
         part.asker = from;
         part.question = step.question();
+    }
+
+    @Override
+    public void askedAgain(Message request) {
+        if (request instanceof ToCollection.TakeTurn read) {
+            turns.askedAgain(read.name());
+        }
+    }
+
+    @Override
+    public void end() {
+        parts.live().forEach(parts::releaseMemory);
+        turns.releaseMemory();
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.model.Change;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Part;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Watermark;
@@ -72,6 +73,9 @@ public final class CollectionReplica extends Replica {
         }
     }
 
+    /// What a save holds for each key while it sorts and encodes them.
+    private static final int SAVED_KEY_BYTES = 128;
+
     private final SavedSet<OpenPart> open;
     private final Receipts receipts;
     private final History history;
@@ -83,12 +87,19 @@ public final class CollectionReplica extends Replica {
     private long dueThrough;
     private boolean dropping;
 
+    /// The bodies of the open parts, and how much of that the budget has been told.
+    private long openBytes;
+
+    private long chargedBytes;
+
     public CollectionReplica(Host host, Rows.View saved) {
         super(host, saved);
         open = new SavedSet<>('o', saved, OpenPart::read, OpenPart::write);
         receipts = new Receipts(saved);
         history = new History(saved);
         ages = new Ages(saved);
+        open.items().values().forEach(part -> openBytes += part.body.length);
+        applied();
         if (ages.prunedThrough() > 0) {
             long through = ages.prunedThrough();
             host.soon(() -> drop(through));
@@ -108,7 +119,11 @@ public final class CollectionReplica extends Replica {
         }
         Ticket ticket = Ticket.read(entry);
         switch (decision) {
-            case STAGE -> open.items().put(ticket, new OpenPart(Header.read(entry), entry.array(), false, null));
+            case STAGE -> {
+                OpenPart part = new OpenPart(Header.read(entry), entry.array(), false, null);
+                open.items().put(ticket, part);
+                openBytes += part.body.length;
+            }
             case REVOKE, RESTAGE, OVERTAKE -> {
                 OpenPart part = requireNonNull(open.items().get(ticket));
                 Bytes overtakenAt = decision == Decision.OVERTAKE ? entry.bytes() : null;
@@ -117,7 +132,8 @@ public final class CollectionReplica extends Replica {
             }
             case COMMIT -> commit(ticket, entry.number(), entry.array());
             default -> {
-                open.items().remove(ticket);
+                OpenPart part = open.items().remove(ticket);
+                openBytes -= part == null ? 0 : part.body.length;
                 receipts.add(ticket, Standing.read(entry));
             }
         }
@@ -125,10 +141,26 @@ public final class CollectionReplica extends Replica {
 
     private void commit(Ticket ticket, long revision, byte[] sums) {
         OpenPart part = requireNonNull(open.items().remove(ticket));
+        openBytes -= part.body.length;
         if (revision > 0) {
+            willSave(part.body.length + (long) SAVED_KEY_BYTES * Part.keys(part.body));
             history.append(revision, part.header.id(), part.body, sums);
         }
         receipts.add(ticket, new Standing.Committed(revision));
+    }
+
+    @Override
+    protected void applied() {
+        if (openBytes != chargedBytes) {
+            host.memory().addStaged(openBytes - chargedBytes);
+            chargedBytes = openBytes;
+        }
+    }
+
+    @Override
+    protected void releaseMemory() {
+        openBytes = 0;
+        applied();
     }
 
     @Override

@@ -25,6 +25,9 @@ final class History {
     private static final Bytes REVISION_ROW = Bytes.of("revision");
     private static final int FULL_ROW_BYTES = 16 << 10;
 
+    /// Counts against a page for each write, since a megabyte of tiny ones would take twenty once decoded.
+    private static final int WRITE_BYTES = 48;
+
     private record Row(long lastRevision, byte[] commits) {}
 
     private List<Row> unsaved = new ArrayList<>();
@@ -81,7 +84,9 @@ final class History {
                 Change change = readCommit(in.number(), in);
                 if (change.revision() > request.after()) {
                     changes.add(change);
-                    budget.spend(in.position() - start);
+                    budget.spend(in.position()
+                            - start
+                            + WRITE_BYTES * change.writes().size());
                 }
             }
             return !budget.isSpent();

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 /// to be pruned, that no longer pays: new values stay in their keys' rows, and [Pruning] brings the old ones there.
 final class Keys {
     private static final int LARGEST_INLINE_BYTES = 48;
+    /// A leader loads no more of a row than this, which is more than an integer's row can be. So the memory that a
+    /// request needs follows from the number of its keys, whatever they hold.
+    static final int HEAD_BYTES = 512;
+
     /// Stands in for a large value. Like it, it is not an integer.
     private static final Value ELSEWHERE = new Value.Binary(Bytes.EMPTY);
 
@@ -70,6 +74,13 @@ final class Keys {
         return in.hasMore()
                 ? new KeyState(revision, in.bytes(), Value.read(in))
                 : new KeyState(revision, Bytes.EMPTY, ELSEWHERE);
+    }
+
+    /// As [#state], for a row that may have been cut at [#HEAD_BYTES].
+    static KeyState stateOfHead(byte @Nullable [] row) {
+        return row == null || row.length < HEAD_BYTES
+                ? state(row)
+                : new KeyState(new Decoder(row).number(), Bytes.EMPTY, ELSEWHERE);
     }
 
     /// Whether the state lacks its value and its transaction, which [LargeValues] can find.

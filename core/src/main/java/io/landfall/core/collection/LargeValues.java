@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/// Finds in the [History] the values that [Keys] leaves there.
+/// Finds the values that a leader did not load: in their keys' rows, or in the [History] if [Keys] left them there.
 final class LargeValues {
     private final Rows.View rows;
     /// Neighbouring keys are often written together, so the last commit that was read is kept.
@@ -29,22 +29,21 @@ final class LargeValues {
             return state;
         }
         if (state.revision() != lastRevision) {
+            KeyState now = Keys.state(rows.get(Rows.Table.KEYS, key.array()));
+            boolean unchanged = now.revision() == state.revision();
+            if (unchanged && !Keys.isElsewhere(now)) {
+                return now;
+            }
             Change change = History.change(rows, state.revision());
-            if (change == null) {
-                return stillInKeys(key, state.revision());
+            if (change == null && unchanged) {
+                throw new IllegalStateException("the history has lost the value of revision " + state.revision());
+            } else if (change == null) {
+                return null;
             }
             lastRevision = state.revision();
             lastCommit.clear();
             change.writes().forEach(write -> lastCommit.put(write.key(), change.state(write)));
         }
         return requireNonNull(lastCommit.get(key));
-    }
-
-    private @Nullable KeyState stillInKeys(Bytes key, long revision) {
-        KeyState now = Keys.state(rows.get(Rows.Table.KEYS, key.array()));
-        if (now.revision() == revision && Keys.isElsewhere(now)) {
-            throw new IllegalStateException("the history has lost the value of revision " + revision);
-        }
-        return now.revision() == revision ? now : null;
     }
 }

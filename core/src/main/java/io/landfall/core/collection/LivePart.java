@@ -1,5 +1,6 @@
 package io.landfall.core.collection;
 
+import io.landfall.core.group.Memory;
 import io.landfall.core.group.RowCache;
 import io.landfall.core.message.Address;
 import io.landfall.core.model.Action;
@@ -24,6 +25,9 @@ final class LivePart extends Waiter {
     final List<Slot> slots;
 
     Standing standing = Standing.absent();
+    /// Whose share of the memory it is charged to.
+    int client = Memory.NO_CLIENT;
+
     /// Whether an earlier leader staged it.
     boolean inherited;
     /// The key on which a rival's commit overtook it while it was revoked, or null. See [RevokedParts].

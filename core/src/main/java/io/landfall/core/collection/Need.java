@@ -18,6 +18,9 @@ final class Need {
     @Nullable
     Need next;
 
+    private long pressedInPass;
+    private int pressedByKinds;
+
     Need(LivePart part, Slot slot, Part.Touch touch, Mode mode) {
         this.part = part;
         this.slot = slot;
@@ -31,6 +34,14 @@ final class Need {
             return touch.revision() == 0 && !slot.key.isEmpty() ? Reason.EXISTS : Reason.STALE;
         }
         return touch.action() instanceof Action.Add add ? Escrow.obstacle(slot.state.value(), add) : Reason.NONE;
+    }
+
+    /// Says whether this is the first waiter of its kind, from 0 to 31, to look at this reservation in this pass.
+    boolean markPressed(long pass, int kind) {
+        int before = pressedInPass == pass ? pressedByKinds : 0;
+        pressedInPass = pass;
+        pressedByKinds = before | 1 << kind;
+        return pressedByKinds != before;
     }
 
     boolean isBlockedByHolders() {

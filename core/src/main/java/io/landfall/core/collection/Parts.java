@@ -9,6 +9,7 @@ import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.KeyState;
+import io.landfall.core.model.Part;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
@@ -37,7 +38,7 @@ final class Parts {
     private final Map<Integer, Map<Ticket, Receipt>> receiptsByShard = new HashMap<>();
     private final RevokedParts revoked = new RevokedParts();
     private final Watermarks watermarks = new Watermarks();
-    private long liveBytes;
+
     private int open;
 
     /// Takes over the replica's parts. Their holds start again, since the last leader's clock is not ours.
@@ -51,6 +52,7 @@ final class Parts {
         open = replica.openParts().size();
         replica.openParts().forEach((ticket, logged) -> {
             LivePart part = add(ticket, logged.header(), logged.body());
+            host.memory().charge(part.client, Part.stagedBytes(part.body));
             part.inherited = true;
             part.standing = Standing.revoked();
             part.overtakenAt = logged.overtakenAt();
@@ -71,8 +73,8 @@ final class Parts {
         return open;
     }
 
-    long liveBytes() {
-        return liveBytes;
+    void releaseMemory(LivePart part) {
+        host.memory().release(part.client, Part.stagedBytes(part.body));
     }
 
     @Nullable
@@ -95,12 +97,13 @@ final class Parts {
         return watermarks.cover(ticket);
     }
 
-    /// Nothing is logged until the part is staged or refused.
+    /// Nothing is logged until the part is staged or refused. The caller charges for its memory, and finishing it
+    /// releases that.
     LivePart add(Ticket ticket, Header header, byte[] body) {
         LivePart part = new LivePart(ticket, header, body, whole, cache);
         part.lastContactNanos = host.nanoTime();
         live.put(ticket, part);
-        liveBytes += body.length;
+
         return part;
     }
 
@@ -213,7 +216,7 @@ final class Parts {
         part.standing = standing;
         part.slots.forEach(cache::unpin);
         live.remove(part.ticket);
-        liveBytes -= part.body.length;
+        releaseMemory(part);
         receipts(part.ticket).put(part.ticket, new Receipt(standing, false));
         tellAsker(part, standing);
     }

@@ -7,6 +7,7 @@ import io.landfall.core.group.Rounds;
 import io.landfall.core.group.RowCache;
 import io.landfall.core.group.Rows;
 import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.KeyState;
@@ -18,7 +19,6 @@ import java.util.Optional;
 /// Up-to-date reads. Each sees all that the leader has decided, and is answered once that has committed.
 final class Reads {
     private static final int MAX_ANSWER_BYTES = 3 << 20;
-    private static final int MAX_QUEUE = 10_000;
 
     private final Host host;
     private final Rounds rounds;
@@ -52,15 +52,13 @@ final class Reads {
     }
 
     void takeTurn(Address from, ToCollection.TakeTurn request) {
-        if (admission.size() >= MAX_QUEUE) {
-            host.mark(Mark.OVERLOADED);
-            host.reply(from, new ToGateway.Declined(ToGateway.Declined.Why.OVERLOADED, "too many readers wait here"));
-            return;
-        }
+
         List<Slot> slots = pin(request.read());
         long askedNanos = host.nanoTime();
         cache.whenLoaded(
-                slots, () -> admission.enqueue(turns.join(request, askedNanos, waited -> answer(from, slots, waited))));
+                slots,
+                () -> admission.enqueue(
+                        turns.join(request, from.client(), askedNanos, waited -> answer(from, slots, waited))));
     }
 
     void endTurn(Address from, ToCollection.EndTurn request) {
@@ -94,6 +92,7 @@ final class Reads {
         if (anyElsewhere) {
             List<Bytes> keys = slots.stream().map(slot -> slot.key).toList();
             rounds.hold(() -> replica.read(
+                    to,
                     rows -> withLargeValues(rows, revision, keys, states, contended),
                     answer -> answer.ifPresentOrElse(whole -> host.reply(to, whole), () -> readAgain(to, keys))));
         } else {
@@ -110,8 +109,9 @@ final class Reads {
     }
 
     /// Empty if one of them is gone.
-    private static Optional<ToGateway> withLargeValues(
-            Rows.View rows, long revision, List<Bytes> keys, List<KeyState> states, boolean contended) {
+    private static Optional<Message> withLargeValues(
+            Rows.View rows, long revision, List<Bytes> keys, List<KeyState> heads, boolean contended) {
+        List<KeyState> states = new ArrayList<>(heads);
         LargeValues large = new LargeValues(rows);
         long bytes = 0;
         for (int i = 0; i < states.size() && bytes <= MAX_ANSWER_BYTES; i++) {

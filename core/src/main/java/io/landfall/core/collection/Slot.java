@@ -35,8 +35,18 @@ final class Slot extends CachedRow {
     }
 
     @Override
+    protected int mostBytes() {
+        return Keys.HEAD_BYTES;
+    }
+
+    @Override
+    protected int heapBytes() {
+        return super.heapBytes() + state.size();
+    }
+
+    @Override
     protected void load(byte @Nullable [] row) {
-        state = Keys.state(row);
+        state = Keys.stateOfHead(row);
     }
 
     @Nullable

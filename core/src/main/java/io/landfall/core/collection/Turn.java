@@ -20,13 +20,19 @@ final class Turn extends Waiter {
     /// However often the transaction reads, its turn ends by then. It is fixed once the turn has begun.
     long lastChanceNanos;
 
+    /// A turn keeps its slots after its reads are answered, so it is charged for them to the client that began it.
+    final int client;
+
+    long chargedBytes;
+
     boolean begun;
     boolean whole;
     long lastAskedNanos;
     long expiresNanos;
 
-    Turn(Bytes name, long sinceMicros, long lastChanceNanos) {
+    Turn(Bytes name, int client, long sinceMicros, long lastChanceNanos) {
         super(name, sinceMicros);
+        this.client = client;
         this.lastChanceNanos = lastChanceNanos;
     }
 }

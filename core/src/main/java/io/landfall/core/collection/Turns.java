@@ -6,6 +6,7 @@ import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
 import io.landfall.core.group.RowCache;
 import io.landfall.core.message.ToCollection;
+import io.landfall.core.model.Part;
 import io.landfall.core.wire.Bytes;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -34,10 +35,18 @@ final class Turns {
     }
 
     /// Adds a read, whose slots are loaded, to its transaction's turn.
-    Turn join(ToCollection.TakeTurn request, long askedNanos, Turn.Read read) {
+    Turn join(ToCollection.TakeTurn request, int client, long askedNanos, Turn.Read read) {
         Turn turn = byName.computeIfAbsent(
-                request.name(), name -> new Turn(name, request.sinceMicros(), host.nanoTime() + LONGEST_WAIT_NANOS));
-        request.read().keys().forEach(key -> turn.slots.add(cache.pin(key)));
+                request.name(),
+                name -> new Turn(name, client, request.sinceMicros(), host.nanoTime() + LONGEST_WAIT_NANOS));
+        long bytes = turn.chargedBytes;
+        for (Bytes key : request.read().keys()) {
+            turn.slots.add(cache.pin(key));
+            bytes += Part.KEY_BYTES + key.array().length;
+        }
+        releaseMemory(turn);
+        turn.chargedBytes = bytes;
+        host.memory().charge(turn.client, bytes);
         if (request.whole() && !turn.whole) {
             turn.whole = true;
             turn.slots.add(whole);
@@ -45,6 +54,24 @@ final class Turns {
         turn.lastAskedNanos = turn.reads.isEmpty() ? askedNanos : Math.max(turn.lastAskedNanos, askedNanos);
         turn.reads.add(read);
         return turn;
+    }
+
+    void askedAgain(Bytes name) {
+        Turn turn = byName.get(name);
+        if (turn != null) {
+            turn.lastAskedNanos = host.nanoTime();
+        }
+    }
+
+    void releaseMemory() {
+        byName.values().forEach(this::releaseMemory);
+    }
+
+    private void releaseMemory(Turn turn) {
+        if (turn.chargedBytes > 0) {
+            host.memory().release(turn.client, turn.chargedBytes);
+            turn.chargedBytes = 0;
+        }
     }
 
     /// An older reader takes the slot from a younger one, so turns in several collections cannot deadlock.
@@ -103,6 +130,7 @@ final class Turns {
 
     private void release(Turn turn) {
         begin(turn);
+        releaseMemory(turn);
         for (Slot slot : turn.slots) {
             if (turn.equals(slot.turn)) {
                 slot.turn = null;

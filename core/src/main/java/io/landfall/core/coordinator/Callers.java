@@ -56,19 +56,21 @@ final class Callers {
             answerPending(address);
             return;
         }
-        for (Caller caller : callers) {
-            if (caller.address.equals(address)) {
-                return;
-            }
-        }
         callers.add(new Caller(address, host.nanoTime() + MILLISECONDS.toNanos(waitMillis), submitted, instead));
     }
 
     void answerImpatient(long nowNanos) {
-        for (int i = callers.size() - 1; i >= 0; i--) {
-            if (nowNanos - callers.get(i).deadlineNanos >= 0) {
-                answerPending(callers.remove(i).address);
+        int kept = 0;
+        for (int i = 0; i < callers.size(); i++) {
+            Caller caller = callers.get(i);
+            if (nowNanos - caller.deadlineNanos >= 0) {
+                answerPending(caller.address);
+            } else {
+                callers.set(kept++, caller);
             }
+        }
+        if (kept < callers.size()) {
+            callers.subList(kept, callers.size()).clear();
         }
     }
 

@@ -31,8 +31,6 @@ import java.util.function.Consumer;
 ///
 /// This class decides what a submit, a lookup or a decline gets. [Partials] and [Orphans] take the other requests.
 public final class Coordinator implements Leader {
-    private static final int MAX_OPEN = 20_000;
-    private static final long MAX_OPEN_BYTES = 128 << 20;
 
     private final Host host;
     private final Ledger ledger;
@@ -106,12 +104,12 @@ public final class Coordinator implements Leader {
         } else if (entry.isTooLateToRepair()) {
             host.mark(Mark.REPAIRED_TOO_LATE);
             loseUnbegun(from, submit, entry, Reason.PARTIAL_CLOSED, 0);
-        } else if (runs.size() >= MAX_OPEN || runs.bodyBytes() >= MAX_OPEN_BYTES || rounds.isFull()) {
+        } else if (rounds.isFull() || !host.memory().tryCharge(from.client(), Run.heapBytes(submit))) {
             host.mark(Mark.OVERLOADED);
             host.reply(
                     from, new ToGateway.Declined(ToGateway.Declined.Why.OVERLOADED, "too many transactions are open"));
         } else {
-            runs.begin(entry.aged(header), submit).callers().addSubmit(from, submit.waitMillis());
+            runs.begin(entry.aged(header), submit, from.client()).callers().addSubmit(from, submit.waitMillis());
         }
     }
 
@@ -188,6 +186,11 @@ public final class Coordinator implements Leader {
         }
         Fate fate = entry.fate();
         rounds.answer(from, new ToGateway.Verdict(requireNonNull(fate.outcome()), false, fate));
+    }
+
+    @Override
+    public void end() {
+        runs.oldestFirst().forEach(Run::releaseMemory);
     }
 
     @Override

@@ -34,7 +34,7 @@ final class Partials {
     }
 
     void feed(Address from, ToLedger.FeedPartials request) {
-        watchers.await(from, request.after(), request.waitMillis(), () -> ledger.feedPartials(from, request));
+        watchers.await(request.after(), request.waitMillis(), () -> ledger.feedPartials(from, request));
     }
 
     /// An open repair may already have landed, so it keeps the partial from being closed any other way. A successor

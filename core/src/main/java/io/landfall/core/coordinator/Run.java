@@ -44,6 +44,9 @@ final class Run {
     /// A shorter hold may not outlast a round trip, so it is renewed once at most.
     private static final long ALWAYS_RENEWED_HOLD_NANOS = SECONDS.toNanos(1);
 
+    /// The heap for one part, apart from its body. The ID and the ticket take three times as much.
+    private static final int LEG_BYTES = 384;
+
     private final Host host;
     private final Ledger ledger;
     private final Runs runs;
@@ -58,7 +61,8 @@ final class Run {
     private boolean durablyBegun;
     private boolean renewed;
     private long deadlineNanos;
-    private int bodyBytes;
+    private int client;
+    private long chargedBytes;
     /// When COMMIT was sent, if every part was staged first.
     private long stagedNanos;
     private boolean staged;
@@ -82,14 +86,15 @@ final class Run {
 
     /// Starts as the first coordinator. If a collection has gone quiet, the others are asked only once it answers, so
     /// that a transaction which cannot finish does not hold their keys.
-    void pend(ToLedger.Submit submit) {
+    void pend(ToLedger.Submit submit, int forClient) {
         phase = Phase.STAGING;
-        bodyBytes = submit.bodyBytes();
+        client = forClient;
+        chargedBytes = heapBytes(submit);
         deadlineNanos = startNanos + MILLISECONDS.toNanos(submit.timeoutMillis());
         boolean anyQuiet = any(Leg::isQuiet);
         for (int i = 0; i < legs.size(); i++) {
             Leg leg = legs.get(i);
-            leg.prepare(new ToCollection.Pend(ticket, header, submit.bodies().get(i), submit.timeoutMillis()));
+            leg.prepare(new ToCollection.Pend(ticket, header, submit.bodies().get(i), submit.timeoutMillis(), client));
             if (!anyQuiet || leg.isQuiet()) {
                 leg.start();
             }
@@ -312,7 +317,12 @@ final class Run {
         return callers;
     }
 
-    int bodyBytes() {
-        return bodyBytes;
+    /// What a first coordinator holds for the transaction until it has an outcome.
+    static long heapBytes(ToLedger.Submit submit) {
+        return submit.bodyBytes() + (3L + submit.bodies().size()) * LEG_BYTES;
+    }
+
+    void releaseMemory() {
+        host.memory().release(client, chargedBytes);
     }
 }

@@ -25,7 +25,6 @@ final class Runs {
     private final Contacts contacts;
     private final Map<Ticket, Run> byTicket = new LinkedHashMap<>();
     private final Map<Bytes, Run> byName = new HashMap<>();
-    private long bodyBytes;
 
     Runs(Host host, Ledger ledger) {
         this.host = host;
@@ -33,12 +32,12 @@ final class Runs {
         contacts = new Contacts(host, ledger);
     }
 
-    /// BEGIN and the PENDs go out together.
-    Run begin(Header header, ToLedger.Submit submit) {
+    /// BEGIN and the PENDs go out together. The caller has charged the client for [Run#heapBytes].
+    Run begin(Header header, ToLedger.Submit submit, int client) {
         Binding binding = new Binding(header, submit.collections(), submit.origin(), host.wallMillis());
         Run run = add(ledger.begin(binding), binding);
-        run.pend(submit);
-        bodyBytes += run.bodyBytes();
+        run.pend(submit, client);
+
         return run;
     }
 
@@ -51,7 +50,7 @@ final class Runs {
     void remove(Run run) {
         byTicket.remove(run.ticket());
         byName.remove(run.header().id().name());
-        bodyBytes -= run.bodyBytes();
+        run.releaseMemory();
         ledger.release(run.entry());
     }
 
@@ -89,10 +88,6 @@ final class Runs {
 
     int size() {
         return byTicket.size();
-    }
-
-    long bodyBytes() {
-        return bodyBytes;
     }
 
     Contacts contacts() {

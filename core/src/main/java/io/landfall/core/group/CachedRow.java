@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /// A leader's view of one row of [Rows.Table#KEYS], which includes what it has decided but not yet saved.
 public abstract class CachedRow {
+    private static final int OVERHEAD_BYTES = 320;
+
     public final Bytes key;
     int pins;
     /// Null once loaded.
@@ -15,6 +17,16 @@ public abstract class CachedRow {
 
     protected CachedRow(Bytes key) {
         this.key = key;
+    }
+
+    /// How much of the stored row [#load] needs.
+    protected int mostBytes() {
+        return Integer.MAX_VALUE;
+    }
+
+    /// The heap that it occupies.
+    protected int heapBytes() {
+        return OVERHEAD_BYTES + key.array().length;
     }
 
     /// Takes in the stored row, or null if there is none.

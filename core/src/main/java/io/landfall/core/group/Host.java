@@ -12,6 +12,10 @@ public interface Host {
 
     Rows rows();
 
+    default Memory memory() {
+        return Memory.UNLIMITED;
+    }
+
     /// A monotonic clock. It decides when to act, never what is true.
     long nanoTime();
 

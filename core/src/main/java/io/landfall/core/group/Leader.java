@@ -16,6 +16,12 @@ public interface Leader {
     /// Called now and then after a message, for as long as it returns true.
     boolean tick();
 
+    /// The sender of a request that this leader has yet to answer still waits for it.
+    default void askedAgain(Message request) {}
+
+    /// Releases the memory that was charged for its work, because the term is over.
+    default void end() {}
+
     /// The last chance to add decisions to the round that is about to start.
     default void beforeRound() {}
 

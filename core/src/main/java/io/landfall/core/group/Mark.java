@@ -54,6 +54,9 @@ public enum Mark {
     /// A large value was pruned between finding its key and fetching it.
     READ_AGAIN,
     OVERLOADED,
+    /// A gateway asked again for what its leader was still working on, or said that nobody waits for it.
+    RESEND_JOINED,
+    CANCELLED,
     GAVE_UP,
     WOUNDED,
     RENEWED,

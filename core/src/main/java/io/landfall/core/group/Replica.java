@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,9 @@ public abstract class Replica {
     private static final long LEADER_SAVES_AFTER_NANOS = MILLISECONDS.toNanos(250);
 
     private static final long FOLLOWER_SAVES_AFTER_NANOS = MILLISECONDS.toNanos(2_000);
-    private static final int SAVE_AFTER_BYTES = 1 << 20;
-    /// Beyond this, small saves are merged into one, so that a slow store does not fall ever further behind.
+
+    /// Beyond this, small saves are merged into one. Large ones are not, and [UnsavedWrites] bounds them by their
+    /// size.
     private static final int MOST_SAVES_IN_FLIGHT = 4;
 
     protected final Host host;
@@ -36,13 +38,14 @@ public abstract class Replica {
     private long savingIndex;
     private long appliedEntries;
     private long savedEntries;
-    private long unsavedBytes;
+    private final UnsavedWrites unsaved;
     private boolean saveScheduled;
     private boolean leading;
     private boolean closed;
 
     protected Replica(Host host, Rows.View saved) {
         this.host = host;
+        unsaved = new UnsavedWrites(host.memory());
         appliedIndex = appliedIndex(saved.get(Rows.Table.STATE, APPLIED_ROW.array()));
         savingIndex = appliedIndex;
     }
@@ -61,6 +64,26 @@ public abstract class Replica {
     /// What has changed since the last call, as writes that share nothing mutable with this object.
     protected abstract Consumer<Rows.Writer> takeUnsaved();
 
+    /// Called after each entry.
+    protected void applied() {}
+
+    /// Called when this member closes.
+    protected void releaseMemory() {}
+
+    /// Says that the next save will occupy this much more heap than the entry that is being applied.
+    protected final void willSave(long bytes) {
+        unsaved.add(bytes);
+    }
+
+    /// Whether this member should be given no more entries, and as leader no new work, until the store catches up.
+    public final boolean isBacklogged() {
+        return unsaved.isBacklogged();
+    }
+
+    final UnsavedWrites unsavedWrites() {
+        return unsaved;
+    }
+
     /// Called when a save has been started, so that a rewrite which is started now sees all that has been applied.
     protected void prune() {}
 
@@ -78,8 +101,10 @@ public abstract class Replica {
         }
         appliedIndex = index;
         appliedEntries += entry.length > 0 ? 1 : 0;
-        unsavedBytes += entry.length;
-        if (unsavedBytes > SAVE_AFTER_BYTES && !closed) {
+        unsaved.add(entry.length);
+        unsaved.report();
+        applied();
+        if (unsaved.isSaveDue() && !closed) {
             startSave();
         } else if (!saveScheduled) {
             saveScheduled = true;
@@ -104,13 +129,14 @@ public abstract class Replica {
 
     /// Reads rows that hold all that has been applied so far, and sends the result.
     public final void answerFromRows(Address to, Function<Rows.View, Message> reader) {
-        save(() -> read(reader, answer -> host.reply(to, answer)));
+        save(() -> read(to, rows -> Optional.of(reader.apply(rows)), answer -> host.reply(to, answer.orElseThrow())));
     }
 
     /// Reads the rows on another thread. If this member closes meanwhile there is no result, since the rows that
     /// were read may already have been dropped or replaced.
-    public final <T> void read(Function<Rows.View, T> reader, Consumer<T> result) {
-        host.rows().read(reader, found -> {
+    public final void read(
+            Address asker, Function<Rows.View, Optional<Message>> reader, Consumer<Optional<Message>> result) {
+        host.rows().read(asker, reader, found -> {
             if (!closed) {
                 result.accept(found);
             }
@@ -120,6 +146,8 @@ public abstract class Replica {
     public final void close(Runnable done) {
         startAwaitedSave();
         closed = true;
+        unsaved.discardFresh();
+        releaseMemory();
         afterSaves(done);
     }
 
@@ -129,6 +157,7 @@ public abstract class Replica {
 
     final void leading(boolean now) {
         leading = now;
+        unsaved.dropLeadersRows();
     }
 
     /// Keeps groups that got busy together from saving together.
@@ -157,11 +186,12 @@ public abstract class Replica {
         byte[] index = new Encoder().number(appliedIndex).toArray();
         long entries = appliedEntries;
         savingIndex = appliedIndex;
-        unsavedBytes = 0;
+        long bytes = unsaved.startSave();
         savesInFlight.add(new ArrayList<>(awaitingNextSave));
         awaitingNextSave.clear();
         host.rows().write(changes.andThen(rows -> rows.put(Rows.Table.STATE, APPLIED_ROW.array(), index)), () -> {
             savedEntries = Math.max(savedEntries, entries);
+            unsaved.saved(bytes);
             savesInFlight.remove().forEach(Runnable::run);
             startAwaitedSave();
         });

@@ -98,9 +98,14 @@ public final class Rounds {
         request();
     }
 
-    /// Whether more has been decided than the next round can carry, so that new work should wait.
+    /// Whether new work should wait, because more has been decided than the next round can carry or the store is
+    /// behind.
     public boolean isFull() {
-        return !sealed.isEmpty();
+        return !sealed.isEmpty() || replica.isBacklogged();
+    }
+
+    UnsavedWrites unsavedWrites() {
+        return replica.unsavedWrites();
     }
 
     /// Whether rounds have been stuck for so long that taking any more in would exhaust memory.
@@ -142,7 +147,7 @@ public final class Rounds {
     }
 
     private void startSoonIfWanted() {
-        if (hasRoom() && !startRequested && (demand > 0 || isFull())) {
+        if (hasRoom() && !startRequested && (demand > 0 || !sealed.isEmpty())) {
             startSoon();
         }
     }
@@ -161,7 +166,7 @@ public final class Rounds {
             return;
         }
         long early = lastStartNanos + currentPaceNanos() - host.nanoTime();
-        if (early <= 0 || skipsThePace() || isFull()) {
+        if (early <= 0 || skipsThePace() || !sealed.isEmpty()) {
             start();
         } else if (!timerSet) {
             timerSet = true;

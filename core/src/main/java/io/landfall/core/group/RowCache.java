@@ -15,7 +15,7 @@ import java.util.function.Function;
 /// Invariant: a row stays here while it is pinned, and from any write until that write is saved. So a row that is not
 /// here is up to date in the store, and nothing can write it while it is being fetched.
 public final class RowCache<R extends CachedRow> {
-    private record Unsaved<R>(R row, long entry) {}
+    private record Unsaved<R>(R row, long entry, int bytes) {}
 
     private final Host host;
     private final Rounds rounds;
@@ -55,14 +55,19 @@ public final class RowCache<R extends CachedRow> {
     /// Call just after logging a decision that writes the row.
     public void written(R row) {
         row.pins++;
-        unsaved.add(new Unsaved<>(row, rounds.openEntry()));
+        int bytes = row.heapBytes();
+        unsaved.add(new Unsaved<>(row, rounds.openEntry(), bytes));
+        rounds.unsavedWrites().addLeadersRows(bytes);
     }
 
     /// Lets go of rows whose writes are saved, and says whether any rows remain.
     public boolean trim() {
         while (!unsaved.isEmpty() && rounds.isSaved(unsaved.element().entry)) {
-            unpin(unsaved.remove().row);
+            Unsaved<R> saved = unsaved.remove();
+            unpin(saved.row);
+            rounds.unsavedWrites().addLeadersRows(-saved.bytes);
         }
+        rounds.unsavedWrites().report();
         return !rows.isEmpty();
     }
 
@@ -79,7 +84,7 @@ public final class RowCache<R extends CachedRow> {
     }
 
     private void fetch(R row) {
-        host.rows().lookUp(row.key, stored -> {
+        host.rows().lookUp(row.key, row.mostBytes(), stored -> {
             if (!rounds.hasEnded()) {
                 List<Runnable> waiting = requireNonNull(row.waiting);
                 row.waiting = null;

@@ -1,6 +1,9 @@
 package io.landfall.core.group;
 
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
 import io.landfall.core.wire.Bytes;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -40,8 +43,11 @@ public interface Rows {
     <T> void rewrite(BiFunction<View, Writer, T> writes, Consumer<T> written);
 
     /// Finds a row of [Table#KEYS], or null. May call back at once.
-    void lookUp(Bytes key, Consumer<byte @Nullable []> found);
+    ///
+    /// @param mostBytes a longer row may be cut to this length
+    void lookUp(Bytes key, int mostBytes, Consumer<byte @Nullable []> found);
 
-    /// `reader` runs on another thread.
-    <T> void read(Function<View, T> reader, Consumer<T> result);
+    /// Reads the answer to a request. `reader` runs on another thread, and may be stopped and run again. There is no
+    /// result if the asker has gone, or has been told that there is no room for the answer.
+    void read(Address asker, Function<View, Optional<Message>> reader, Consumer<Optional<Message>> result);
 }

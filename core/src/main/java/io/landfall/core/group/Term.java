@@ -36,12 +36,18 @@ public final class Term {
                 BEATS_PER_TICK * beatNanos, Math.clamp(items * TICK_NANOS_PER_ITEM, TICK_NANOS, 10 * TICK_NANOS));
     }
 
-    public void receive(Address from, Message message) {
+    /// Says whether the leader took the message.
+    public boolean receive(Address from, Message message) {
         if (rounds.isSwamped()) {
-            return; // Like any lost message, it will be sent again.
+            return false; // Like any lost message, it will be sent again.
         }
         leader.receive(from, message);
         keepTicking();
+        return true;
+    }
+
+    public void askedAgain(Message request) {
+        leader.askedAgain(request);
     }
 
     public void age(Retention retention, long wallMillis) {
@@ -62,6 +68,7 @@ public final class Term {
 
     public void end() {
         rounds.end();
+        leader.end();
         replica.leading(false);
     }
 

@@ -2,8 +2,6 @@ package io.landfall.core.group;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.landfall.core.message.Address;
-import io.landfall.core.message.ToGateway;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -13,8 +11,6 @@ import java.util.function.LongSupplier;
 public final class Watchers {
     /// Shorter than a gateway's patience, so that waiting is not taken for silence.
     public static final int LONGEST_WAIT_MILLIS = 500;
-
-    private static final int MOST = 10_000;
 
     private record Watcher(long after, long deadlineNanos, Runnable answer) {}
 
@@ -28,12 +24,9 @@ public final class Watchers {
     }
 
     /// Runs `answer` once the position is past `after`, or the wait is over.
-    public void await(Address from, long after, int waitMillis, Runnable answer) {
+    public void await(long after, int waitMillis, Runnable answer) {
         if (waitMillis == 0 || position.getAsLong() > after) {
             answer.run();
-        } else if (watchers.size() >= MOST) {
-            host.mark(Mark.OVERLOADED);
-            host.reply(from, new ToGateway.Declined(ToGateway.Declined.Why.OVERLOADED, "too many readers wait here"));
         } else {
             long waitNanos = MILLISECONDS.toNanos(Math.min(waitMillis, LONGEST_WAIT_MILLIS));
             watchers.add(new Watcher(after, host.nanoTime() + waitNanos, answer));

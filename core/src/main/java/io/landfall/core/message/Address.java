@@ -4,4 +4,9 @@ package io.landfall.core.message;
 ///
 /// @param inbox the group that asked, or a negative number for one of the node's gateways
 /// @param call which of a gateway's calls it answers
-public record Address(int node, int inbox, long call) {}
+/// @param client whose share of the node's memory and time the request uses, or 0
+public record Address(int node, int inbox, long call, int client) {
+    public Address(int node, int inbox, long call) {
+        this(node, inbox, call, 0);
+    }
+}

@@ -1,6 +1,7 @@
 package io.landfall.core.message;
 
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Part;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Watermark;
 import io.landfall.core.wire.Bytes;
@@ -13,17 +14,27 @@ public sealed interface ToCollection extends Message {
     /// Asks for the part to be staged.
     ///
     /// @param timeoutMillis how long it may wait for rivals
-    record Pend(Ticket ticket, Header header, byte[] body, int timeoutMillis) implements ToCollection {
+    /// @param client as in the [Address] that the transaction came from
+    record Pend(Ticket ticket, Header header, byte[] body, int timeoutMillis, int client) implements ToCollection {
         /// The question that the answer to a PEND repeats.
         public static final long QUESTION = 1;
 
+        public Pend(Ticket ticket, Header header, byte[] body, int timeoutMillis) {
+            this(ticket, header, body, timeoutMillis, 0);
+        }
+
+        /// The heap that its collection's leader needs to stage it.
+        public long stagedBytes() {
+            return Part.stagedBytes(body);
+        }
+
         @Override
         public void write(Encoder out) {
-            header.write(ticket.write(out)).array(body).number(timeoutMillis);
+            header.write(ticket.write(out)).array(body).number(timeoutMillis).number(client);
         }
 
         static Pend read(Decoder in) {
-            return new Pend(Ticket.read(in), Header.read(in), in.array(), in.integer());
+            return new Pend(Ticket.read(in), Header.read(in), in.array(), in.integer(), in.integer());
         }
     }
 

@@ -176,6 +176,12 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /// From a gateway to a leader: nobody waits any longer for the call in the sender's address. It may be lost.
+    record Cancel() implements ToGateway {
+        @Override
+        public void write(Encoder out) {}
+    }
+
     record Done() implements ToGateway {
         @Override
         public void write(Encoder out) {}

@@ -12,6 +12,10 @@ import java.util.List;
 public record Part(long revision, List<Touch> touches) {
     public static final long UNCHECKED = -1;
 
+    /// The most heap that a leader holds for one key of a part or a read, apart from the bytes that the request
+    /// brings: its cached row, its reservation, and what is loaded of its present value.
+    public static final int KEY_BYTES = 768;
+
     /// @param revision the revision that the key must be at, or [#UNCHECKED]
     public record Touch(Bytes key, long revision, Action action) {
         public boolean checks() {
@@ -37,6 +41,19 @@ public record Part(long revision, List<Touch> touches) {
                 .list(
                         touches,
                         (touch, o) -> touch.action.write(o.bytes(touch.key).signed(touch.revision)));
+    }
+
+    /// How many keys a body has, without decoding it.
+    public static int keys(byte[] body) {
+        Decoder in = new Decoder(body);
+        var _ = in.signed();
+        return in.integer();
+    }
+
+    /// The heap that a leader needs for a part until it has finished. It holds the bytes three times: as the body,
+    /// decoded, and in a log entry.
+    public static long stagedBytes(byte[] body) {
+        return 3L * body.length + (1L + keys(body)) * KEY_BYTES;
     }
 
     public static Part decode(byte[] body) {

@@ -128,7 +128,8 @@ final class Consensus
         return knownLeader;
     }
 
-    void deliver(RaftMessage message, long candidacy) {
+    void deliver(RaftMessage received, long candidacy) {
+        RaftMessage message = withoutEntriesIfBacklogged(received);
         if (!elections.admits(message, candidacy)) {
             return;
         }
@@ -149,6 +150,16 @@ final class Consensus
         drain();
         storage.leaderCommitted(0);
         settle();
+    }
+
+    /// Entries that the disk or the store cannot take yet would pile up on the heap. Without them the request is a
+    /// heartbeat, so this member stays loyal and confirms reads, and its leader sends the entries again.
+    private RaftMessage withoutEntriesIfBacklogged(RaftMessage message) {
+        return message instanceof AppendEntriesRequest append
+                        && !append.getLogEntries().isEmpty()
+                        && (member.machine().isBacklogged() || host.writer().isBacklogged())
+                ? Codec.slice(append, 0, 0)
+                : message;
     }
 
     void tick() {

@@ -66,7 +66,7 @@ public final class Host {
         this.loop = loop;
         this.services = services;
         this.random = random;
-        writer = new LogWriter(loop, services.log());
+        writer = new LogWriter(loop, services.log(), services.settings().heapLogBytes() / loopCount);
         bytesPerHeapMark = services.settings().heapLogBytes() / loopCount / HEAP_MARKS;
         copyNanosPerByte = 1e9 * loopCount / services.settings().copyBytesPerSecond();
         feedPace = new FeedPace(loop, LEAST_FEED_SHARE / copyNanosPerByte);

@@ -11,17 +11,21 @@ final class LogWriter {
     /// A busy turn writes several blocks, because reading one old entry back means reading its whole block.
     private static final int FULL_BYTES = 128 << 10;
 
-    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+    private static final long LEAST_BACKLOG_BYTES = 4 << 20;
+    private static final long MOST_BACKLOG_BYTES = 64 << 20;
 
     private final Loop loop;
     private final SharedLog log;
+    private final long backlogBytes;
     private final ByteBuf bytes = Unpooled.buffer();
     private final Runnable seal = this::seal;
     private Block latest = Block.durableAt(0);
     private boolean open;
     private long unsyncedBytes;
 
-    LogWriter(Loop loop, SharedLog log) {
+    /// @param heapBytes this loop's share of the heap that the log may use
+    LogWriter(Loop loop, SharedLog log, long heapBytes) {
+        backlogBytes = Math.clamp(heapBytes, LEAST_BACKLOG_BYTES, MOST_BACKLOG_BYTES);
         this.loop = loop;
         this.log = log;
     }
@@ -50,7 +54,7 @@ final class LogWriter {
 
     /// Followers can commit without the leader's disk, so nothing else stops a slow one from filling the memory.
     boolean isBacklogged() {
-        return unsyncedBytes > MAX_UNSYNCED_BYTES;
+        return unsyncedBytes > backlogBytes;
     }
 
     private void seal() {

@@ -56,6 +56,10 @@ final class Machine {
         return open != null && open.hasFragileWork();
     }
 
+    boolean isBacklogged() {
+        return open != null && open.isBacklogged();
+    }
+
     void leaderChanged(int node) {
         requireNonNull(open).leaderChanged(node);
     }

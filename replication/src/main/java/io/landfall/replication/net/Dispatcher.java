@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /// Hands the messages of a frame to their receivers. Loops share the frame, and each picks out its own.
 final class Dispatcher {
     /// A loop this far behind loses further messages.
-    private static final long MAX_WAITING_BYTES = 128 << 20;
+    private static final long MAX_WAITING_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 32, 8 << 20, 128 << 20);
 
     private final List<Loop> loops;
     private final AtomicLongArray waitingBytes;

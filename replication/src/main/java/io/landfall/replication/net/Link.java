@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /// One loop's connection to one peer. It opens when there is something to send. Used only on that loop.
 final class Link implements Batcher.Route {
-    /// Beyond this much unsent, messages are dropped.
-    private static final int MAX_UNSENT_BYTES = 16 << 20;
+    /// Beyond this much unsent, messages are dropped. It is direct memory, of which the JVM allows as much as heap.
+    private static final int MAX_UNSENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 4 << 20, 16 << 20);
 
     private static final long MIN_BACKOFF_NANOS = 10_000_000;
     private static final long MAX_BACKOFF_NANOS = 200_000_000;

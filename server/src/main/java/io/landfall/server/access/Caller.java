@@ -4,7 +4,7 @@ import com.google.protobuf.Message;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.security.Grant;
-import io.landfall.server.Front;
+import io.landfall.server.CallRunner;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -24,10 +24,15 @@ public interface Caller {
         public void requireAllowed(Message request) {}
 
         @Override
-        public void call(Front front, List<Call> calls, Consumer<Answer> answers) {
+        public void call(CallRunner front, List<Call> calls, Consumer<Answer> answers) {
             front.call(calls, answers);
         }
     };
+
+    /// Empty on a node without security.
+    default String tokenId() {
+        return "";
+    }
 
     /// Its token has neither expired nor been revoked.
     void requireCurrent();
@@ -37,6 +42,6 @@ public interface Caller {
     /// For a request that is not a [Call].
     void requireAllowed(Message request);
 
-    /// As [Front#call], but refuses what this caller may not do, and leaves out what it may not see.
-    void call(Front front, List<Call> calls, Consumer<Answer> answers);
+    /// As [CallRunner#call], but refuses what this caller may not do, and leaves out what it may not see.
+    void call(CallRunner front, List<Call> calls, Consumer<Answer> answers);
 }

@@ -7,7 +7,7 @@ import io.landfall.api.Fate;
 import io.landfall.api.Outcome;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.core.model.TransactionId;
-import io.landfall.server.Front;
+import io.landfall.server.CallRunner;
 import io.landfall.server.Refusal;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,12 +16,12 @@ import java.util.function.Consumer;
 /// the partial's collections. A partial is final, so what was checked cannot change before the call runs.
 final class ClosingCheck {
 
-    private final Front front;
+    private final CallRunner front;
     private final Call call;
     private final Consumer<Outcome> requireMayClose;
     private final Consumer<Answer> answers;
 
-    ClosingCheck(Front front, Call call, Consumer<Outcome> requireMayClose, Consumer<Answer> answers) {
+    ClosingCheck(CallRunner front, Call call, Consumer<Outcome> requireMayClose, Consumer<Answer> answers) {
         this.front = front;
         this.call = call;
         this.requireMayClose = requireMayClose;

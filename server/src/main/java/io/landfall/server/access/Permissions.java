@@ -18,7 +18,7 @@ import io.landfall.api.StatusRequest;
 import io.landfall.api.Transaction;
 import io.landfall.security.Grant;
 import io.landfall.security.Token;
-import io.landfall.server.Front;
+import io.landfall.server.CallRunner;
 import io.landfall.server.Refusal;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +38,11 @@ final class Permissions implements Caller {
     Permissions(Token token, Predicate<String> isRevoked) {
         this.token = token;
         this.isRevoked = isRevoked;
+    }
+
+    @Override
+    public String tokenId() {
+        return token.id();
     }
 
     @Override
@@ -141,7 +146,7 @@ final class Permissions implements Caller {
     }
 
     @Override
-    public void call(Front front, List<Call> calls, Consumer<Answer> answers) {
+    public void call(CallRunner front, List<Call> calls, Consumer<Answer> answers) {
         List<Call> together = new ArrayList<>(calls.size());
         for (Call call : calls) {
             try {
@@ -168,7 +173,7 @@ final class Permissions implements Caller {
 
     /// A decline names no parts, so the name is looked up first. The token must be able to write where its attempts
     /// did.
-    private void declineIfWriter(Front front, Call decline, Consumer<Answer> answers) {
+    private void declineIfWriter(CallRunner front, Call decline, Consumer<Answer> answers) {
         var name = OutcomeRequest.newBuilder().setId(decline.getDecline().getName());
         front.call(List.of(decline.toBuilder().setLookup(name).build()), found -> {
             Fate fate = found.hasOutcome()

@@ -4,7 +4,7 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartialsResponse;
-import io.landfall.server.Front;
+import io.landfall.server.CallRunner;
 import io.landfall.server.Limits;
 import io.landfall.server.gateway.Responses;
 import java.util.List;
@@ -14,12 +14,12 @@ import java.util.function.Predicate;
 /// A page of open partials for a caller who may not see them all. A page token names a partial, so the page must end
 /// at one that the caller may see, or at the end of the list.
 final class VisiblePartials {
-    private final Front front;
+    private final CallRunner front;
     private final Call call;
     private final Predicate<Outcome> isVisible;
     private final Consumer<Answer> answers;
 
-    VisiblePartials(Front front, Call call, Predicate<Outcome> isVisible, Consumer<Answer> answers) {
+    VisiblePartials(CallRunner front, Call call, Predicate<Outcome> isVisible, Consumer<Answer> answers) {
         this.front = front;
         this.call = call;
         this.isVisible = isVisible;

@@ -12,6 +12,7 @@ import io.landfall.api.LandfallGrpc;
 import io.landfall.api.NodeStatus;
 import io.landfall.security.NodeKeys;
 import io.landfall.server.access.Access;
+import io.landfall.server.budget.MemoryBudget;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -24,18 +25,25 @@ import java.util.concurrent.TimeUnit;
 /// gRPC, HTTP/JSON and the monitoring pages, all on one port.
 public final class ApiServer implements AutoCloseable {
     static final int MOST_REQUEST_BYTES = 4 << 20;
-    static final int MOST_SESSION_MESSAGE_BYTES = 16 << 20;
+
+    /// What an HTTP/2 client may send ahead of what the node has read.
+    static final int WINDOW_BYTES = 1 << 20;
+
+    private static final int MOST_DISCARDED_BYTES = 20 << 20;
 
     private final Server server;
     private final EventLoopGroup workers;
+    private final Intake intake;
 
-    private ApiServer(Server server, EventLoopGroup workers) {
+    private ApiServer(Server server, EventLoopGroup workers, Intake intake) {
+        this.intake = intake;
         this.workers = workers;
         this.server = server;
     }
 
     /// @throws IOException if the address cannot be bound
-    public static ApiServer start(InetSocketAddress address, Exposure exposure, int threads, Backend backend)
+    public static ApiServer start(
+            InetSocketAddress address, Exposure exposure, int threads, MemoryBudget budget, Backend backend)
             throws IOException {
         EventLoopGroup workers = EventLoopGroups.newEventLoopGroup(threads, "api", true);
         ServerBuilder builder = Server.builder()
@@ -43,20 +51,24 @@ public final class ApiServer implements AutoCloseable {
                 .meterRegistry(new CompositeMeterRegistry())
                 .disableServerHeader()
                 // Reading past the limit lets the error reach a client that is still sending.
-                .maxRequestLength(MOST_SESSION_MESSAGE_BYTES + MOST_REQUEST_BYTES)
+                .maxRequestLength(MOST_DISCARDED_BYTES)
                 .idleTimeout(Duration.ofMinutes(5))
                 .pingInterval(Duration.ofSeconds(30))
-                .http2InitialConnectionWindowSize(MOST_REQUEST_BYTES)
-                .http2InitialStreamWindowSize(MOST_REQUEST_BYTES);
+                .http2InitialConnectionWindowSize(WINDOW_BYTES)
+                .http2InitialStreamWindowSize(WINDOW_BYTES);
         NodeKeys keys = exposure.keys();
         Access access = new Access(keys == null ? null : keys.tokens(), backend::isRevoked);
         Methods methods = new Methods(backend, access);
         HealthStatusManager health = new HealthStatusManager();
         setHealth(health, false);
-        new GrpcApi(backend, methods, access).addTo(builder, health.getHealthService());
-        new HttpApi(methods).addTo(builder);
+        Intake intake = new Intake(budget, threads, exposure.requestPatience());
+        new GrpcApi(backend, methods, access, intake).addTo(builder, health.getHealthService());
+        new HttpApi(methods, intake).addTo(builder);
         new Monitoring(backend).addTo(builder);
+        // Each of these wraps all that came before it.
+        builder.decorator(intake);
         new Guard(exposure, access).addTo(builder, address);
+        new Connections(budget, keys != null).addTo(builder);
         Server server = builder.build();
         try {
             server.start().join();
@@ -64,7 +76,7 @@ public final class ApiServer implements AutoCloseable {
             throw new IOException(Throwables.getRootCause(e).getMessage(), e);
         }
         var _ = workers.scheduleWithFixedDelay(() -> refreshHealth(health, backend), 0, 1, TimeUnit.SECONDS);
-        return new ApiServer(server, workers);
+        return new ApiServer(server, workers, intake);
     }
 
     private static void refreshHealth(HealthStatusManager health, Backend backend) {
@@ -88,6 +100,7 @@ public final class ApiServer implements AutoCloseable {
     public void close() {
         var _ = server.stop().thenRun(() -> {
             var _ = workers.shutdownGracefully();
+            intake.close();
         });
     }
 }

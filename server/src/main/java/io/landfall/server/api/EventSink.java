@@ -23,7 +23,14 @@ final class EventSink implements Follower.Sink {
     }
 
     @Override
-    public void send(Feed from, Message page, Runnable more) {
+    public byte[] encode(Feed from, Message page) {
+        StringBuilder text = new StringBuilder();
+        from.events(page).forEach(event -> text.append("id: " + event.id() + "\n" + data(event.data())));
+        return (text.isEmpty() ? ": waiting\n\n" : text.toString()).getBytes(UTF_8);
+    }
+
+    @Override
+    public void send(byte[] page, Runnable more) {
         if (!begun) {
             begun = true;
             var _ = response.tryWrite(ResponseHeaders.builder(HttpStatus.OK)
@@ -31,9 +38,7 @@ final class EventSink implements Follower.Sink {
                     .add(HttpHeaderNames.CACHE_CONTROL, "no-store")
                     .build());
         }
-        StringBuilder text = new StringBuilder();
-        from.events(page).forEach(event -> text.append("id: " + event.id() + "\n" + data(event.data())));
-        if (response.tryWrite(HttpData.ofUtf8(text.isEmpty() ? ": waiting\n\n" : text))) {
+        if (response.tryWrite(HttpData.wrap(page))) {
             var _ = response.whenConsumed().thenRun(more);
         }
     }

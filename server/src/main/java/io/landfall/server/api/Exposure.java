@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param keys null for no TLS and no tokens
 /// @param hostNames what it answers to without TLS, beside `localhost` and IP addresses
-/// @param patience how long a new connection may take to present a token. A request's body gets six times that.
+/// @param patience how long a new connection may take to present a token.
 public record Exposure(@Nullable NodeKeys keys, List<String> hostNames, Duration patience) {
+    /// How long a request's body may take to arrive, and an answer may wait to be read.
+    Duration requestPatience() {
+        return patience.multipliedBy(6);
+    }
+
     public static Exposure of(@Nullable NodeKeys keys, List<String> hostNames) {
         return new Exposure(keys, hostNames, Duration.ofSeconds(10));
     }

@@ -1,13 +1,23 @@
 package io.landfall.server.api;
 
 import com.google.protobuf.Any;
+import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.protobuf.StatusProto;
+import io.landfall.api.Answer;
+import io.landfall.api.ChangesResponse;
 import io.landfall.api.Failure;
 import io.landfall.api.Fate;
 import io.landfall.api.Outcome;
+import io.landfall.api.PartialFeedResponse;
+import io.landfall.api.PartialsResponse;
+import io.landfall.api.ReadResponse;
+import io.landfall.api.ScanResponse;
+import io.landfall.server.Limits;
 import io.landfall.server.Refusal;
+import io.landfall.server.budget.Reservation;
+import java.io.IOException;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +46,44 @@ final class Failures {
     }
 
     static Refusal tooLarge() {
-        return Refusal.invalid("the request is too large: keep it under %d MiB, or a session's message under %d MiB"
-                .formatted(ApiServer.MOST_REQUEST_BYTES >> 20, ApiServer.MOST_SESSION_MESSAGE_BYTES >> 20));
+        return Refusal.invalid("the request is too large: keep it, or a session's message, under %d MiB uncompressed"
+                .formatted(ApiServer.MOST_REQUEST_BYTES >> 20));
+    }
+
+    static Refusal tooManyFields() {
+        return Refusal.invalid("the request is too large: it may have " + Limits.KEYS + " keys at most; split it");
+    }
+
+    static Refusal malformed(IOException cause) {
+        return Refusal.invalid("the message is malformed: " + cause.getMessage());
+    }
+
+    static Refusal noRoom() {
+        return new Refusal(
+                Status.Code.RESOURCE_EXHAUSTED,
+                "this client has used its share of the node; send the same request again shortly");
+    }
+
+    /// The answer if it can be charged to the reservation, or else a failure that says to ask again.
+    static Message unlessNoRoom(Message answer, Reservation memory) {
+        long bytes = DecodedSizes.ofAnswer(answer);
+        // The exchange's own charge covers a short answer.
+        return memory.tryResize(bytes) || bytes <= Connections.EXCHANGE_BYTES ? answer : inPlaceOf(answer);
+    }
+
+    /// RESOURCE_EXHAUSTED promises that the call had no effect, which only a call that reads can be sure of.
+    static Failure inPlaceOf(Message answer) {
+        boolean onlyRead = switch (answer) {
+            case Answer any ->
+                any.hasRead() || any.hasScan() || any.hasChanges() || any.hasPartials() || any.hasPartialFeed();
+            case ReadResponse _, ScanResponse _, ChangesResponse _, PartialsResponse _, PartialFeedResponse _ -> true;
+            default -> false;
+        };
+        return (onlyRead
+                        ? noRoom()
+                        : new Refusal(
+                                Status.Code.UNAVAILABLE, "there was no room for the answer: send the same call again"))
+                .toFailure();
     }
 
     static StatusRuntimeException toStatus(Failure failure) {

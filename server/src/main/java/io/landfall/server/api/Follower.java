@@ -3,42 +3,72 @@ package io.landfall.server.api;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.Status;
 import io.landfall.api.Failure;
+import java.util.concurrent.TimeUnit;
 
 /// Serves a [Feed] to one client. It asks for a page only once the client has taken the one before, so a slow reader
-/// costs one page of memory. Each page is a call of its own, and is checked like any other.
+/// costs one page, which is charged to it. Each page is a call of its own, and is checked like any other.
 final class Follower {
-    /// The client's end. All is called on the connection's thread.
+    /// The client's end.
     interface Sink {
+        /// May be called on any thread.
+        byte[] encode(Feed from, Message page);
+
         /// Runs `more` when there is room for another page, and never if the client has gone.
-        void send(Feed from, Message page, Runnable more);
+        void send(byte[] page, Runnable more);
 
         void fail(Failure failure);
     }
 
+    private static final long RETRY_MILLIS = 200;
+
     private final Methods methods;
+    private final Intake intake;
     private final ServiceRequestContext context;
+    private final OpenExchange exchange;
     private final RequestHeaders headers;
     private final Sink sink;
+    private boolean begun;
 
-    Follower(Methods methods, ServiceRequestContext context, Sink sink) {
+    Follower(Methods methods, Intake intake, ServiceRequestContext context, Sink sink) {
         this.methods = methods;
+        this.intake = intake;
         this.context = context;
         this.sink = sink;
+        exchange = OpenExchange.of(context);
         // A deadline is for the whole stream, not for each page.
         headers = context.request().headers().withMutations(all -> all.remove("grpc-timeout"));
     }
 
     void follow(Feed feed) {
-        var _ = methods.invoke(feed.method(), feed.request(), headers)
-                .thenAcceptAsync(
-                        page -> {
-                            if (page instanceof Failure failure) {
-                                sink.fail(failure);
-                            } else {
-                                sink.send(feed, page, () -> follow(feed.after(page)));
-                            }
-                        },
-                        context.eventLoop());
+        if (!exchange.requester.isGone()) {
+            var _ = methods.invoke(feed.method(), feed.request(), headers, exchange.requester, 0)
+                    .thenAcceptAsync(page -> receive(feed, page), context.eventLoop());
+        }
+    }
+
+    /// Overload slows a stream that has begun, and does not end it.
+    private void receive(Feed feed, Message found) {
+        Message page = Failures.unlessNoRoom(found, exchange.call);
+        if (!(page instanceof Failure failure)) {
+            begun = true;
+            Feed next = feed.after(page);
+            var _ = intake.encode(context, DecodedSizes.ofAnswer(page), () -> sink.encode(feed, page))
+                    .thenAcceptAsync(encoded -> send(encoded, next), context.eventLoop());
+        } else if (begun && failure.getCode() == Status.Code.RESOURCE_EXHAUSTED.value()) {
+            var _ = context.eventLoop().schedule(() -> follow(feed), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            sink.fail(failure);
+        }
+    }
+
+    private void send(byte[] page, Feed next) {
+        exchange.sending(page.length);
+        sink.send(page, () -> {
+            exchange.readerCaughtUp();
+            var _ = exchange.call.tryResize(0);
+            follow(next);
+        });
     }
 }

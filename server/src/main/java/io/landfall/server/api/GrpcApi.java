@@ -1,5 +1,7 @@
 package io.landfall.server.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -11,9 +13,11 @@ import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.grpc.BindableService;
+import io.grpc.DecompressorRegistry;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
@@ -24,22 +28,32 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.landfall.api.AdminGrpc;
 import io.landfall.api.Answers;
-import io.landfall.api.Calls;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
-import io.landfall.server.Front;
+import io.landfall.server.CallRunner;
 import io.landfall.server.Refusal;
 import io.landfall.server.access.Access;
 import io.landfall.server.access.Caller;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.Reservation;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// The two services over gRPC, with health and reflection.
 final class GrpcApi {
+    static final String SESSION_PATH = "/" + LandfallGrpc.getSessionMethod().getFullMethodName();
+
+    /// For health checks and reflection.
+    private static final int MOST_PLAIN_MESSAGE_BYTES = 4 << 10;
+
     private final Backend backend;
     private final Methods methods;
     private final Access access;
+    private final Intake intake;
 
-    GrpcApi(Backend backend, Methods methods, Access access) {
+    GrpcApi(Backend backend, Methods methods, Access access, Intake intake) {
+        this.intake = intake;
         this.access = access;
         this.backend = backend;
         this.methods = methods;
@@ -48,18 +62,25 @@ final class GrpcApi {
     void addTo(ServerBuilder server, BindableService health) {
         server.service(
                 GrpcService.builder()
-                        .addService(methodsOf(LandfallGrpc.getServiceDescriptor())
-                                .addMethod(LandfallGrpc.getSessionMethod(), (stream, _) -> startSession(stream))
-                                .build())
-                        .addService(methodsOf(AdminGrpc.getServiceDescriptor()).build())
-                        .addService(health)
-                        .addService(ProtoReflectionServiceV1.newInstance())
+                        .addService(define(LandfallGrpc.getServiceDescriptor()))
+                        .addService(define(AdminGrpc.getServiceDescriptor()))
                         .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
-                        .maxRequestMessageLength(ApiServer.MOST_SESSION_MESSAGE_BYTES)
+                        .decompressorRegistry(
+                                DecompressorRegistry.getDefaultInstance().with(Encoded.LAZY_GZIP, true))
+                        .maxRequestMessageLength(ApiServer.MOST_REQUEST_BYTES)
                         .exceptionHandler(GrpcApi::explainBadInput)
                         .build(),
                 Guard.HeadersFirst::new);
-        server.decorator("/" + LandfallGrpc.getSessionMethod().getFullMethodName(), (service, context, request) -> {
+        server.service(
+                GrpcService.builder()
+                        .addService(health)
+                        .addService(ProtoReflectionServiceV1.newInstance())
+                        .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+                        .maxRequestMessageLength(MOST_PLAIN_MESSAGE_BYTES)
+                        .exceptionHandler(GrpcApi::explainBadInput)
+                        .build(),
+                Guard.HeadersFirst::new);
+        server.decorator(SESSION_PATH, (service, context, request) -> {
             // These would limit the whole stream.
             context.setMaxRequestLength(0);
             context.clearRequestTimeout();
@@ -83,36 +104,71 @@ final class GrpcApi {
         }
     }
 
+    /// The same service, but its requests arrive [Encoded].
     @SuppressWarnings("unchecked")
-    private ServerServiceDefinition.Builder methodsOf(ServiceDescriptor service) {
-        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(service);
-        for (MethodDescriptor<?, ?> method : service.getMethods()) {
-            if (method.getType() == MethodDescriptor.MethodType.UNARY) {
-                String name = String.valueOf(method.getBareMethodName());
-                definition.addMethod(
-                        (MethodDescriptor<Message, Message>) method,
-                        ServerCalls.asyncUnaryCall((request, caller) -> serve(name, request, caller)));
-            } else if (method.getType() == MethodDescriptor.MethodType.SERVER_STREAMING) {
-                definition.addMethod(
-                        (MethodDescriptor<Message, Message>) method,
-                        ServerCalls.asyncServerStreamingCall(this::follow));
-            }
+    private ServerServiceDefinition define(ServiceDescriptor service) {
+        List<ServerMethodDefinition<?, ?>> all = new ArrayList<>();
+        for (MethodDescriptor<?, ?> any : service.getMethods()) {
+            var method = (MethodDescriptor<Message, Message>) any;
+            String name = String.valueOf(method.getBareMethodName());
+            Message prototype =
+                    requireNonNull(((MethodDescriptor.PrototypeMarshaller<Message>) method.getRequestMarshaller())
+                            .getMessagePrototype());
+            all.add(
+                    switch (method.getType()) {
+                        case UNARY ->
+                            ServerMethodDefinition.create(
+                                    encoded(method, method.getResponseMarshaller()),
+                                    ServerCalls.asyncUnaryCall(
+                                            (request, caller) -> serve(name, prototype, request, caller)));
+                        case SERVER_STREAMING ->
+                            ServerMethodDefinition.create(
+                                    encoded(method, Encoded.MARSHALLER),
+                                    ServerCalls.asyncServerStreamingCall(
+                                            (request, caller) -> follow(prototype, request, caller)));
+                        default ->
+                            ServerMethodDefinition.create(
+                                    encoded(
+                                            method,
+                                            LandfallGrpc.getSessionMethod().getResponseMarshaller()),
+                                    (stream, _) -> startSession(stream));
+                    });
         }
-        return definition;
+        ServiceDescriptor.Builder descriptor =
+                ServiceDescriptor.newBuilder(service.getName()).setSchemaDescriptor(service.getSchemaDescriptor());
+        all.forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
+        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(descriptor.build());
+        all.forEach(definition::addMethod);
+        return definition.build();
     }
 
-    private void serve(String method, Message request, StreamObserver<Message> caller) {
-        if (request.getSerializedSize() > ApiServer.MOST_REQUEST_BYTES) {
-            caller.onError(Failures.toStatus(Failures.tooLarge().toFailure()));
-            return;
-        }
+    private static <R> MethodDescriptor<Encoded, R> encoded(
+            MethodDescriptor<?, ?> method, MethodDescriptor.Marshaller<R> responses) {
+        return method.toBuilder(Encoded.MARSHALLER, responses).build();
+    }
+
+    private void serve(String method, Message prototype, Encoded request, StreamObserver<Message> caller) {
         ServiceRequestContext context = ServiceRequestContext.current();
-        var _ = methods.invoke(method, request, context.request().headers())
+        OpenExchange exchange = OpenExchange.of(context);
+        RequestHeaders headers = context.request().headers();
+        // A client that has gone needs no answer, and without a handler giving it one would throw.
+        ((ServerCallStreamObserver<Message>) caller).setOnCancelHandler(exchange.requester::leave);
+        var _ = intake.inTurn(context, request.inflatedLength(), () -> {
+                    byte[] bytes = request.inflate(exchange.input);
+                    return intake.run(
+                            context,
+                            bytes.length,
+                            decodedBytes(prototype, bytes),
+                            waited -> methods.invoke(
+                                    method, decode(prototype, bytes), headers, exchange.requester, waited));
+                })
                 .thenAcceptAsync(
-                        response -> {
+                        found -> {
+                            Message response = Failures.unlessNoRoom(found, exchange.call);
                             if (response instanceof Failure failure) {
                                 caller.onError(Failures.toStatus(failure));
                             } else {
+                                exchange.awaitReader();
                                 caller.onNext(response);
                                 caller.onCompleted();
                             }
@@ -120,31 +176,58 @@ final class GrpcApi {
                         context.eventLoop());
     }
 
-    private void follow(Message request, StreamObserver<Message> caller) {
+    private void follow(Message prototype, Encoded request, StreamObserver<Encoded> caller) {
         ServiceRequestContext context = ServiceRequestContext.current();
         if (!context.request().headers().contains("grpc-timeout")) {
             context.clearRequestTimeout();
         }
-        GrpcSink sink = new GrpcSink((ServerCallStreamObserver<Message>) caller);
+        GrpcSink sink = new GrpcSink((ServerCallStreamObserver<Encoded>) caller);
         try {
-            new Follower(methods, context, sink).follow(Feed.of(request));
+            Reservation input = OpenExchange.of(context).input;
+            if (MemoryBudget.isBulk(request.inflatedLength())) {
+                throw Failures.tooLarge();
+            }
+            byte[] bytes = request.inflate(input);
+            // The request is kept for as long as the stream lasts.
+            long decodedBytes = decodedBytes(prototype, bytes);
+            if (!input.tryResize(decodedBytes)) {
+                throw Failures.noRoom();
+            }
+            new Follower(methods, intake, context, sink).follow(Feed.of(decode(prototype, bytes)));
         } catch (Refusal refusal) {
             sink.fail(refusal.toFailure());
         }
     }
 
-    private ServerCall.Listener<Calls> startSession(ServerCall<Calls, Answers> stream) {
+    private static long decodedBytes(Message prototype, byte[] bytes) {
+        return DecodedSizes.ofProtobuf(prototype.getDescriptorForType(), bytes, 0, bytes.length);
+    }
+
+    private static Message decode(Message prototype, byte[] bytes) {
+        try {
+            return prototype.getParserForType().parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw Failures.malformed(e);
+        }
+    }
+
+    private ServerCall.Listener<Encoded> startSession(ServerCall<Encoded, Answers> stream) {
         try {
             ServiceRequestContext context = ServiceRequestContext.current();
+            OpenExchange exchange = OpenExchange.of(context);
             Caller caller = access.identify(context.request().headers());
-            Front front = backend.front();
-            return new Session(
+            CallRunner front = backend.front().runnerFor(exchange.requester);
+            Session session = new Session(
                     stream,
                     (calls, answers) -> {
                         caller.requireCurrent();
                         caller.call(front, calls, answers);
                     },
-                    context.eventLoop());
+                    exchange,
+                    intake,
+                    context.eventLoop().withoutContext());
+            var _ = context.log().whenComplete().thenRun(session::onCancel);
+            return session;
         } catch (Refusal refusal) {
             stream.close(Failures.toStatus(refusal.toFailure()).getStatus(), new Metadata());
             return new ServerCall.Listener<>() {};
@@ -155,6 +238,9 @@ final class GrpcApi {
     private static @Nullable Status explainBadInput(
             RequestContext context, Status status, Throwable thrown, Metadata trailers) {
         for (Throwable cause : Throwables.getCausalChain(thrown)) {
+            if (cause instanceof Refusal refusal) {
+                return Status.fromCodeValue(refusal.toFailure().getCode()).withDescription(refusal.getMessage());
+            }
             if (cause instanceof InvalidProtocolBufferException) {
                 return Status.INVALID_ARGUMENT.withDescription("the message is malformed: " + cause.getMessage());
             }

@@ -7,19 +7,24 @@ import org.jspecify.annotations.Nullable;
 
 /// A stream's pages as gRPC messages.
 final class GrpcSink implements Follower.Sink {
-    private final ServerCallStreamObserver<Message> caller;
+    private final ServerCallStreamObserver<Encoded> caller;
     private @Nullable Runnable more;
 
-    GrpcSink(ServerCallStreamObserver<Message> caller) {
+    GrpcSink(ServerCallStreamObserver<Encoded> caller) {
         this.caller = caller;
         caller.setOnCancelHandler(() -> more = null);
         caller.setOnReadyHandler(this::goOnIfReady);
     }
 
     @Override
-    public void send(Feed from, Message page, Runnable more) {
+    public byte[] encode(Feed from, Message page) {
+        return page.toByteArray();
+    }
+
+    @Override
+    public void send(byte[] page, Runnable more) {
         if (!caller.isCancelled()) {
-            caller.onNext(page);
+            caller.onNext(new Encoded(page));
             this.more = more;
             goOnIfReady();
         }

@@ -33,6 +33,7 @@ import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -68,6 +69,8 @@ final class Guard implements DecoratingHttpServiceFunction {
     private static final int MOST_PUBLIC_REQUEST_BYTES = 4096;
     private static final AttributeKey<Future<?>> EVICTION = AttributeKey.valueOf(Guard.class, "eviction");
 
+    private static final AttributeKey<String> TOKEN_ID = AttributeKey.valueOf(Guard.class, "token");
+
     /// They hold no data, and the page asks for a token.
     private static final Pattern CONSOLE_FILE = Pattern.compile("/|/console/[\\w-]+\\.(js|css|svg)");
 
@@ -94,12 +97,12 @@ final class Guard implements DecoratingHttpServiceFunction {
         origins = new Origins(exposure.hostNames());
     }
 
-    /// Call last, so that it wraps everything else.
+    /// Call after adding the routes, so that it wraps them.
     void addTo(ServerBuilder server, InetSocketAddress address) {
         server.decorator(this)
                 // Stands in for the Host header, which some load balancers' checks leave out.
                 .defaultHostname("localhost")
-                .requestTimeout(exposure.patience().multipliedBy(6))
+                .requestTimeout(exposure.requestPatience())
                 .setHeader(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
                 .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff");
         NodeKeys keys = exposure.keys();
@@ -124,6 +127,11 @@ final class Guard implements DecoratingHttpServiceFunction {
                         TimeUnit.NANOSECONDS);
         connection.attr(EVICTION).set(eviction);
         connection.closeFuture().addListener(_ -> eviction.cancel(false));
+    }
+
+    /// The token that a call was admitted with, or empty.
+    static String tokenIdOf(ServiceRequestContext context) {
+        return Objects.requireNonNullElse(context.attr(TOKEN_ID), "");
     }
 
     static Need needOf(String pattern) {
@@ -164,7 +172,7 @@ final class Guard implements DecoratingHttpServiceFunction {
                     return;
                 }
             }
-            case A_TOKEN -> access.identify(headers);
+            case A_TOKEN -> context.setAttr(TOKEN_ID, access.identify(headers).tokenId());
             case READ_EVERYWHERE -> requireEverywhere(access.identify(headers), Grant.Level.READ);
             case ADMIN_EVERYWHERE -> requireEverywhere(access.identify(headers), Grant.Level.ADMIN);
         }
@@ -189,7 +197,7 @@ final class Guard implements DecoratingHttpServiceFunction {
         }
     }
 
-    private static HttpResponse refuse(Failure failure, ServiceRequestContext context, RequestHeaders request) {
+    static HttpResponse refuse(Failure failure, ServiceRequestContext context, RequestHeaders request) {
         if (request.get(HttpHeaderNames.CONTENT_TYPE, "").startsWith("application/grpc")) {
             return HttpResponse.of(ResponseHeaders.builder(HttpStatus.OK)
                     .add(HttpHeaderNames.CONTENT_TYPE, "application/grpc")

@@ -28,8 +28,8 @@ import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import io.landfall.api.AdminGrpc;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
-import io.landfall.api.OverviewRequest;
 import io.landfall.server.Refusal;
+import io.landfall.server.budget.MemoryBudget;
 import java.net.URLDecoder;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -37,7 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// The two services as HTTP/JSON, at the routes that the `.proto` files give. An error's body is its [Failure].
@@ -45,9 +45,7 @@ final class HttpApi implements ServerErrorHandler {
     record Route(String method, HttpMethod verb, String path, Message prototype, boolean streams) {
         /// Fields come from the body, the path and the query. One that is given twice must agree.
         Message parse(byte[] body, Iterable<Map.Entry<String, String>> parameters) {
-            if (body.length > ApiServer.MOST_REQUEST_BYTES) {
-                throw Failures.tooLarge();
-            }
+
             Message.Builder request = prototype.newBuilderForType();
             Message.Builder fromUrl = prototype.newBuilderForType();
             Json.merge(body, request);
@@ -66,8 +64,10 @@ final class HttpApi implements ServerErrorHandler {
     static final List<Route> ROUTES = routesOf(LandfallGrpc.getServiceDescriptor(), AdminGrpc.getServiceDescriptor());
 
     private final Methods methods;
+    private final Intake intake;
 
-    HttpApi(Methods methods) {
+    HttpApi(Methods methods, Intake intake) {
+        this.intake = intake;
         this.methods = methods;
     }
 
@@ -77,31 +77,50 @@ final class HttpApi implements ServerErrorHandler {
             server.route()
                     .methods(route.verb())
                     .path(route.path())
-                    .build((context, request) -> HttpResponse.of(
-                            request.aggregate().thenApply(whole -> serve(route, context, whole.content()))));
+                    .build((context, request) ->
+                            HttpResponse.of(BodyCollector.collect(request, body -> serve(route, context, body))));
         }
     }
 
-    private HttpResponse serve(Route route, ServiceRequestContext context, HttpData body) {
+    private HttpResponse serve(Route route, ServiceRequestContext context, byte[] body) {
         // That timeout was for reading the body. The call has its own deadline.
         context.clearRequestTimeout();
-        if (context.rawPath().contains(";")) {
+        if (body.length > ApiServer.MOST_REQUEST_BYTES) {
+            throw Failures.tooLarge();
+        }
+        if (context.routingContext().requestTarget().rawPath().contains(";")) {
             // Armeria would drop it and all after it, which leaves another transaction's ID.
             throw Refusal.invalid("write ';' as %3B in a URL");
         }
-        requireUtf8(context.rawPath());
+        requireUtf8(context.routingContext().requestTarget().rawPath());
         List<Map.Entry<String, String>> parameters =
                 new ArrayList<>(context.pathParams().entrySet());
         context.queryParams().forEach((name, value) -> parameters.add(Map.entry(name, value)));
-        Message request = route.parse(body.array(), parameters);
         if (route.streams()) {
-            return follow(Feed.of(request), context);
+            if (MemoryBudget.isBulk(DecodedSizes.ofJson(body))) {
+                throw Failures.tooLarge();
+            }
+            return follow(Feed.of(route.parse(body, parameters)), context);
         }
-        // Printing the overview of a large cluster would hold up the bookings on this thread.
-        Executor printer = request instanceof OverviewRequest ? context.blockingTaskExecutor() : context.eventLoop();
-        return HttpResponse.of(
-                methods.invoke(route.method(), request, context.request().headers())
-                        .thenApplyAsync(response -> respond(response).toHttpResponse(), printer));
+        OpenExchange exchange = OpenExchange.of(context);
+        RequestHeaders headers = context.request().headers();
+        Intake.Job job = waitedMillis -> methods.invoke(
+                route.method(), route.parse(body, parameters), headers, exchange.requester, waitedMillis);
+        return HttpResponse.of(intake.inTurn(
+                        context, body.length, () -> intake.run(context, body.length, DecodedSizes.ofJson(body), job))
+                .thenComposeAsync(response -> print(response, context), context.eventLoop()));
+    }
+
+    private CompletableFuture<HttpResponse> print(Message response, ServiceRequestContext context) {
+        OpenExchange exchange = OpenExchange.of(context);
+        Message kept = Failures.unlessNoRoom(response, exchange.call);
+        return intake.encode(context, DecodedSizes.ofAnswer(kept), () -> respond(kept))
+                .thenApplyAsync(
+                        printed -> {
+                            exchange.sending(printed.content().length());
+                            return printed.toHttpResponse();
+                        },
+                        context.eventLoop());
     }
 
     /// Armeria decodes bytes that are not UTF-8, such as half a surrogate pair, as U+FFFD, so two IDs would become one.
@@ -118,12 +137,18 @@ final class HttpApi implements ServerErrorHandler {
     private HttpResponse follow(Feed feed, ServiceRequestContext context) {
         String resume = context.request().headers().get(HttpHeaderNames.LAST_EVENT_ID, "");
         EventSink sink = new EventSink();
-        new Follower(methods, context, sink).follow(resume.isEmpty() ? feed : feed.resume(resume));
+        new Follower(methods, intake, context, sink).follow(resume.isEmpty() ? feed : feed.resume(resume));
         return sink.response();
     }
 
     @Override
     public @Nullable HttpResponse onServiceException(ServiceRequestContext context, Throwable thrown) {
+        // gRPC reports a refused body as an error of its own.
+        OpenExchange exchange = context.attr(OpenExchange.KEY);
+        Refusal ofBody = exchange == null ? null : exchange.refusalOfBody();
+        if (ofBody != null) {
+            return Guard.refuse(ofBody.toFailure(), context, context.request().headers());
+        }
         return switch (thrown) {
             case Refusal refusal -> respond(refusal.toFailure()).toHttpResponse();
             case ContentTooLargeException _ ->

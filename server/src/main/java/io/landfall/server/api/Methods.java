@@ -31,6 +31,7 @@ import io.landfall.security.Grant;
 import io.landfall.server.Refusal;
 import io.landfall.server.access.Access;
 import io.landfall.server.access.Caller;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.gateway.UnknownFields;
 import io.landfall.server.watch.Overviews;
 import java.util.List;
@@ -60,16 +61,20 @@ final class Methods {
     }
 
     /// Gives the method's response or a [Failure], and never fails.
-    CompletableFuture<Message> invoke(String method, Message request, RequestHeaders headers) {
+    ///
+    /// @param waitedMillis how much of its time the request has already spent at this node
+    CompletableFuture<Message> invoke(
+            String method, Message request, RequestHeaders headers, Requester requester, int waitedMillis) {
         try {
-            return dispatch(method, request, headers)
+            return dispatch(method, request, headers, requester, waitedMillis)
                     .handle((done, thrown) -> thrown == null ? done : Failures.of(thrown));
         } catch (RuntimeException e) {
             return CompletableFuture.completedFuture(Failures.of(e));
         }
     }
 
-    private CompletableFuture<? extends Message> dispatch(String method, Message request, RequestHeaders headers) {
+    private CompletableFuture<? extends Message> dispatch(
+            String method, Message request, RequestHeaders headers, Requester requester, int waitedMillis) {
         Caller caller = access.identify(headers);
         if (!APPLICATION_METHODS.contains(method)) {
             caller.requireAllowed(request);
@@ -100,7 +105,11 @@ final class Methods {
                 backend.setFaults(faults);
                 yield backend.status(false);
             }
-            default -> call(caller, toCall(method, request).setDeadlineMillis(deadlineMillis(headers)));
+            default ->
+                call(
+                        caller,
+                        requester,
+                        toCall(method, request).setDeadlineMillis(Math.max(1, deadlineMillis(headers) - waitedMillis)));
         };
     }
 
@@ -129,9 +138,9 @@ final class Methods {
         };
     }
 
-    private CompletableFuture<Message> call(Caller caller, Call.Builder call) {
+    private CompletableFuture<Message> call(Caller caller, Requester requester, Call.Builder call) {
         CompletableFuture<Answer> answer = new CompletableFuture<>();
-        caller.call(backend.front(), List.of(call.build()), answer::complete);
+        caller.call(backend.front().runnerFor(requester), List.of(call.build()), answer::complete);
         return answer.thenApply(done -> (Message) done.getField(
                 Answer.getDescriptor().findFieldByNumber(done.getResponseCase().getNumber())));
     }

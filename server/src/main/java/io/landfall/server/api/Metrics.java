@@ -16,6 +16,8 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -107,6 +109,21 @@ final class Metrics {
                 "certificate_expiry_timestamp_seconds",
                 "When its certificate expires, or 0.",
                 status.getCertificateExpires());
+        NodeStatus.Memory memory = status.getMemory();
+        gauge("memory_budget_bytes", "The heap that requests and unsaved writes may occupy.", memory.getBudgetBytes());
+        gauges(
+                "memory_used_bytes",
+                "How much of the memory budget is charged.",
+                "use",
+                Map.of("requests", memory.getRequestBytes(), "unsaved_writes", memory.getUnsavedBytes()));
+        gauge(
+                "direct_memory_bytes",
+                "Network buffers outside the heap. They may take as much as the heap.",
+                ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                        .filter(pool -> pool.getName().equals("direct"))
+                        .mapToLong(BufferPoolMXBean::getMemoryUsed)
+                        .sum());
+        counter("memory_refusals", "Times that a client was refused memory.", (double) memory.getRefusals());
         counter("cpu_seconds", "CPU time of the process.", (double) status.getCpuMillis() / 1000);
         events(
                 "events",

@@ -5,10 +5,12 @@ import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServerBuilder;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import io.landfall.api.NodeStatus;
+import io.landfall.server.budget.Coalescer;
+import io.landfall.server.budget.Reservation;
 import io.landfall.server.watch.Readings;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /// The node's status for load balancers, for Prometheus and for people.
@@ -16,6 +18,7 @@ final class Monitoring {
     private static final MediaType PROMETHEUS = MediaType.parse("text/plain; version=0.0.4; charset=utf-8");
 
     private final Backend backend;
+    private final Coalescer<byte[]> scrapes = new Coalescer<>(this::scrape);
 
     Monitoring(Backend backend) {
         this.backend = backend;
@@ -23,10 +26,7 @@ final class Monitoring {
 
     void addTo(ServerBuilder server) {
         server.service("/healthz", showing(Monitoring::health));
-        server.service(
-                "/metrics",
-                (context, _) -> HttpResponse.of(
-                        backend.status(false).thenCompose(status -> metrics(status, context.eventLoop()))));
+        server.service("/metrics", (context, _) -> metrics(context));
         ConsoleFiles.addTo(server);
     }
 
@@ -41,13 +41,20 @@ final class Monitoring {
                 status.getState() + "\n");
     }
 
-    /// An empty node has a status, but nothing else to read.
-    private CompletableFuture<HttpResponse> metrics(NodeStatus status, Executor thread) {
-        return (status.getState() == NodeStatus.State.EMPTY
-                        ? CompletableFuture.completedFuture(Readings.none())
-                        : backend.front().readings())
-                .thenApplyAsync(
-                        readings -> HttpResponse.of(HttpStatus.OK, PROMETHEUS, Metrics.scrape(status, readings)),
-                        thread);
+    private HttpResponse metrics(ServiceRequestContext context) {
+        Reservation memory = OpenExchange.of(context).call;
+        return HttpResponse.of(scrapes.get()
+                .thenApply(text -> memory.tryResize(2L * text.length)
+                        ? HttpResponse.of(HttpStatus.OK, PROMETHEUS, text)
+                        : HttpApi.respond(Failures.noRoom().toFailure()).toHttpResponse()));
+    }
+
+    /// An empty node has a status, but nothing else to read. The text is made off the loops and the API's threads.
+    private CompletableFuture<byte[]> scrape() {
+        return backend.status(false)
+                .thenCompose(status -> (status.getState() == NodeStatus.State.EMPTY
+                                ? CompletableFuture.completedFuture(Readings.none())
+                                : backend.front().readings())
+                        .thenApplyAsync(readings -> Metrics.scrape(status, readings)));
     }
 }

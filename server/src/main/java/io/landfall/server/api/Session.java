@@ -1,75 +1,119 @@
 package io.landfall.server.api;
 
+import com.google.protobuf.Message;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Answers;
 import io.landfall.api.Call;
-import io.landfall.api.Calls;
+import io.landfall.api.Failure;
+import io.landfall.server.CallRunner;
+import io.landfall.server.Limits;
 import io.landfall.server.Refusal;
-import io.landfall.server.gateway.UnknownFields;
-import java.util.ArrayDeque;
+import io.landfall.server.budget.FairScheduler;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.MemoryBudget.Use;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// One client's stream of calls and answers. All but [#arrive] runs on the connection's thread.
 ///
-/// Memory is bounded both ways: no message is read while too much is unanswered or unsent, and answers are sent
-/// only as fast as the client takes them.
-final class Session extends ServerCall.Listener<Calls> {
-    /// Under the 4 MiB that gRPC clients accept by default.
-    static final int MOST_ANSWERS_BYTES = 3 << 20;
+/// A message is decoded a slice at a time, in its client's turn, and the next is read only after that. A call that
+/// the budget has no room for is refused, and the session then waits as long as the refusal says to. Decoding also
+/// pauses while answers pile up unread, so refusals cannot pile up either.
+final class Session extends ServerCall.Listener<Encoded> {
+    static final int SLICE_CALLS = 256;
+    static final long PAUSE_AT_UNSENT_BYTES = 256 << 10;
 
-    static final long PAUSE_AT_BYTES = 64 << 20;
-    /// Calls that were already running can still add answers after a pause.
-    static final long GIVE_UP_AT_BYTES = 4 * PAUSE_AT_BYTES;
+    /// The small calls of one slice. An answer does not say which call it is for, since tags may repeat. So each
+    /// releases the smallest charge that is left, and the slice is never charged too little.
+    private static final class Slice {
+        final List<Call> calls = new ArrayList<>();
+        int[] charges = new int[8];
+        int answered;
 
-    private static final int BYTES_CHARGED_PER_CALL = 512;
-    private static final int FRAMING_BYTES = 6;
+        void add(Call call, long bytes) {
+            charges = calls.size() < charges.length ? charges : Arrays.copyOf(charges, 4 * charges.length);
+            charges[calls.size()] = (int) bytes;
+            calls.add(call);
+        }
 
-    private record Arrival(Answer answer, int chargedBytes) {}
+        /// Lets go of the calls, which the slowest of them must not keep in memory.
+        List<Call> seal() {
+            Arrays.sort(charges, 0, calls.size());
+            List<Call> sealed = List.copyOf(calls);
+            calls.clear();
+            return sealed;
+        }
+    }
 
-    private final ServerCall<Calls, Answers> stream;
-    private final BiConsumer<List<Call>, Consumer<Answer>> front;
-    private final Executor thread;
+    /// @param slice null for a bulk call, which is charged elsewhere
+    private record Arrival(Answer answer, @Nullable Slice slice) {}
+
+    private final ServerCall<Encoded, Answers> stream;
+    private final CallRunner front;
+    private final OpenExchange exchange;
+    private final Intake intake;
+    private final MemoryBudget budget;
+    private final ScheduledExecutorService thread;
+    private final FairScheduler scheduler;
+    private final int client;
     private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean awake = new AtomicBoolean();
-    private final Queue<Answer> unsent = new ArrayDeque<>();
-    private long unansweredBytes;
-    private long unsentBytes;
+    private final UnsentAnswers unsent;
+
+    /// The message that has been read, and then the same once it has been inflated.
+    private @Nullable Encoded received;
+
+    private @Nullable EncodedCalls undecoded;
+    private int receivedLength;
+    private int unanswered;
     private boolean reading;
+    private boolean awaitingTurn;
+    private boolean outOfRoom;
+    private boolean windowCharged;
     private boolean lastCallRead;
     private boolean ended;
 
-    Session(ServerCall<Calls, Answers> stream, BiConsumer<List<Call>, Consumer<Answer>> front, Executor thread) {
+    /// @param front throws a [Refusal] once the client's token has ended
+    Session(
+            ServerCall<Encoded, Answers> stream,
+            CallRunner front,
+            OpenExchange exchange,
+            Intake intake,
+            ScheduledExecutorService thread) {
         this.stream = stream;
         this.front = front;
+        this.exchange = exchange;
+        this.intake = intake;
         this.thread = thread;
+        budget = intake.budget();
+        scheduler = intake.schedulerOf(thread);
+        client = exchange.requester.client();
+        unsent = new UnsentAnswers(budget, client);
+        exchange.whenBodyIsRefused(this::end);
         stream.sendHeaders(new Metadata());
         wake();
     }
 
     @Override
-    public void onMessage(Calls calls) {
+    public void onMessage(Encoded message) {
         reading = false;
-        int count = calls.getCallsCount();
-        if (count > 0 && !ended) {
-            int chargedBytes = BYTES_CHARGED_PER_CALL + calls.getSerializedSize() / count;
-            unansweredBytes += (long) chargedBytes * count;
-            try {
-                front.accept(
-                        UnknownFields.own(calls).getCallsList(), answer -> arrive(new Arrival(answer, chargedBytes)));
-            } catch (Refusal refusal) {
-                end(Failures.toStatus(refusal.toFailure()).getStatus());
-            }
+        if (!ended) {
+            received = message;
+            receivedLength = message.length();
+            decode();
+            wake();
         }
-        wake();
     }
 
     @Override
@@ -86,7 +130,15 @@ final class Session extends ServerCall.Listener<Calls> {
     @Override
     public void onCancel() {
         ended = true;
+        received = null;
+        undecoded = null;
         unsent.clear();
+        exchange.requester.leave();
+    }
+
+    @Override
+    public void onComplete() {
+        onCancel();
     }
 
     private void arrive(Arrival arrival) {
@@ -103,45 +155,160 @@ final class Session extends ServerCall.Listener<Calls> {
 
     private void work() {
         awake.set(false);
-        if (ended) {
-            arrivals.clear();
+        for (Arrival arrival = arrivals.poll(); arrival != null; arrival = arrivals.poll()) {
+            unanswered--;
+            Slice slice = arrival.slice;
+            if (slice != null) {
+                budget.release(client, slice.charges[slice.answered++]);
+            }
+            if (!ended) {
+                unsent.add(arrival.answer);
+            }
+        }
+        send();
+        decode();
+        if (ended || hasUndecoded()) {
             return;
         }
-        for (Arrival arrival = arrivals.poll(); arrival != null; arrival = arrivals.poll()) {
-            unansweredBytes -= arrival.chargedBytes();
-            unsentBytes += heldBytes(arrival.answer());
-            unsent.add(arrival.answer());
-        }
-        while (!ended && !unsent.isEmpty() && stream.isReady()) {
-            stream.sendMessage(nextMessage());
-        }
-        if (unsentBytes > GIVE_UP_AT_BYTES) {
-            end(Status.RESOURCE_EXHAUSTED.withDescription(
-                    "answers are piling up unread: open a new session, and send fewer large reads at once"));
-        } else if (lastCallRead && unansweredBytes == 0 && unsent.isEmpty()) {
+        if (lastCallRead && unanswered == 0 && unsent.isEmpty()) {
             end(Status.OK);
-        } else if (!reading && !lastCallRead && unansweredBytes + unsentBytes < PAUSE_AT_BYTES) {
+        } else if (!reading && !lastCallRead) {
             reading = true;
             stream.request(1);
         }
     }
 
-    private Answers nextMessage() {
-        Answers.Builder message = Answers.newBuilder();
-        long bytes = 0;
-        while (!unsent.isEmpty()) {
-            bytes += FRAMING_BYTES + unsent.element().getSerializedSize();
-            if (bytes > MOST_ANSWERS_BYTES && message.getAnswersCount() > 0) {
-                break;
+    private void send() {
+        while (!ended && stream.isReady()) {
+            unsent.sent();
+            exchange.readerCaughtUp();
+            if (unsent.isEmpty()) {
+                return;
             }
-            unsentBytes -= heldBytes(unsent.element());
-            message.addAnswers(unsent.remove());
+            stream.sendMessage(unsent.nextMessage());
         }
-        return message.build();
+        exchange.awaitReader();
     }
 
-    private static int heldBytes(Answer answer) {
-        return BYTES_CHARGED_PER_CALL / 2 + answer.getSerializedSize();
+    private boolean hasUndecoded() {
+        return received != null || undecoded != null;
+    }
+
+    private void decode() {
+        while (hasUndecoded() && !awaitingTurn && unsent.bytes() < PAUSE_AT_UNSENT_BYTES) {
+            awaitingTurn = true;
+            long inflating = received == null ? 0 : received.inflatedLength() - received.length();
+            scheduler.run(client, inflating, this::takeTurn);
+        }
+        // While nothing is read, the transport takes in as much as its window allows.
+        if (hasUndecoded() && !windowCharged) {
+            windowCharged = true;
+            if (!exchange.input.tryGrow(ApiServer.WINDOW_BYTES)) {
+                end(Failures.noRoom());
+            }
+        }
+    }
+
+    private void takeTurn() {
+        awaitingTurn = false;
+        try {
+            if (received != null) {
+                undecoded = new EncodedCalls(received.inflate(exchange.input));
+                received = null;
+            }
+            if (undecoded != null) {
+                runSlice(undecoded);
+            }
+        } catch (Refusal refusal) {
+            end(refusal);
+        }
+        if (undecoded != null && !undecoded.hasNext()) {
+            undecoded = null;
+            windowCharged = false;
+            exchange.finishedMessage(receivedLength);
+        }
+        if (outOfRoom) {
+            outOfRoom = false;
+            awaitingTurn = true;
+            var _ = thread.schedule(
+                    () -> {
+                        awaitingTurn = false;
+                        wake();
+                    },
+                    Refusal.RETRY_AFTER_MILLIS,
+                    TimeUnit.MILLISECONDS);
+        }
+        wake();
+    }
+
+    private void runSlice(EncodedCalls calls) {
+        Slice slice = new Slice();
+
+        try {
+            int bytes = 0;
+            for (int count = 0; count < SLICE_CALLS && bytes < MemoryBudget.BULK_BYTES && calls.hasNext(); count++) {
+                calls.next();
+                bytes += calls.length();
+                take(calls, slice);
+            }
+            List<Call> sealed = slice.seal();
+            if (!sealed.isEmpty()) {
+                front.call(sealed, answer -> arrive(new Arrival(answer, slice)));
+                unanswered += sealed.size();
+                intake.countSmallCalls(sealed.size());
+            }
+        } catch (Refusal refusal) {
+            Arrays.stream(slice.charges).forEach(charge -> budget.release(client, charge));
+            throw refusal;
+        }
+    }
+
+    private void take(EncodedCalls calls, Slice slice) {
+        long bytes = 0;
+        try {
+            long needed = calls.decodedBytes();
+            if (MemoryBudget.isBulk(needed)) {
+                runBulk(calls, needed);
+            } else if (budget.tryCharge(client, Use.SMALL_CALLS, needed)) {
+                bytes = needed;
+                slice.add(calls.decode(), bytes);
+            } else {
+                outOfRoom = true;
+                throw Failures.noRoom();
+            }
+        } catch (Refusal refusal) {
+            budget.release(client, bytes);
+            unsent.add(failed(calls.envelope(), refusal.toFailure()));
+        }
+    }
+
+    private void runBulk(EncodedCalls calls, long decodedBytes) {
+        Call envelope = calls.envelope();
+        long deadlineMillis = envelope.getDeadlineMillis() == 0
+                ? Limits.DEFAULT_DEADLINE.toMillis()
+                : Math.min(Integer.toUnsignedLong(envelope.getDeadlineMillis()), Limits.DEADLINE.toMillis());
+        var _ = intake.runBulk(exchange.requester, thread, calls.length(), decodedBytes, deadlineMillis, () -> {
+                    byte[] copy = calls.copy();
+                    return waitedMillis -> {
+                        Call call = EncodedCalls.decode(copy, 0, copy.length).toBuilder()
+                                .setDeadlineMillis((int) Math.max(1, deadlineMillis - waitedMillis))
+                                .build();
+                        CompletableFuture<Message> answer = new CompletableFuture<>();
+                        front.call(List.of(call), answer::complete);
+                        return answer;
+                    };
+                })
+                .thenAccept(result -> arrive(new Arrival(
+                        result instanceof Failure failure ? failed(envelope, failure) : (Answer) result, null)));
+        unanswered++;
+    }
+
+    private static Answer failed(Call call, Failure failure) {
+        return Answer.newBuilder().setTag(call.getTag()).setFailure(failure).build();
+    }
+
+    private void end(Refusal refusal) {
+        end(Failures.toStatus(refusal.toFailure()).getStatus());
     }
 
     private void end(Status status) {

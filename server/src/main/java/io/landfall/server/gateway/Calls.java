@@ -16,6 +16,7 @@ import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
 import io.landfall.server.Limits;
 import io.landfall.server.Refusal;
+import io.landfall.server.budget.Requester;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /// Runs clients' calls. Each is checked on the caller's thread, and then goes to the gateway on the same loop as its
 /// group, since that loop's connections lead straight to the group's loop on every node.
@@ -32,11 +34,15 @@ public final class Calls {
 
     private record Job(Call call, Plan plan) {}
 
+    /// Sorting thousands of collections for each call would let a client occupy a loop.
+    private record Listing(Catalog of, ListCollectionsResponse response) {}
+
     private final List<Gateway> gateways;
     private final CatalogCache catalog;
     private final Requests requests;
     private final LedgerCalls ledger;
     private final int shards;
+    private volatile @Nullable Listing listing;
 
     public Calls(List<Gateway> gateways, CatalogCache catalog, Requests requests) {
         this.gateways = gateways;
@@ -46,7 +52,7 @@ public final class Calls {
         shards = catalog.get().ledgerShards();
     }
 
-    public void run(List<Call> calls, Consumer<Answer> answers) {
+    public void run(Requester requester, List<Call> calls, Consumer<Answer> answers) {
         List<List<Job>> byLoop = new ArrayList<>();
         gateways.forEach(_ -> byLoop.add(new ArrayList<>()));
         for (Call call : calls) {
@@ -57,8 +63,10 @@ public final class Calls {
             List<Job> jobs = byLoop.get(gateway.loop().index());
             if (!jobs.isEmpty()) {
                 gateway.loop()
-                        .execute(() ->
-                                jobs.forEach(job -> start(job, new Exchange(job.call, answers, gateway, shards))));
+                        .execute(() -> jobs.forEach(job -> {
+                            Exchange exchange = new Exchange(job.call, requester, answers, gateway, shards);
+                            gateway.scheduler().run(requester.client(), 0, () -> start(job, exchange));
+                        }));
             }
         }
     }
@@ -77,15 +85,17 @@ public final class Calls {
         };
         Gateway gateway = gateways.getFirst();
         gateway.loop().execute(() -> {
-            Exchange exchange = new Exchange(Call.getDefaultInstance(), finish, gateway, shards);
+            Exchange exchange = new Exchange(Call.getDefaultInstance(), Requester.NODE, finish, gateway, shards);
             changeDirectory(exchange, request, _ -> exchange.answer(Answer.newBuilder()));
         });
         return done;
     }
 
     private static void start(Job job, Exchange exchange) {
-        if (job.call.getRequestCase() == Call.RequestCase.REQUEST_NOT_SET
-                || exchange.gateway.admits(isBegun(job.call))) {
+        if (exchange.requester.isGone()) {
+            exchange.timedOut();
+        } else if (job.call.getRequestCase() == Call.RequestCase.REQUEST_NOT_SET
+                || exchange.gateway.admits(exchange.requester.client(), isBegun(job.call))) {
             exchange.group = job.plan.group;
             job.plan.steps.accept(exchange);
         } else {
@@ -203,12 +213,21 @@ public final class Calls {
         });
     }
 
-    private static void list(Exchange exchange, Catalog known) {
+    private void list(Exchange exchange, Catalog known) {
+        Listing kept = listing;
+        if (kept == null || !kept.of.equals(known)) {
+            kept = new Listing(known, describeCollections(known));
+            listing = kept;
+        }
+        exchange.answer(Answer.newBuilder().setCollections(kept.response));
+    }
+
+    private static ListCollectionsResponse describeCollections(Catalog known) {
         ListCollectionsResponse.Builder response = ListCollectionsResponse.newBuilder();
         known.collections().stream()
                 .sorted(Comparator.comparing(Catalog.Group::name))
                 .forEach(group -> response.addCollections(Responses.collection(group)));
-        exchange.answer(Answer.newBuilder().setCollections(response));
+        return response.build();
     }
 
     private void changeDirectory(Exchange exchange, ToDirectory request, Consumer<Catalog> next) {

@@ -13,14 +13,15 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ToGateway;
 import io.landfall.server.Limits;
 import io.landfall.server.Refusal;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.post.Marks;
 import java.util.function.Consumer;
 
 /// One client's call while it is under way on a gateway's loop: its deadline, and the ways to answer it.
 final class Exchange {
-    private static final int RETRY_AFTER_MILLIS = 50;
 
     final Call call;
+    final Requester requester;
     final Gateway gateway;
     final long startNanos;
     final long deadlineNanos;
@@ -30,9 +31,10 @@ final class Exchange {
     private final int ledgerShards;
     private final Consumer<Answer> answers;
 
-    Exchange(Call call, Consumer<Answer> answers, Gateway gateway, int ledgerShards) {
+    Exchange(Call call, Requester requester, Consumer<Answer> answers, Gateway gateway, int ledgerShards) {
         this.ledgerShards = ledgerShards;
         this.call = call;
+        this.requester = requester;
         this.answers = answers;
         this.gateway = gateway;
         long millis = call.getDeadlineMillis() == 0
@@ -44,7 +46,11 @@ final class Exchange {
 
     /// Asks a group's leader. Anything but an answer of the expected type fails the call.
     <T extends ToGateway> void ask(int group, Message request, Class<T> expected, Consumer<T> next) {
-        gateway.ask(group, request, deadlineNanos, answer -> expect(answer, expected, next), this::timedOut);
+        ask(group, request, answer -> expect(answer, expected, next), this::timedOut);
+    }
+
+    void ask(int group, Message request, Consumer<ToGateway> answered, Runnable timedOut) {
+        gateway.ask(new Gateway.SimpleErrand(requester, group, request, answered, timedOut), deadlineNanos);
     }
 
     <T extends ToGateway> void expect(ToGateway answer, Class<T> expected, Consumer<T> next) {
@@ -101,9 +107,7 @@ final class Exchange {
     }
 
     void overloaded(String why) {
-        Failure failure =
-                new Refusal(Status.Code.RESOURCE_EXHAUSTED, why + "; send the same request again shortly").toFailure();
-        fail(failure.toBuilder().setRetryAfterMillis(RETRY_AFTER_MILLIS).build());
+        fail(Status.Code.RESOURCE_EXHAUSTED, why + "; send the same request again shortly");
     }
 
     private void fellBehind(long through) {

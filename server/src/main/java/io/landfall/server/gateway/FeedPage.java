@@ -12,6 +12,7 @@ import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Partial;
 import io.landfall.server.Limits;
+import io.landfall.server.budget.Footprints;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,6 +31,8 @@ final class FeedPage {
     /// Bounds what the shards send together.
     private static final int MOST_FROM_A_SHARD = 100;
 
+    private static final long MOST_NEWS_BYTES = Limits.TRANSACTION_BYTES;
+
     private record Query(Cursor cursor, int limit, int waitMillis, boolean onlyOpen, int shards) {}
 
     private final Exchange exchange;
@@ -40,6 +43,8 @@ final class FeedPage {
     private final Map<Integer, ToGateway.PartialFeed> news = new LinkedHashMap<>();
     private boolean patient = true;
     private boolean ended;
+    private long newsBytes;
+    private boolean leftOut;
 
     private FeedPage(Exchange exchange, LedgerCalls ledger, Query query) {
         this.exchange = exchange;
@@ -71,10 +76,9 @@ final class FeedPage {
 
     private void ask(int shard, int waitMillis) {
         int limit = Math.min(query.limit, MOST_FROM_A_SHARD);
-        exchange.gateway.ask(
+        exchange.ask(
                 shard,
                 new ToLedger.FeedPartials(query.cursor.position(shard), limit, query.onlyOpen, waitMillis),
-                exchange.deadlineNanos,
                 answer -> hear(shard, answer),
                 this::end);
     }
@@ -90,11 +94,21 @@ final class FeedPage {
         }
         heard.add(shard);
         if (feed.reached() > query.cursor.position(shard)) {
-            news.put(shard, feed);
+            keepUnlessFull(shard, feed);
         } else if (news.isEmpty() && wait.nextMillis() > 0) {
             ask(shard, wait.nextMillis());
         }
         endIfReady();
+    }
+
+    /// Each shard may send a megabyte, and the page takes only one in all.
+    private void keepUnlessFull(int shard, ToGateway.PartialFeed feed) {
+        if (newsBytes < MOST_NEWS_BYTES) {
+            newsBytes += Footprints.of(feed);
+            news.put(shard, feed);
+        } else {
+            leftOut = true;
+        }
     }
 
     private void endIfReady() {
@@ -143,7 +157,7 @@ final class FeedPage {
             }
         }
         news.forEach((shard, feed) -> cursor.advance(shard, feed.reached()));
-        boolean more = news.values().stream().anyMatch(ToGateway.PartialFeed::more);
+        boolean more = leftOut || news.values().stream().anyMatch(ToGateway.PartialFeed::more);
         return page.setCursor(cursor.toString()).setCaughtUp(heard.size() == query.shards && !more);
     }
 }

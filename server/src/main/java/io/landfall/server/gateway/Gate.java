@@ -46,6 +46,10 @@ final class Gate {
         return inFlight < Math.min(begun ? 2 * limit : limit, Limits.CALLS_IN_FLIGHT);
     }
 
+    int limit() {
+        return limit;
+    }
+
     void committed(long waitNanos) {
         samples[sampled++ % samples.length] = waitNanos;
     }

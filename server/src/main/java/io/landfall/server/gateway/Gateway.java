@@ -10,6 +10,9 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.replication.loop.Loop;
+import io.landfall.server.budget.CallCounts;
+import io.landfall.server.budget.FairScheduler;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.post.LoopServices;
 import io.landfall.server.post.Marks;
 import io.landfall.server.post.Post;
@@ -34,6 +37,11 @@ public final class Gateway {
         void answered(ToGateway answer);
 
         void timedOut();
+
+        /// Once this has gone, the errand ends as if its deadline had passed.
+        default Requester requester() {
+            return Requester.NODE;
+        }
 
         /// Whether it is for this node's own member, leader or not.
         default boolean isLocal() {
@@ -65,6 +73,8 @@ public final class Gateway {
     private final Marks marks;
     private final int inbox;
     private final Gate gate;
+    private final FairScheduler scheduler;
+    private final CallCounts counts = new CallCounts();
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
     private long nextCall;
     private boolean ticking;
@@ -74,6 +84,7 @@ public final class Gateway {
         post = services.post();
         routes = services.routes();
         marks = services.marks();
+        scheduler = services.scheduler();
         inbox = post.loop().index() - post.loops();
         nextCall = firstCall;
         gate = new Gate(post.loop().nanoTime(), post.loop().beatNanos());
@@ -87,9 +98,15 @@ public final class Gateway {
         return post.loop();
     }
 
+    /// A closed gate refuses the clients that filled it, and lets the others by.
+    ///
     /// @param begun whether the call goes on with work that is under way
-    boolean admits(boolean begun) {
-        return gate.admits(pending.size(), begun, loop().nanoTime());
+    boolean admits(int client, boolean begun) {
+        return gate.admits(pending.size(), begun, loop().nanoTime()) || counts.isModest(client, gate.limit());
+    }
+
+    FairScheduler scheduler() {
+        return scheduler;
     }
 
     Marks marks() {
@@ -106,19 +123,22 @@ public final class Gateway {
     }
 
     public void ask(Errand errand, long deadlineNanos) {
-        Pending call = new Pending(errand, new Address(post.self(), inbox, nextCall++), deadlineNanos);
+        int client = errand.requester().client();
+        counts.begin(client);
+        Pending call = new Pending(errand, new Address(post.self(), inbox, nextCall++, client), deadlineNanos);
         pending.put(call.address.call(), call);
         send(call, loop().nanoTime());
         keepTicking();
     }
 
     public void ask(int group, Message request, long deadlineNanos, Consumer<ToGateway> answered, Runnable timedOut) {
-        ask(new SimpleErrand(group, request, answered, timedOut), deadlineNanos);
+        ask(new SimpleErrand(Requester.NODE, group, request, answered, timedOut), deadlineNanos);
     }
 
     public void answered(long call, ToGateway answer) {
         Pending waiting = pending.remove(call);
         if (waiting != null) {
+            counts.end(waiting.address.client());
             waiting.errand.answered(answer);
         }
     }
@@ -150,10 +170,14 @@ public final class Gateway {
         long left = call.deadlineNanos - nowNanos;
         Message request =
                 errand.request((int) NANOSECONDS.toMillis(Math.max(0, left - Math.min(RETURN_TRIP_NANOS, left / 2))));
-        if (errand.isLocal()) {
-            post.sendTo(post.self(), errand.group(), call.address, request);
+        transmit(call, request);
+    }
+
+    private void transmit(Pending call, Message message) {
+        if (call.errand.isLocal()) {
+            post.sendTo(post.self(), call.errand.group(), call.address, message);
         } else {
-            post.send(errand.group(), call.address, request);
+            post.send(call.errand.group(), call.address, message);
         }
     }
 
@@ -168,7 +192,7 @@ public final class Gateway {
         long now = loop().nanoTime();
         List<Pending> expired = new ArrayList<>();
         for (Pending call : pending.values()) {
-            if (now - call.deadlineNanos >= 0) {
+            if (now - call.deadlineNanos >= 0 || call.errand.requester().isGone()) {
                 expired.add(call);
             } else if (routes.version(call.errand.group()) != call.sentRoute) {
                 send(call, now);
@@ -180,13 +204,19 @@ public final class Gateway {
         }
         for (Pending call : expired) {
             pending.remove(call.address.call());
-            call.errand.timedOut();
+            counts.end(call.address.client());
+            // A client that leaves may have thousands.
+            scheduler.run(call.address.client(), 0, () -> {
+                transmit(call, new ToGateway.Cancel());
+                call.errand.timedOut();
+            });
         }
         ticking = false;
         keepTicking();
     }
 
-    private record SimpleErrand(int group, Message message, Consumer<ToGateway> onAnswer, Runnable onTimeout)
+    record SimpleErrand(
+            Requester requester, int group, Message message, Consumer<ToGateway> onAnswer, Runnable onTimeout)
             implements Errand {
         @Override
         public Message request(int waitMillis) {

@@ -23,6 +23,7 @@ import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Bytes;
 import io.landfall.server.Limits;
 import io.landfall.server.Refusal;
+import io.landfall.server.budget.Requester;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -121,6 +122,11 @@ final class LedgerCalls {
                             @Override
                             public int group() {
                                 return shard;
+                            }
+
+                            @Override
+                            public Requester requester() {
+                                return exchange.requester;
                             }
 
                             @Override

@@ -7,19 +7,25 @@ import io.landfall.server.post.Marks;
 import io.landfall.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Finds keys for one loop's leaders. Memory answers most at once, which is cheaper than asking another thread. The
 /// rest are fetched together after the turn, off the loop.
+///
+/// A request with thousands of keys would stop the loop for tens of milliseconds, and then hold up the others' batch.
+/// So
+/// once a group has asked for many keys in a row, the rest of them go off the loop in a batch of their own.
 final class Lookups {
+    private static final int MANY_IN_A_ROW = 256;
+
     private final Loop loop;
     private final Store store;
-    private List<Store.Lookup> keys = new ArrayList<>();
-    private List<Consumer<byte @Nullable []>> askers = new ArrayList<>();
-
     private final Marks marks;
+    private @Nullable Batch usual;
+    private @Nullable Batch bulk;
+    private int lastGroup;
+    private int inARow;
 
     Lookups(Loop loop, Store store, Marks marks) {
         this.marks = marks;
@@ -27,31 +33,49 @@ final class Lookups {
         this.store = store;
     }
 
-    void add(int group, Bytes key, Consumer<byte @Nullable []> found) {
+    void add(int group, Bytes key, int mostBytes, Consumer<byte @Nullable []> found) {
+        inARow = group == lastGroup ? inARow + 1 : 0;
+        lastGroup = group;
+        if (inARow == MANY_IN_A_ROW / 2) {
+            loop.afterTurn(() -> inARow = 0);
+        }
+        if (inARow >= MANY_IN_A_ROW) {
+            bulk = bulk == null ? new Batch() : bulk;
+            bulk.add(new Store.Lookup(group, key.array(), mostBytes), found);
+            return;
+        }
         Store.Glimpse glimpse = store.glimpse(group, key.array());
         if (glimpse.known()) {
             found.accept(glimpse.row());
-            return;
+        } else {
+            usual = usual == null ? new Batch() : usual;
+            usual.add(new Store.Lookup(group, key.array(), mostBytes), found);
         }
-        if (keys.isEmpty()) {
-            loop.afterTurn(this::fetch);
-        }
-        keys.add(new Store.Lookup(group, key.array()));
-        askers.add(found);
     }
 
-    private void fetch() {
-        List<Consumer<byte @Nullable []>> waiting = askers;
-        CompletableFuture<List<byte @Nullable []>> lookup = store.lookUp(keys);
-        keys = new ArrayList<>();
-        askers = new ArrayList<>();
-        long startNanos = loop.nanoTime();
-        StoredRows.then(lookup, loop, rows -> {
-            marks.count(Mark.LOOKUP, rows.size());
-            marks.count(Mark.LOOKUP_MICROS, rows.size() * (loop.nanoTime() - startNanos) / 1000);
-            for (int i = 0; i < rows.size(); i++) {
-                waiting.get(i).accept(rows.get(i));
+    private final class Batch {
+        private final List<Store.Lookup> keys = new ArrayList<>();
+        private final List<Consumer<byte @Nullable []>> askers = new ArrayList<>();
+
+        void add(Store.Lookup key, Consumer<byte @Nullable []> asker) {
+            if (keys.isEmpty()) {
+                loop.afterTurn(this::fetch);
             }
-        });
+            keys.add(key);
+            askers.add(asker);
+        }
+
+        private void fetch() {
+            usual = equals(usual) ? null : usual;
+            bulk = equals(bulk) ? null : bulk;
+            long startNanos = loop.nanoTime();
+            StoredRows.then(store.lookUp(keys), loop, rows -> {
+                marks.count(Mark.LOOKUP, rows.size());
+                marks.count(Mark.LOOKUP_MICROS, rows.size() * (loop.nanoTime() - startNanos) / 1000);
+                for (int i = 0; i < rows.size(); i++) {
+                    askers.get(i).accept(rows.get(i));
+                }
+            });
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.landfall.server.member;
 
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
+import io.landfall.core.group.Memory;
 import io.landfall.core.group.Rows;
 import io.landfall.core.group.Settings;
 import io.landfall.core.message.Address;
@@ -20,18 +21,28 @@ final class LoopHost implements Host {
     private final Routes routes;
     private final Marks marks;
     private final Rows rows;
+    private final OpenRequests requests;
+    private final Memory memory;
     private final Settings settings;
     private final LongSupplier wallMicros;
     private final Address address;
     private final Contention contention = new Contention();
 
-    LoopHost(int group, LoopServices services, Rows rows, Settings settings, LongSupplier wallMicros) {
+    LoopHost(
+            int group,
+            LoopServices services,
+            Rows rows,
+            OpenRequests requests,
+            Settings settings,
+            LongSupplier wallMicros) {
         this.wallMicros = wallMicros;
         this.group = group;
         post = services.post();
         routes = services.routes();
         marks = services.marks();
         this.rows = rows;
+        this.requests = requests;
+        memory = services.budget();
         this.settings = settings;
         address = new Address(post.self(), group, 0);
     }
@@ -49,6 +60,11 @@ final class LoopHost implements Host {
     @Override
     public Rows rows() {
         return rows;
+    }
+
+    @Override
+    public Memory memory() {
+        return memory;
     }
 
     @Override
@@ -93,7 +109,7 @@ final class LoopHost implements Host {
 
     @Override
     public void reply(Address to, Message message) {
-        post.reply(to, group, message);
+        requests.answer(to, message);
     }
 
     @Override
@@ -115,6 +131,10 @@ final class LoopHost implements Host {
     public void conflict(Mark mark, Bytes key) {
         mark(mark);
         contention.add(key, post.loop());
+    }
+
+    OpenRequests requests() {
+        return requests;
     }
 
     Contention contention() {

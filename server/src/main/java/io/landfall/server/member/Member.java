@@ -7,10 +7,12 @@ import io.landfall.core.group.Log;
 import io.landfall.core.group.OpenTransaction;
 import io.landfall.core.group.Replica;
 import io.landfall.core.group.Term;
+import io.landfall.core.message.Address;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Retention;
 import io.landfall.replication.Leadership;
 import io.landfall.replication.StateMachine;
+import io.landfall.server.budget.Footprints;
 import io.landfall.server.post.LoopServices;
 import io.landfall.server.post.Post;
 import io.landfall.server.post.Routes;
@@ -22,20 +24,21 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /// One member of one group: applies its log to a [Replica], and runs a [Term] whenever it leads.
-final class Member implements StateMachine {
-    private static final int MAX_EARLY_LETTERS = 20_000;
+final class Member implements StateMachine, OpenRequests.Handler {
+
     /// Senders ask again sooner than this, so an older letter is a copy, or is from someone who has given up.
     private static final long MAX_EARLY_NANOS = MILLISECONDS.toNanos(1000);
 
     private static final long STALL_POLL_NANOS = MILLISECONDS.toNanos(10);
 
-    private record Early(Post.Letter letter, long nanos) {}
+    private record Early(Post.Letter letter, long nanos, long bytes) {}
 
     private final int group;
     private final Post post;
     private final Routes routes;
     private final Stalls stalls;
     private final LoopHost host;
+    private final OpenRequests requests;
     private final Replica replica;
     /// What arrived between winning an election and being ready to lead, or was kept for a successor.
     private final List<Early> early = new ArrayList<>();
@@ -54,22 +57,56 @@ final class Member implements StateMachine {
         routes = services.routes();
         stalls = services.stalls();
         this.host = host;
+        requests = host.requests();
         this.replica = replica;
     }
 
     void receive(Post.Letter letter) {
+        if (OpenRequests.isNewWork(letter)) {
+            requests.admit(letter, this);
+        } else {
+            var _ = handle(letter);
+        }
+    }
+
+    void cancel(Address asker) {
+        requests.cancel(asker);
+    }
+
+    @Override
+    public boolean handle(Post.Letter letter) {
         if (!closed && replica.answerLocally(letter.from(), letter.message())) {
-            return;
+            return true;
         }
         if (term != null && letter.message() instanceof ToLedger.Submit && isHandingOver()) {
             keepForSuccessor(letter);
         } else if (term != null) {
             messagesLed++;
-            term.receive(letter.from(), letter.message());
+            return term.receive(letter.from(), letter.message());
         } else if (leader != post.self()) {
             post.redirect(letter, group, leader);
-        } else if (early.size() < MAX_EARLY_LETTERS) {
-            early.add(new Early(letter, host.nanoTime()));
+        } else {
+            keepIfThereIsRoom(letter);
+        }
+        return false;
+    }
+
+    @Override
+    public void askedAgain(Post.Letter letter) {
+        if (term != null) {
+            term.askedAgain(letter.message());
+        }
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return replica.isBacklogged();
+    }
+
+    private void keepIfThereIsRoom(Post.Letter letter) {
+        long bytes = Footprints.of(letter.message());
+        if (host.memory().tryCharge(letter.from().client(), bytes)) {
+            early.add(new Early(letter, host.nanoTime(), bytes));
         }
     }
 
@@ -83,9 +120,7 @@ final class Member implements StateMachine {
         if (early.isEmpty()) {
             host.schedule(STALL_POLL_NANOS, this::awaitHandover);
         }
-        if (early.size() < MAX_EARLY_LETTERS) {
-            early.add(new Early(letter, host.nanoTime()));
-        }
+        keepIfThereIsRoom(letter);
     }
 
     private void awaitHandover() {
@@ -158,6 +193,7 @@ final class Member implements StateMachine {
         }
         term = null;
         log = null;
+        requests.clear();
     }
 
     @Override
@@ -188,6 +224,7 @@ final class Member implements StateMachine {
                 .filter(each -> now - each.nanos < MAX_EARLY_NANOS)
                 .map(Early::letter)
                 .toList();
+        early.forEach(each -> host.memory().release(each.letter.from().client(), each.bytes));
         early.clear();
         letters.forEach(this::receive);
     }

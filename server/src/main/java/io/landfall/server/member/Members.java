@@ -10,6 +10,7 @@ import io.landfall.core.group.Replica;
 import io.landfall.core.group.Rows;
 import io.landfall.core.group.Settings;
 import io.landfall.core.ledger.LedgerReplica;
+import io.landfall.core.message.Address;
 import io.landfall.core.model.Retention;
 import io.landfall.replication.StateMachine;
 import io.landfall.replication.loop.Loop;
@@ -31,6 +32,7 @@ public final class Members implements StateMachine.Factory {
     private final List<LoopServices> loops;
     private final List<Lookups> lookups;
     private final Store store;
+    private final StoreReads reads;
     private final Settings settings;
     private final Balancing balancing;
     private final Catalog founded;
@@ -51,6 +53,7 @@ public final class Members implements StateMachine.Factory {
                 .map(services -> new Lookups(services.loop(), store, services.marks()))
                 .toList();
         this.store = store;
+        reads = new StoreReads(store);
         this.settings = settings;
         this.balancing = balancing.withLoops(loops.size());
         this.founded = founded;
@@ -60,8 +63,9 @@ public final class Members implements StateMachine.Factory {
     public StateMachine open(int group) {
         int loop = group % loops.size();
         LoopServices services = loops.get(loop);
-        StoredRows rows = new StoredRows(group, services.loop(), store, lookups.get(loop));
-        LoopHost host = new LoopHost(group, services, rows, settings, wallMicros);
+        OpenRequests requests = new OpenRequests(group, services);
+        StoredRows rows = new StoredRows(group, services.loop(), store, lookups.get(loop), reads, requests);
+        LoopHost host = new LoopHost(group, services, rows, requests, settings, wallMicros);
         Member member =
                 new Member(group, services, host, store.readNow(group, view -> load(host, StoredRows.view(view))));
         byGroup.put(group, member);
@@ -84,6 +88,14 @@ public final class Members implements StateMachine.Factory {
             member.receive(letter);
         } else if (group >= 0) {
             post.redirect(letter, group, -1);
+        }
+    }
+
+    /// Call on the group's loop.
+    public void cancel(int group, Address asker) {
+        Member member = byGroup.get(group);
+        if (member != null) {
+            member.cancel(asker);
         }
     }
 

@@ -1,9 +1,12 @@
 package io.landfall.server.member;
 
 import io.landfall.core.group.Rows;
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
 import io.landfall.core.wire.Bytes;
 import io.landfall.replication.loop.Loop;
 import io.landfall.storage.Store;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -17,12 +20,16 @@ public final class StoredRows implements Rows {
     private final Loop loop;
     private final Store store;
     private final Lookups lookups;
+    private final StoreReads reads;
+    private final OpenRequests requests;
 
-    StoredRows(int group, Loop loop, Store store, Lookups lookups) {
+    StoredRows(int group, Loop loop, Store store, Lookups lookups, StoreReads reads, OpenRequests requests) {
         this.group = group;
         this.loop = loop;
         this.store = store;
         this.lookups = lookups;
+        this.reads = reads;
+        this.requests = requests;
     }
 
     @Override
@@ -36,13 +43,23 @@ public final class StoredRows implements Rows {
     }
 
     @Override
-    public void lookUp(Bytes key, Consumer<byte @Nullable []> found) {
-        lookups.add(group, key, found);
+    public void lookUp(Bytes key, int mostBytes, Consumer<byte @Nullable []> found) {
+        lookups.add(group, key, mostBytes, found);
     }
 
     @Override
-    public <T> void read(Function<View, T> reader, Consumer<T> result) {
-        then(store.read(group, rows -> reader.apply(view(rows))), loop, result);
+    public void read(Address asker, Function<View, Optional<Message>> reader, Consumer<Optional<Message>> result) {
+        OpenRequests.Request request = requests.find(asker);
+        if (request == null) {
+            return; // The term that took it is over.
+        }
+        then(reads.read(group, request, reader), loop, outcome -> {
+            if (outcome instanceof StoreReads.Read(Optional<Message> answer)) {
+                result.accept(answer);
+            } else {
+                requests.refuse(request, asker);
+            }
+        });
     }
 
     /// Continues on the loop. A failure is thrown there, which stops the node.

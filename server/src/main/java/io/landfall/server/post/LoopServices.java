@@ -1,10 +1,23 @@
 package io.landfall.server.post;
 
 import io.landfall.replication.loop.Loop;
+import io.landfall.server.budget.FairScheduler;
+import io.landfall.server.budget.MemoryBudget;
 
-/// What the gateway and the members on one loop share. The post and the marks are that loop's own; the routes
-/// and the stalls are the node's.
-public record LoopServices(Post post, Marks marks, Routes routes, Stalls stalls) {
+/// What the gateway and the members on one loop share. The post, the marks and the scheduler are that loop's own;
+/// the routes, the stalls and the budget are the node's.
+public record LoopServices(
+        Post post, Marks marks, Routes routes, Stalls stalls, MemoryBudget budget, FairScheduler scheduler) {
+    public LoopServices(Post post, Routes routes, Stalls stalls, MemoryBudget budget) {
+        this(
+                post,
+                new Marks(),
+                routes,
+                stalls,
+                budget,
+                new FairScheduler(post.loop()::nanoTime, post.loop()::schedule));
+    }
+
     public Loop loop() {
         return post.loop();
     }

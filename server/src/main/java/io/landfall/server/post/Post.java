@@ -110,7 +110,8 @@ public final class Post {
         byte[] buffer = length <= incoming.length ? incoming : new byte[length];
         bytes.readBytes(buffer, 0, length);
         Decoder in = new Decoder(buffer, length);
-        return new Letter(new Address(in.integer(), (int) in.signed(), in.number()), in.flag(), Messages.read(in));
+        return new Letter(
+                new Address(in.integer(), (int) in.signed(), in.number(), in.integer()), in.flag(), Messages.read(in));
     }
 
     private void transmit(int node, int inbox, Address from, boolean forwarded, Message message) {
@@ -123,6 +124,7 @@ public final class Post {
                 .number(from.node())
                 .signed(from.inbox())
                 .number(from.call())
+                .number(from.client())
                 .flag(forwarded);
         Messages.write(message, outgoing);
         if (!detours.carry(loop, node, inbox, message, writer)) {

@@ -126,6 +126,8 @@ public class NodeCommand implements Callable<Integer> {
         properties.putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         properties.putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
         properties.putIfAbsent("org.slf4j.simpleLogger.showThreadName", "false");
+        // Any client could make it log a line for each frame.
+        properties.putIfAbsent("org.slf4j.simpleLogger.log.io.netty.handler.codec.http2", "warn");
         properties.putIfAbsent("org.slf4j.simpleLogger.log.com.linecorp.armeria", "error");
         properties.putIfAbsent("com.linecorp.armeria.numCommonWorkers", "1");
         if (security.folder == null) {

@@ -25,6 +25,8 @@ import io.landfall.server.Refusal;
 import io.landfall.server.api.ApiServer;
 import io.landfall.server.api.Backend;
 import io.landfall.server.api.Exposure;
+import io.landfall.server.budget.Coalescer;
+import io.landfall.server.budget.MemoryBudget;
 import io.landfall.storage.RocksStore;
 import io.landfall.storage.Store;
 import io.landfall.storage.StoreFailure;
@@ -71,10 +73,14 @@ final class NodeProcess implements Backend {
     private final Options options;
     private final DataFolder folder;
     private final Membership membership;
+    private final MemoryBudget budget =
+            MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
     private final NettyLoops loops;
     private final NettyNetwork network;
     private final CompletableFuture<Front> node = new CompletableFuture<>();
     private final AtomicBoolean refusedInvitation = new AtomicBoolean();
+    private final Coalescer<NodeStatus> statusAlone = new Coalescer<>(() -> gatherStatus(false));
+    private final Coalescer<NodeStatus> statusWithGroups = new Coalescer<>(() -> gatherStatus(true));
     private volatile boolean stopping;
     private volatile boolean refusingCalls;
 
@@ -124,7 +130,7 @@ final class NodeProcess implements Backend {
             throw new CannotStart("the host %s is unknown: check --api and --listen", at.getHost());
         }
         try {
-            var _ = ApiServer.start(address, options.exposure(), options.loops() / 2 + 1, this);
+            var _ = ApiServer.start(address, options.exposure(), options.loops() / 2 + 1, budget, this);
         } catch (IOException e) {
             throw new CannotStart(
                     "cannot listen for clients at %s (%s): stop what is using it, or choose another --api address",
@@ -167,7 +173,7 @@ final class NodeProcess implements Backend {
                     new SecureRandom());
             network.identify(
                     identity.cluster(), identity.node(), Charter.of(identity).encode());
-            node.complete(Node.start(identity, platform, options.settings()));
+            node.complete(Node.start(identity, platform, options.settings(), budget));
             LOG.info(
                     "This is node {} of cluster {}, at {}.",
                     identity.node(),
@@ -284,6 +290,10 @@ final class NodeProcess implements Backend {
     /// A node that is starting answers once it has. It must not look empty, or someone might form a cluster of it.
     @Override
     public CompletableFuture<NodeStatus> status(boolean withGroups) {
+        return (withGroups ? statusWithGroups : statusAlone).get();
+    }
+
+    private CompletableFuture<NodeStatus> gatherStatus(boolean withGroups) {
         CompletableFuture<NodeStatus> status = membership.identity().isDone()
                 ? node.thenCompose(front -> front.status(withGroups))
                 : CompletableFuture.completedFuture(
@@ -300,6 +310,11 @@ final class NodeProcess implements Backend {
                         .setRetired(found.getSelf().getRetired()))
                 .setState(stopping && node.isDone() ? NodeStatus.State.STOPPING : found.getState())
                 .setCpuMillis(cpuMillis)
+                .setMemory(NodeStatus.Memory.newBuilder()
+                        .setBudgetBytes(budget.capacityBytes())
+                        .setRequestBytes(budget.requestBytes())
+                        .setUnsavedBytes(budget.unsavedBytes())
+                        .setRefusals(budget.refusals()))
                 .setCertificateExpires(keys == null ? 0 : keys.expires().getEpochSecond())
                 .putAllCounters(network.counters())
                 .build());

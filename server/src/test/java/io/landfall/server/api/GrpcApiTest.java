@@ -77,7 +77,7 @@ class GrpcApiTest {
         assertThat(unary).hasMessageStartingWith("INVALID_ARGUMENT: the request is too large");
         var session = session();
         session.write(Calls.newBuilder()
-                .addCalls(Call.newBuilder().setSubmit(ofBytes(ApiServer.MOST_SESSION_MESSAGE_BYTES)))
+                .addCalls(Call.newBuilder().setSubmit(ofBytes(ApiServer.MOST_REQUEST_BYTES)))
                 .build());
         assertThat(assertThrows(StatusException.class, session::read)
                         .getStatus()

@@ -14,6 +14,8 @@ import io.landfall.api.ReplaceRequest;
 import io.landfall.api.Retention;
 import io.landfall.server.Front;
 import io.landfall.server.Refusal;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.watch.Readings;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -46,6 +48,8 @@ final class ScriptedNode implements Backend, Front, AutoCloseable {
     volatile @Nullable Function<Call, Answer> script;
 
     private final Set<String> revoked = ConcurrentHashMap.newKeySet();
+    final MemoryBudget budget = MemoryBudget.forHeap(256 << 20);
+    volatile Requester lastRequester = Requester.NODE;
     private final ApiServer server;
     private int port;
 
@@ -62,7 +66,7 @@ final class ScriptedNode implements Backend, Front, AutoCloseable {
             port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
             try {
                 return ApiServer.start(
-                        new InetSocketAddress(InetAddress.getLoopbackAddress(), port), exposure, 1, this);
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), port), exposure, 1, budget, this);
             } catch (IOException e) {
                 if (attempt == 20) {
                     throw e;
@@ -84,7 +88,8 @@ final class ScriptedNode implements Backend, Front, AutoCloseable {
     }
 
     @Override
-    public void call(List<Call> batch, Consumer<Answer> answers) {
+    public void call(Requester requester, List<Call> batch, Consumer<Answer> answers) {
+        lastRequester = requester;
         calls.addAll(batch);
         Answer fixed = answer;
         Function<Call, Answer> scripted = Objects.requireNonNullElse(script, _ -> fixed);

@@ -12,15 +12,20 @@ import io.landfall.api.Answers;
 import io.landfall.api.Call;
 import io.landfall.api.Calls;
 import io.landfall.api.Entry;
-import io.landfall.api.LandfallGrpc;
 import io.landfall.api.ReadResponse;
+import io.landfall.server.budget.ClientIds;
+import io.landfall.server.budget.MemoryBudget;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class SessionTest {
@@ -30,17 +35,37 @@ class SessionTest {
                     .addEntries(Entry.newBuilder().setBytes(ByteString.copyFrom(new byte[1 << 20]))))
             .build();
 
+    private static final int CLIENT = ClientIds.of("client", 1);
+
     private final Stream stream = new Stream();
-    private final Queue<Runnable> thread = new ArrayDeque<>();
+    private final ManualThread thread = new ManualThread();
     private final Queue<Consumer<Answer>> unanswered = new ArrayDeque<>();
+    private final MemoryBudget budget = new MemoryBudget(256 << 20);
+    private final Intake intake = new Intake(budget, 1, Duration.ofMinutes(1));
+    private final OpenExchange exchange =
+            new OpenExchange(budget, CLIENT, true, thread, Duration.ofMinutes(1), () -> {});
     private final Session session = new Session(
-            stream, (calls, answers) -> unanswered.addAll(Collections.nCopies(calls.size(), answers)), thread::add);
+            stream,
+            (calls, answers) -> unanswered.addAll(Collections.nCopies(calls.size(), answers)),
+            exchange,
+            intake,
+            thread);
+
+    @AfterEach
+    void everyChargeComesBack() {
+        session.onCancel();
+        exchange.close();
+        answerAll(SMALL);
+        run();
+        intake.close();
+        thread.shutdownNow();
+        assertThat(budget.requestBytes()).isZero();
+    }
 
     @Test
-    void manyAnswersTakeOneWakeUpAndOneMessage() {
+    void manyAnswersTakeOneMessage() {
         receive(100);
         answerAll(SMALL);
-        assertThat(thread).hasSize(1);
         run();
         assertThat(stream.sent).extracting(Answers::getAnswersCount).containsExactly(100);
     }
@@ -54,44 +79,69 @@ class SessionTest {
     }
 
     @Test
-    void readingPausesWhileTooManyCallsAreUnanswered() {
+    void callsPastTheClientsShareAreRefusedAndTheRestRun() {
         receive(200_000);
-        assertThat(stream.requested).isZero();
-        answerAll(SMALL);
-        run();
-        assertThat(stream.requested).isOne();
+        assertThat(budget.requestBytes()).isLessThan(budget.capacityBytes() / 3);
+        assertThat(unanswered).isNotEmpty();
+        assertThat(answersSent())
+                .hasSize(200_000 - unanswered.size())
+                .allMatch(answer -> answer.getFailure().getCode() == Status.Code.RESOURCE_EXHAUSTED.value());
     }
 
     @Test
     void aClientThatDoesNotReadIsNotReadFrom() {
         stream.ready = false;
-        receive(70);
+        receive(10);
         answerAll(ONE_MIB);
         receive(1);
+        assertThat(unanswered).isEmpty();
         assertThat(stream.requested).isZero();
         assertThat(stream.sent).isEmpty();
+
         stream.ready = true;
         session.onReady();
         run();
-        assertThat(stream.sent).hasSize(35);
+        assertThat(stream.sent).hasSize(5);
+        assertThat(unanswered).hasSize(1);
         assertThat(stream.requested).isOne();
     }
 
     @Test
-    void answersCannotPileUpWithoutBound() {
+    void answersPastTheClientsShareBecomeRefusals() {
         stream.ready = false;
         receive(300);
         answerAll(ONE_MIB);
         run();
-        assertThat(stream.closed).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+        assertThat(budget.requestBytes()).isLessThan(budget.capacityBytes() / 3);
+
+        stream.ready = true;
+        session.onReady();
+        run();
+        assertThat(answersSent()).hasSize(300);
+        assertThat(answersSent().stream().filter(Answer::hasRead)).hasSizeBetween(1, 64);
+    }
+
+    @Test
+    void refusalsCannotPileUpUnread() {
+        stream.ready = false;
+        receive(2_000_000);
+        assertThat(budget.requestBytes()).isLessThan(budget.capacityBytes() / 3);
+        assertThat(stream.requested).isZero();
+    }
+
+    private List<Answer> answersSent() {
+        return stream.sent.stream()
+                .flatMap(message -> message.getAnswersList().stream())
+                .toList();
     }
 
     private void receive(int calls) {
         run();
         assertThat(stream.requested--).isOne();
-        session.onMessage(Calls.newBuilder()
+        session.onMessage(new Encoded(Calls.newBuilder()
                 .addAllCalls(Collections.nCopies(calls, Call.getDefaultInstance()))
-                .build());
+                .build()
+                .toByteArray()));
         run();
     }
 
@@ -101,16 +151,32 @@ class SessionTest {
     }
 
     private void run() {
-        while (!thread.isEmpty()) {
-            thread.remove().run();
+        while (!thread.tasks.isEmpty()) {
+            thread.tasks.remove().run();
         }
     }
 
-    private static final class Stream extends ServerCall<Calls, Answers> {
+    /// Runs what is due within a second as if it were due at once, and the rest never.
+    private static final class ManualThread extends ScheduledThreadPoolExecutor {
+        final Queue<Runnable> tasks = new ArrayDeque<>();
+
+        ManualThread() {
+            super(0, Thread.ofPlatform().daemon().factory());
+        }
+
+        @Override
+        public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+            if (unit.toSeconds(delay) == 0) {
+                tasks.add(task);
+            }
+            return super.schedule(() -> {}, 1, TimeUnit.DAYS);
+        }
+    }
+
+    private static final class Stream extends ServerCall<Encoded, Answers> {
         final List<Answers> sent = new ArrayList<>();
         int requested;
         boolean ready = true;
-        Status.@Nullable Code closed;
 
         @Override
         public void request(int messages) {
@@ -131,9 +197,7 @@ class SessionTest {
         }
 
         @Override
-        public void close(Status status, Metadata trailers) {
-            closed = status.getCode();
-        }
+        public void close(Status status, Metadata trailers) {}
 
         @Override
         public boolean isCancelled() {
@@ -141,8 +205,8 @@ class SessionTest {
         }
 
         @Override
-        public MethodDescriptor<Calls, Answers> getMethodDescriptor() {
-            return LandfallGrpc.getSessionMethod();
+        public MethodDescriptor<Encoded, Answers> getMethodDescriptor() {
+            throw new UnsupportedOperationException();
         }
     }
 }

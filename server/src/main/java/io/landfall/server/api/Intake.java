@@ -1,0 +1,279 @@
+package io.landfall.server.api;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.Message;
+import com.linecorp.armeria.common.HttpRequest;
+import com.linecorp.armeria.common.HttpResponse;
+import com.linecorp.armeria.common.stream.NoopSubscriber;
+import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
+import com.linecorp.armeria.server.HttpService;
+import com.linecorp.armeria.server.ServiceRequestContext;
+import io.grpc.health.v1.HealthGrpc;
+import io.landfall.server.Limits;
+import io.landfall.server.budget.ClientIds;
+import io.landfall.server.budget.FairScheduler;
+import io.landfall.server.budget.FairSemaphore;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.MemoryBudget.Use;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.budget.Reservation;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+
+/// Decides when a request that has passed the [Guard] may take memory and time.
+///
+/// A small request is decoded on its connection's thread, in its client's turn. A bulk request waits, still encoded,
+/// until its tenant has few others running, and is then decoded on a worker. That window is what makes an import an
+/// ordinary job: its transactions queue here, before their timeouts have started, and not at their collection.
+final class Intake implements DecoratingHttpServiceFunction, AutoCloseable {
+    /// Decodes a request and runs it. The result is the response or a failure.
+    interface Job {
+        CompletableFuture<Message> start(int waitedMillis);
+    }
+
+    /// Two of the largest transactions, so that one is decoded while the other commits.
+    private static final long BULK_WINDOW_BYTES = 6 << 20;
+
+    /// Bulk writes share the log's fsync and the links with every booking. So while a node takes a small call at
+    /// least every 5 ms, a tenant's window turns over only this often, which is about 10 MiB a second. A worker
+    /// then rests as long as it has worked.
+    private static final long SHARED_WINDOW_NANOS = MILLISECONDS.toNanos(750);
+
+    private static final long BUSY_NANOS_PER_CALL = MILLISECONDS.toNanos(5);
+
+    /// Parsing or printing the largest JSON takes about 30 MiB for a moment, which is not charged to the budget.
+    private static final long BUDGET_PER_WORKER = 256 << 20;
+
+    /// For health checks and reflection, whose messages gRPC decodes itself.
+    private static final int MOST_PLAIN_GRPC_BYTES = 64 << 10;
+
+    private final MemoryBudget budget;
+    private final Duration patience;
+    private final Map<ScheduledExecutorService, FairScheduler> schedulers = new ConcurrentHashMap<>();
+    private final FairSemaphore bulkWindow = new FairSemaphore(Long.MAX_VALUE, BULK_WINDOW_BYTES);
+    private final LongAdder smallCalls = new LongAdder();
+    private final FairSemaphore freeWorkers;
+    private final ExecutorService workers;
+
+    /// @param patience how long an answer may wait to be read
+    Intake(MemoryBudget budget, int mostWorkers, Duration patience) {
+        this.budget = budget;
+        this.patience = patience;
+        int count = Math.clamp(budget.capacityBytes() / BUDGET_PER_WORKER, 1, mostWorkers);
+        freeWorkers = new FairSemaphore(count, count);
+        workers = Executors.newFixedThreadPool(
+                count, Thread.ofPlatform().daemon().name("api-bulk").factory());
+    }
+
+    MemoryBudget budget() {
+        return budget;
+    }
+
+    @Override
+    public HttpResponse serve(HttpService route, ServiceRequestContext context, HttpRequest request) throws Exception {
+        String path = context.path();
+        boolean isCall = path.startsWith("/v1/") || path.startsWith("/landfall.");
+        if (!isCall && path.startsWith("/grpc.")) {
+            context.setMaxRequestLength(Math.min(context.maxRequestLength(), MOST_PLAIN_GRPC_BYTES));
+        } else if (!isCall) {
+            request.subscribe(NoopSubscriber.get());
+            request = HttpRequest.of(request.headers());
+            context.updateRequest(request);
+        }
+        if (path.equals("/healthz") || path.startsWith("/" + HealthGrpc.SERVICE_NAME)) {
+            return route.serve(context, request);
+        }
+        Connections.Connection connection = Connections.of(context);
+        String token = Guard.tokenIdOf(context);
+        int client = token.isEmpty() ? connection.client() : ClientIds.of(token, connection.number());
+        // Thrice what the connection was charged, so that a client is told to wait before it would be disconnected.
+        long bytes = 3 * Connections.heapBytes(request);
+        if (!budget.tryCharge(client, Use.SMALL_CALLS, bytes)) {
+            return Guard.refuse(Failures.noRoom().toFailure(), context, request.headers());
+        }
+        OpenExchange exchange = new OpenExchange(
+                budget,
+                client,
+                path.equals(GrpcApi.SESSION_PATH),
+                context.eventLoop().withoutContext(),
+                patience,
+                () -> {
+                    var _ = connection.channel().close();
+                });
+        context.setAttr(OpenExchange.KEY, exchange);
+        var _ = context.log().whenComplete().thenRun(() -> {
+            exchange.close();
+            budget.add(client, Use.SMALL_CALLS, -bytes);
+        });
+        HttpRequest charged = isCall ? request.mapData(exchange::receive) : request;
+        context.updateRequest(charged);
+        return route.serve(context, charged);
+    }
+
+    FairScheduler schedulerOf(ScheduledExecutorService thread) {
+        return schedulers.computeIfAbsent(
+                thread,
+                _ -> new FairScheduler(System::nanoTime, (nanos, task) -> {
+                    var _ = thread.schedule(task, nanos, NANOSECONDS);
+                }));
+    }
+
+    /// Runs the task on the connection's thread, in its client's turn. Gives its result or a failure.
+    ///
+    /// @param bytes how much the task will go through
+    CompletableFuture<Message> inTurn(
+            ServiceRequestContext context, long bytes, Supplier<CompletableFuture<Message>> task) {
+        Requester requester = OpenExchange.of(context).requester;
+        CompletableFuture<Message> result = new CompletableFuture<>();
+        schedulerOf(context.eventLoop().withoutContext())
+                .run(requester.client(), bytes, () -> startUnlessGone(requester, task, result));
+        return result;
+    }
+
+    /// Runs an exchange's one request, whose bytes are in its input. Call on its thread. May throw a [Refusal].
+    CompletableFuture<Message> run(ServiceRequestContext context, int encodedBytes, long decodedBytes, Job job) {
+        OpenExchange exchange = OpenExchange.of(context);
+        exchange.input.close();
+        if (MemoryBudget.isBulk(decodedBytes)) {
+            int deadlineMillis = Methods.deadlineMillis(context.request().headers());
+            return runBulk(
+                    exchange.requester,
+                    context.eventLoop().withoutContext(),
+                    encodedBytes,
+                    decodedBytes,
+                    deadlineMillis,
+                    () -> job);
+        }
+        if (!exchange.call.tryResize(decodedBytes)) {
+            throw Failures.noRoom();
+        }
+        countSmallCalls(1);
+        return job.start(0);
+    }
+
+    /// Throws a [Refusal] if there is no room for the request to wait. It is refused later if it would have less
+    /// than a quarter of its time left.
+    ///
+    /// @param waiting called at once, when the encoded bytes have been charged for
+    CompletableFuture<Message> runBulk(
+            Requester requester,
+            ScheduledExecutorService thread,
+            int encodedBytes,
+            long decodedBytes,
+            long deadlineMillis,
+            Supplier<Job> waiting) {
+        Reservation encoded = new Reservation(budget, requester.client(), Use.UPLOADS, Use.UPLOADS);
+        if (!encoded.tryResize(Connections.EXCHANGE_BYTES + encodedBytes)) {
+            throw Failures.noRoom();
+        }
+        Job job = waiting.get();
+        Reservation decoded = Reservation.forCall(budget, requester.client());
+        long startNanos = System.nanoTime();
+        Supplier<CompletableFuture<Message>> decodeAndRun = () -> {
+            try (encoded) {
+                if (!decoded.tryResize(decodedBytes)) {
+                    throw Failures.noRoom();
+                }
+                return job.start((int) NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+            }
+        };
+        CompletableFuture<Message> result = new CompletableFuture<>();
+        FairSemaphore.Permit place = bulkWindow.acquire(requester.client(), decodedBytes, permit -> {
+            Stretch running = new Stretch();
+            var _ = result.thenRun(() -> {
+                decoded.close();
+                running.releaseAfter(permit, SHARED_WINDOW_NANOS - running.nanos());
+            });
+            onWorker(requester, () -> startUnlessGone(requester, decodeAndRun, result));
+        });
+        Future<?> expiry = thread.schedule(
+                () -> place.withdraw() && result.complete(Failures.noRoom().toFailure()),
+                Math.min(deadlineMillis, Limits.DEADLINE.toMillis()) * 3 / 4,
+                MILLISECONDS);
+        return result.whenComplete((_, _) -> {
+            encoded.close();
+            expiry.cancel(false);
+        });
+    }
+
+    /// Encodes an answer that has been charged for, in its client's turn: a small one on the connection's thread,
+    /// which must be the caller's, and a large one on a worker. The result never completes if the client has gone.
+    <T> CompletableFuture<T> encode(ServiceRequestContext context, long answerBytes, Supplier<T> encoder) {
+        Requester requester = OpenExchange.of(context).requester;
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Runnable encode = () -> {
+            if (!requester.isGone()) {
+                var _ = result.completeAsync(encoder, Runnable::run);
+            }
+        };
+        if (MemoryBudget.isBulk(answerBytes)) {
+            onWorker(requester, encode);
+        } else {
+            schedulerOf(context.eventLoop().withoutContext()).run(requester.client(), answerBytes, encode);
+        }
+        return result;
+    }
+
+    private void onWorker(Requester requester, Runnable task) {
+        var _ = freeWorkers.acquire(
+                requester.client(),
+                1,
+                permit -> workers.execute(() -> {
+                    Stretch running = new Stretch();
+                    task.run();
+                    running.releaseAfter(permit, Math.min(SHARED_WINDOW_NANOS, running.nanos()));
+                }));
+    }
+
+    void countSmallCalls(int count) {
+        smallCalls.add(count);
+    }
+
+    /// The time for which some bulk work holds a permit.
+    private final class Stretch {
+        private final long startNanos = System.nanoTime();
+        private final long smallCallsBefore = smallCalls.sum();
+
+        long nanos() {
+            return System.nanoTime() - startNanos;
+        }
+
+        /// Rests first only if the node was busy with small calls meanwhile.
+        void releaseAfter(FairSemaphore.Permit permit, long restNanos) {
+            long calls = smallCalls.sum() - smallCallsBefore;
+            if (restNanos > 0 && calls > nanos() / BUSY_NANOS_PER_CALL) {
+                CompletableFuture.delayedExecutor(restNanos, NANOSECONDS, Runnable::run)
+                        .execute(permit::release);
+            } else {
+                permit.release();
+            }
+        }
+    }
+
+    private static void startUnlessGone(
+            Requester requester, Supplier<CompletableFuture<Message>> task, CompletableFuture<Message> result) {
+        try {
+            if (requester.isGone()) {
+                throw Failures.noRoom();
+            }
+            var _ = task.get().thenAccept(result::complete);
+        } catch (RuntimeException e) {
+            result.complete(Failures.of(e));
+        }
+    }
+
+    @Override
+    public void close() {
+        workers.shutdown();
+    }
+}

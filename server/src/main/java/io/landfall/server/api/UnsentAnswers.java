@@ -1,0 +1,115 @@
+package io.landfall.server.api;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Answers;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.MemoryBudget.Use;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/// A session's answers, each charged to its client from its arrival until the socket has taken it.
+final class UnsentAnswers {
+    /// Under the 4 MiB that gRPC clients accept by default.
+    static final int MOST_MESSAGE_BYTES = 3 << 20;
+
+    /// A refusal takes about this much, so replacing a smaller answer with one would gain nothing.
+    private static final int REFUSAL_BYTES = 2 << 10;
+
+    private static final int FRAMING_BYTES = 6;
+
+    private record Unsent(Answer answer, long bytes) {}
+
+    /// What a batch of answers was charged.
+    private static final class Charges {
+        long small;
+        long bulk;
+
+        void add(long bytes) {
+            small += MemoryBudget.isBulk(bytes) ? 0 : bytes;
+            bulk += MemoryBudget.isBulk(bytes) ? bytes : 0;
+        }
+    }
+
+    private final MemoryBudget budget;
+    private final int client;
+    private final Queue<Unsent> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private final Charges beingSent = new Charges();
+
+    /// Armeria keeps a stream's first message for as long as the stream lasts.
+    private final Charges first = new Charges();
+
+    private boolean sentAny;
+
+    UnsentAnswers(MemoryBudget budget, int client) {
+        this.budget = budget;
+        this.client = client;
+    }
+
+    /// An answer that there is no room for is replaced with a failure that says to ask again.
+    void add(Answer answer) {
+        Answer kept = answer;
+        long bytes = DecodedSizes.ofAnswer(answer);
+        if (bytes <= REFUSAL_BYTES) {
+            budget.charge(client, bytes);
+        } else if (!budget.tryCharge(client, bytes)) {
+            kept = Answer.newBuilder()
+                    .setTag(answer.getTag())
+                    .setFailure(Failures.inPlaceOf(answer))
+                    .build();
+            bytes = REFUSAL_BYTES;
+            budget.charge(client, bytes);
+        }
+        queue.add(new Unsent(kept, bytes));
+        queuedBytes += bytes;
+    }
+
+    boolean isEmpty() {
+        return queue.isEmpty();
+    }
+
+    long bytes() {
+        return queuedBytes;
+    }
+
+    Answers nextMessage() {
+        Answers.Builder message = Answers.newBuilder();
+        long length = 0;
+        while (!queue.isEmpty()) {
+            length += FRAMING_BYTES + queue.element().answer.getSerializedSize();
+            if (length > MOST_MESSAGE_BYTES && message.getAnswersCount() > 0) {
+                break;
+            }
+            Unsent next = queue.remove();
+            queuedBytes -= next.bytes;
+            (sentAny ? beingSent : first).add(next.bytes);
+            message.addAnswers(next.answer);
+        }
+        sentAny = true;
+        return message.build();
+    }
+
+    /// The socket has taken every message so far.
+    void sent() {
+        release(beingSent);
+    }
+
+    void clear() {
+        queue.forEach(unsent -> beingSent.add(unsent.bytes));
+        queue.clear();
+        queuedBytes = 0;
+        release(beingSent);
+        release(first);
+    }
+
+    private void release(Charges charges) {
+        if (charges.small > 0) {
+            budget.add(client, Use.SMALL_CALLS, -charges.small);
+        }
+        if (charges.bulk > 0) {
+            budget.add(client, Use.BULK_CALLS, -charges.bulk);
+        }
+        charges.small = 0;
+        charges.bulk = 0;
+    }
+}

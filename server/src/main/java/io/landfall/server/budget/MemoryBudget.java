@@ -1,0 +1,150 @@
+package io.landfall.server.budget;
+
+import io.landfall.core.group.Memory;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/// The heap that a node's requests, staged parts, answers and unsaved writes may occupy together. Any thread may
+/// call.
+///
+/// Clients share three quarters of it under one rule, the dynamic threshold of shared-memory switches: **nobody may
+/// hold more than they leave free**. One greedy client therefore gets half at most, `n` of them get `1 / (n + 1)`
+/// each, and a modest client always finds room, without any quota being configured. The rule applies to each tenant
+/// and again to each of its connections, and to each [Use] separately, so a tenant's import leaves room for its own
+/// bookings.
+///
+/// The last quarter is for unsaved writes alone, so that no client can keep a replica from applying its log.
+public final class MemoryBudget implements Memory {
+    /// What memory is held for.
+    public enum Use {
+        /// Open connections and HTTP exchanges.
+        CONNECTIONS,
+        /// What sessions have received and not yet decoded.
+        SESSIONS,
+        /// Large requests that are arriving, or waiting to be decoded.
+        UPLOADS,
+        SMALL_CALLS,
+        /// Requests, parts and answers of more than [#BULK_BYTES].
+        BULK_CALLS
+    }
+
+    /// Work that occupies more than this is *bulk*. It waits behind small work, and has a smaller share.
+    public static final long BULK_BYTES = 128 << 10;
+
+    /// The rest of the heap is for the store's key filters, the tails of the Raft logs, the few large requests that
+    /// are being parsed or read at any moment, and the collector.
+    private static final int HEAP_PER_BUDGET_BYTE = 4;
+
+    /// For each use. Every young collection copies what is held, so on a large heap a greedy client's fair share
+    /// would stop the node for a second at a time.
+    private static final long MOST_FOR_A_TENANT = 64 << 20;
+
+    private static final int USES = Use.values().length;
+
+    private final long forClients;
+    private final long forUnsaved;
+    private final AtomicLong used = new AtomicLong();
+    private final AtomicLong unsaved = new AtomicLong();
+    private final AtomicLongArray byTenant = new AtomicLongArray(USES * ClientIds.TENANTS);
+    private final AtomicLongArray byConnection = new AtomicLongArray(USES * ClientIds.CONNECTIONS);
+    private final AtomicLong refusals = new AtomicLong();
+
+    public MemoryBudget(long bytes) {
+        forUnsaved = bytes / 4;
+        forClients = bytes - forUnsaved;
+    }
+
+    public static MemoryBudget forHeap(long heapBytes) {
+        return new MemoryBudget(heapBytes / HEAP_PER_BUDGET_BYTE);
+    }
+
+    public static boolean isBulk(long bytes) {
+        return bytes > BULK_BYTES;
+    }
+
+    /// The use of a call, a part or an answer of this size.
+    public static Use useOf(long bytes) {
+        return isBulk(bytes) ? Use.BULK_CALLS : Use.SMALL_CALLS;
+    }
+
+    /// Threads that race here can each pass the limit by one charge, which the rest of the heap absorbs.
+    public boolean hasRoom(int client, Use use, long bytes) {
+        // All but small calls may hold only half of what they leave free, so that together they leave a fifth.
+        long tenant = byTenant.get(tenantIndex(client, use));
+        long weighted = tenant * (use == Use.SMALL_CALLS ? 1 : 2);
+        long free = forClients - used.get();
+        long room = Math.min(free - weighted, MOST_FOR_A_TENANT - tenant);
+        return bytes + byConnection.get(connectionIndex(client, use)) / 2 <= room;
+    }
+
+    public boolean tryCharge(int client, Use use, long bytes) {
+        if (!hasRoom(client, use, bytes)) {
+            refusals.incrementAndGet();
+            return false;
+        }
+        add(client, use, bytes);
+        return true;
+    }
+
+    /// Charges without asking, or releases if `bytes` is negative.
+    public void add(int client, Use use, long bytes) {
+        used.addAndGet(bytes);
+        byTenant.addAndGet(tenantIndex(client, use), bytes);
+        byConnection.addAndGet(connectionIndex(client, use), bytes);
+    }
+
+    @Override
+    public boolean tryCharge(int client, long bytes) {
+        return tryCharge(client, useOf(bytes), bytes);
+    }
+
+    @Override
+    public void charge(int client, long bytes) {
+        add(client, useOf(bytes), bytes);
+    }
+
+    @Override
+    public void release(int client, long bytes) {
+        add(client, useOf(bytes), -bytes);
+    }
+
+    @Override
+    public void addStaged(long bytes) {
+        used.addAndGet(bytes);
+    }
+
+    @Override
+    public void addUnsaved(long bytes) {
+        unsaved.addAndGet(bytes);
+    }
+
+    @Override
+    public long roomForUnsaved() {
+        return forUnsaved - unsaved.get();
+    }
+
+    public long capacityBytes() {
+        return forClients + forUnsaved;
+    }
+
+    public long requestBytes() {
+        return used.get();
+    }
+
+    public long unsavedBytes() {
+        return unsaved.get();
+    }
+
+    /// How many charges have been refused.
+    public long refusals() {
+        return refusals.get();
+    }
+
+    private static int tenantIndex(int client, Use use) {
+        return use.ordinal() * ClientIds.TENANTS + ClientIds.tenant(client);
+    }
+
+    private static int connectionIndex(int client, Use use) {
+        return use.ordinal() * ClientIds.CONNECTIONS + ClientIds.connection(client);
+    }
+}

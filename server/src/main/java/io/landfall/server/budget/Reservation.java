@@ -1,0 +1,61 @@
+package io.landfall.server.budget;
+
+import io.landfall.server.budget.MemoryBudget.Use;
+
+/// A charge to the [MemoryBudget] that changes as its request is received, decoded and answered. Any thread may call.
+///
+/// Closing it is final, so a step that finishes after its request was cancelled cannot leak a charge.
+public final class Reservation implements AutoCloseable {
+    private final MemoryBudget budget;
+    private final int client;
+    private final Use whileSmall;
+    private final Use onceBulk;
+    private long bytes;
+    private boolean closed;
+
+    public Reservation(MemoryBudget budget, int client, Use whileSmall, Use onceBulk) {
+        this.budget = budget;
+        this.client = client;
+        this.whileSmall = whileSmall;
+        this.onceBulk = onceBulk;
+    }
+
+    /// For a call or its answer.
+    public static Reservation forCall(MemoryBudget budget, int client) {
+        return new Reservation(budget, client, Use.SMALL_CALLS, Use.BULK_CALLS);
+    }
+
+    /// Says whether the charge is now this much. If it is not, it is unchanged. Shrinking always works until it
+    /// closes.
+    public synchronized boolean tryResize(long newBytes) {
+        if (closed) {
+            return false;
+        }
+        if (bytes > 0) {
+            budget.add(client, use(bytes), -bytes);
+        }
+        if (newBytes > bytes && budget.tryCharge(client, use(newBytes), newBytes)) {
+            bytes = newBytes;
+            return true;
+        }
+        bytes = Math.min(bytes, newBytes);
+        if (bytes > 0) {
+            budget.add(client, use(bytes), bytes);
+        }
+        return bytes == newBytes;
+    }
+
+    public synchronized boolean tryGrow(long moreBytes) {
+        return tryResize(bytes + moreBytes);
+    }
+
+    @Override
+    public synchronized void close() {
+        var _ = tryResize(0);
+        closed = true;
+    }
+
+    private Use use(long size) {
+        return MemoryBudget.isBulk(size) ? onceBulk : whileSmall;
+    }
+}
