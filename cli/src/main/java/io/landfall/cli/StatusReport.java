@@ -5,10 +5,12 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.local.Health;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,7 +37,7 @@ record StatusReport(Health health) {
                         health.collections(),
                         health.ledgerShards(),
                         table(rows),
-                        verdict());
+                        verdict() + warnings());
     }
 
     private List<String> row(NodeInfo node) {
@@ -73,17 +75,62 @@ record StatusReport(Health health) {
         String verdict = "Not serving: %d of %d groups have no leader with a majority"
                 .formatted(
                         stuck.size() + health.groupsUnheardOf(), health.groups().size() + health.groupsUnheardOf());
-        if (!stuck.isEmpty()) {
-            verdict += stuck.stream()
-                    .limit(GROUPS_NAMED)
-                    .collect(joining(", ", " (", stuck.size() > GROUPS_NAMED ? ", ...)" : ")"));
+        return verdict + (stuck.isEmpty() ? "" : " (" + some(stuck) + ")") + "."
+                + Arrays.stream(GroupStatus.Loss.values()).map(this::advice).collect(joining());
+    }
+
+    /// What to do about the groups that refuse work for this reason. It never advises deleting anything.
+    private String advice(GroupStatus.Loss loss) {
+        List<Health.Group> groups = health.groups().stream()
+                .filter(group -> !group.isServing()
+                        && group.loss() == loss
+                        && !group.waitingFor().isEmpty())
+                .toList();
+        if (groups.isEmpty()) {
+            return "";
         }
-        if (health.waitingFor().isEmpty()) {
-            return verdict + ".";
-        }
-        String ids = health.waitingFor().stream().map(String::valueOf).collect(joining(" "));
-        return verdict + ".\nA cold start is waiting for node " + ids.replace(" ", ", node ")
-                + ".\nStart what is missing. If it is gone for good, see: landfall proceed-without --help";
+        String names = some(groups.stream().map(Health.Group::name).toList());
+        String nodes = groups.stream()
+                .flatMap(group -> group.waitingFor().stream())
+                .distinct()
+                .sorted()
+                .map(node -> "node " + node)
+                .collect(joining(", "));
+        String accept = " To accept the loss and go on from what the others hold, see: landfall proceed-without --help";
+        return switch (loss) {
+            case LOSS_UNSPECIFIED, UNRECOGNIZED ->
+                "\nA cold start is waiting for " + nodes
+                        + ".\nStart what is missing. If it is gone for good, see: landfall proceed-without --help";
+            case MOST_MEMBERS ->
+                "\nMost members of " + names + " have lost data (" + nodes
+                        + "), so the others may lack confirmed writes.\nIf you can, start those nodes with the disks that they had."
+                        + accept;
+            case SOME_ENTRIES ->
+                "\nIn " + names + ", " + nodes
+                        + " has applied entries that are in no member's log.\nIf you can, start the other members with the disks that they had."
+                        + accept;
+            case EVERY_COPY ->
+                "\nNo member of " + names + " holds any data (" + nodes
+                        + "). They refuse work, and will not start again empty.\nStart those nodes with the disks that they had, or with any copy of them. If none is left, that data is lost: see \"Every disk of a group\" in docs/operating/failures.md.";
+        };
+    }
+
+    private String warnings() {
+        String warnings = health.fenced().stream()
+                .map(address -> "\nThe process at " + address
+                        + " has the node ID of another live process, and serves nothing. Stop one of the two.")
+                .collect(joining());
+        long forks = health.count("forks_found");
+        return forks == 0
+                ? warnings
+                : warnings + "\nConfirmed writes may be lost: " + forks
+                        + " members found that their group had gone on without committed entries. Their nodes' logs name the groups, and set-aside/ has their copies.";
+    }
+
+    private static String some(List<String> names) {
+        return names.stream()
+                .limit(GROUPS_NAMED)
+                .collect(joining(", ", "", names.size() > GROUPS_NAMED ? ", ..." : ""));
     }
 
     private List<String> notServing() {
@@ -115,6 +162,11 @@ record StatusReport(Health health) {
                 .put("ledger_shards", health.ledgerShards());
         health.waitingFor().forEach(json.putArray("waiting_for")::add);
         notServing().forEach(json.putArray("groups_not_serving")::add);
+        ObjectNode losses = json.putObject("losses");
+        health.groups().stream()
+                .filter(group -> group.loss() != GroupStatus.Loss.LOSS_UNSPECIFIED)
+                .forEach(group -> losses.put(group.name(), group.loss().name()));
+        health.fenced().forEach(json.putArray("fenced")::add);
         ArrayNode nodes = json.putArray("nodes");
         for (NodeInfo node : health.nodes()) {
             ObjectNode entry = nodes.addObject()

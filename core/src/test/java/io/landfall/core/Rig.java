@@ -172,7 +172,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     @Override
     public void append(byte[] entry, Runnable committed) {
         confirm(() -> {
-            replica.apply(replica.appliedIndex() + 1, entry);
+            replica.apply(replica.appliedIndex() + 1, 1, entry);
             committed.run();
         });
     }

@@ -17,7 +17,15 @@ import java.util.TreeSet;
 public final class Health {
     /// @param spare how many more of its voters may fail; negative if it has no majority
     /// @param led whether a member that answered says that it leads
-    public record Group(String name, List<Integer> voters, int spare, boolean led) {
+    /// @param loss what a member knows to be lost, if that is why the group refuses work
+    /// @param waitingFor the nodes that its members are waiting for
+    public record Group(
+            String name,
+            List<Integer> voters,
+            int spare,
+            boolean led,
+            GroupStatus.Loss loss,
+            List<Integer> waitingFor) {
         public boolean isServing() {
             return led && spare >= 0;
         }
@@ -36,7 +44,8 @@ public final class Health {
         for (NodeStatus status : answers.values()) {
             // Retiring is final, so the node that has heard of it is right.
             status.getNodesList().forEach(node -> nodes.merge(node.getId(), node, (a, b) -> a.getRetired() ? a : b));
-            for (GroupStatus group : status.getGroupsList()) {
+            for (GroupStatus group :
+                    status.getState() == NodeStatus.State.FENCED ? List.<GroupStatus>of() : status.getGroupsList()) {
                 members.computeIfAbsent(group.getName(), _ -> new ArrayList<>())
                         .add(new Member(status.getSelf().getId(), group));
             }
@@ -89,7 +98,12 @@ public final class Health {
         boolean led = members.stream()
                 .anyMatch(
                         member -> member.status().hasLeader() && member.status().getLeader() == member.node());
-        return new Group(name, voters, able - (voters.size() / 2 + 1), led);
+        GroupStatus worst = members.stream()
+                .map(Member::status)
+                .max(Comparator.comparingInt(GroupStatus::getLossValue)
+                        .thenComparingInt(GroupStatus::getWaitingForCount))
+                .orElseThrow();
+        return new Group(name, voters, able - (voters.size() / 2 + 1), led, worst.getLoss(), worst.getWaitingForList());
     }
 
     /// The cluster's name, or nothing if every node that answered is empty.
@@ -111,7 +125,7 @@ public final class Health {
                 .filter(status -> status.getState() == NodeStatus.State.EMPTY
                         ? status.getSelf().getApi().equals(node.getApi())
                         : status.getSelf().getId() == node.getId())
-                .findFirst();
+                .min(Comparator.comparing(status -> status.getState() == NodeStatus.State.FENCED));
     }
 
     /// The addresses of the nodes that answered and belong to the cluster.
@@ -152,6 +166,21 @@ public final class Health {
     /// How many more nodes may fail, whichever they are, with every group keeping its majority.
     public int failuresTolerated() {
         return isServing() ? groups.stream().mapToInt(Group::spare).min().orElse(0) : 0;
+    }
+
+    /// The addresses of the processes that answered and that have another live process's node ID.
+    public List<String> fenced() {
+        return answers.entrySet().stream()
+                .filter(answer -> answer.getValue().getState() == NodeStatus.State.FENCED)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /// The sum of a counter over the nodes that answered.
+    public long count(String counter) {
+        return answers.values().stream()
+                .mapToLong(status -> status.getCountersOrDefault(counter, 0))
+                .sum();
     }
 
     /// The nodes that a cold start is waiting for.

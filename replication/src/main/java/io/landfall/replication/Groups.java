@@ -9,17 +9,51 @@ import java.util.function.Consumer;
 
 /// This node's members of many Raft groups. Any thread may call; a group runs on one loop, [#loopOf].
 public interface Groups {
+    /// How a group began.
+    ///
+    /// @param founders the voters that it started with
+    /// @param runs the run of each founder when the group was created, or 0 if unknown. Only those start as new.
+    /// @param recorded whether the group may have served anyone. Once that is so, it is never born again.
+    record Birth(List<Integer> founders, List<Long> runs, boolean recorded) {
+        public long runOf(int node) {
+            int founder = founders.indexOf(node);
+            return founder < 0 ? 0 : runs.get(founder);
+        }
+    }
+
     /// Where a group should live.
     ///
-    /// @param founders the voters that it started with, which never change
+    /// @param version orders a group's placements, which may arrive in any order
     /// @param members the voters that it should have; its leader moves it there, one member at a time
     /// @param home the member that should lead whenever it is healthy
-    record Placement(List<Integer> founders, List<Integer> members, int home) {}
+    record Placement(int version, Birth birth, List<Integer> members, int home) {}
+
+    /// Knows where groups should live.
+    interface Directory {
+        /// Calls back on any thread, if ever, with a placement that is no older than this call.
+        void fetch(int group, Consumer<Placement> fetched);
+    }
+
+    /// Why a member that has no leader to confirm it cannot confirm itself, and which nodes that concerns.
+    record Blockage(Cause cause, List<Integer> nodes) {
+        public static final Blockage NONE = new Blockage(Cause.NONE, List.of());
+
+        public enum Cause {
+            NONE,
+            /// These members have yet to answer.
+            SILENT,
+            /// These members are known to have lost data, and they are a majority.
+            MOST_LOST,
+            /// These members have applied entries that no voter's log holds.
+            ENTRIES_MISSING,
+            /// No member holds anything.
+            ALL_LOST
+        }
+    }
 
     /// @param leader a node, or -1 if none is known
     /// @param voters includes one that has left, until a cold start would no longer wait for it
     /// @param catchingUp whether this member is unconfirmed, or is copying state
-    /// @param waitingFor the members that a cold start has yet to hear from
     record Status(
             int group,
             int leader,
@@ -27,31 +61,33 @@ public interface Groups {
             List<Integer> voters,
             long appliedIndex,
             boolean catchingUp,
-            List<Integer> waitingFor) {}
+            Blockage blockage) {
+        /// The members that a cold start is waiting for.
+        public List<Integer> waitingFor() {
+            return blockage.nodes();
+        }
+    }
 
     /// The loop numbered `floorMod(group, loops)`.
     Loop loopOf(int group);
 
     /// Starts this node's member, or tells a running one of a new placement. Members found in the log start by
     /// themselves.
-    ///
-    /// Until [#vouch] is called on a disk that is not known to be current, a group with nothing in the log may be
-    /// one that this node has forgotten, so it starts unconfirmed like the others. Afterwards it is new.
     void place(int group, Placement placement);
 
-    /// Says that every group that this node can ever have taken part in has been placed.
-    void vouch();
+    /// The present run of this node: a stretch of its life in which it has forgotten nothing.
+    long run();
 
-    /// Whether the disk was found current, or has been vouched for since.
-    boolean isVouchedFor();
+    /// Whether this process found its disk as the last one left it.
+    boolean hasResumedRun();
+
+    /// Whether peers are refusing this process because another live process has its node's ID.
+    boolean isFenced();
 
     /// Lets a cold start go on without these nodes, at the operator's risk.
     void proceedWithout(Set<Integer> nodes);
 
-    /// Says how to bring this node's placements up to date. `refresh` must run its argument, on any thread, only after
-    /// it
-    /// has placed every group as the directory had it when it was called, and it may never do so.
-    void refreshPlacementsBy(Consumer<Runnable> refresh);
+    void consult(Directory directory);
 
     /// Hands the leadership of every group that this node leads to another member.
     CompletableFuture<Void> stepDown();

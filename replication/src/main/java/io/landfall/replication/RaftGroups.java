@@ -7,6 +7,7 @@ import io.landfall.replication.member.Checkpoints;
 import io.landfall.replication.member.Countdown;
 import io.landfall.replication.member.Counters;
 import io.landfall.replication.member.Host;
+import io.landfall.replication.member.NodeRun;
 import io.landfall.replication.member.Replay;
 import io.landfall.replication.member.Services;
 import io.landfall.replication.net.Network;
@@ -17,7 +18,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -35,17 +35,18 @@ public final class RaftGroups implements Groups {
 
     private final Services services;
     private final List<Host> hosts;
-    private volatile boolean vouchedFor;
 
-    private RaftGroups(Services services, List<Host> hosts, boolean current) {
+    private RaftGroups(Services services, List<Host> hosts) {
         this.services = services;
         this.hosts = hosts;
-        vouchedFor = current;
     }
 
     /// Replays the log on the caller's thread. The members found in it then start on their loops.
+    ///
+    /// @param drawnRun from [NodeRun#draw], for this process alone
     public static RaftGroups start(
             int self,
+            long drawnRun,
             List<Loop> loops,
             Network network,
             SharedLog log,
@@ -59,15 +60,15 @@ public final class RaftGroups implements Groups {
         if (condition == SharedLog.Condition.DAMAGED) {
             LOG.warn("The log is damaged. This node will recover from the others before it takes part.");
         }
-        boolean current = condition == SharedLog.Condition.CURRENT;
-        Services services = new Services(self, network, log, store, machines, settings, new Counters());
+        NodeRun run = new NodeRun(log, condition, replay.runs(), drawnRun, network, random);
+        Services services = new Services(self, run, network, log, store, machines, settings, new Counters());
         List<Host> hosts = loops.stream()
                 .map(loop -> new Host(loop, loops.size(), services, new SplittableRandom(random.nextLong())))
                 .toList();
-        RaftGroups groups = new RaftGroups(services, hosts, current);
+        RaftGroups groups = new RaftGroups(services, hosts);
         Checkpoints checkpoints = new Checkpoints(hosts, replay.checkpointPosition());
         groups.onEveryLoop(
-                host -> host.start(replay, group -> groups.hostOf(group).equals(host), current));
+                host -> host.start(replay, group -> groups.hostOf(group).equals(host)));
         loops.getFirst().execute(checkpoints::watch);
         groups.listen();
         return groups;
@@ -86,6 +87,11 @@ public final class RaftGroups implements Groups {
             public void disconnected(int node) {
                 onEveryLoop(host -> host.disconnected(node));
             }
+
+            @Override
+            public void refused() {
+                services.run().refusedByPeer();
+            }
         });
     }
 
@@ -96,7 +102,7 @@ public final class RaftGroups implements Groups {
 
     @Override
     public void place(int group, Placement placement) {
-        if (placement.founders().size() < 2 || placement.members().size() < 2) {
+        if (placement.birth().founders().size() < 2 || placement.members().size() < 2) {
             // MicroRaft lets a lone voter commit without waiting for the shared fsync.
             throw new IllegalArgumentException("A group needs at least two members: " + placement);
         }
@@ -104,35 +110,24 @@ public final class RaftGroups implements Groups {
     }
 
     @Override
-    public void vouch() {
-        AtomicBoolean holdsAny = new AtomicBoolean();
-        Runnable vouched = () -> {
-            services.log().vouch();
-            vouchedFor = true;
-        };
-        onEveryLoop(
-                (host, done) -> {
-                    holdsAny.compareAndSet(false, !host.holdsNothing());
-                    host.vouch(done);
-                },
-                () -> {
-                    if (holdsAny.get()) {
-                        vouched.run();
-                    } else {
-                        hosts.getFirst().loop().execute(() -> hosts.getFirst().noteHeldNothing(vouched));
-                    }
-                });
+    public long run() {
+        return services.run().current();
     }
 
     @Override
-    public boolean isVouchedFor() {
-        return vouchedFor;
+    public boolean hasResumedRun() {
+        return services.run().wasResumed();
+    }
+
+    @Override
+    public boolean isFenced() {
+        return services.run().isFenced();
     }
 
     @Override
     public void proceedWithout(Set<Integer> nodes) {
         LOG.warn(
-                "Groups will start without hearing from nodes {}. What only they hold may be lost, so if they return, they will set their data aside.",
+                "Groups will start without nodes {}, and what only those hold may be lost. Their members will keep a copy in set-aside/ if they return.",
                 nodes);
         Set<Integer> excused = Set.copyOf(nodes);
         onEveryLoop(host -> host.excuse(excused));
@@ -146,9 +141,8 @@ public final class RaftGroups implements Groups {
     }
 
     @Override
-    public void refreshPlacementsBy(Consumer<Runnable> refresh) {
-        onEveryLoop(host -> host.refreshPlacementsBy(
-                done -> refresh.accept(() -> host.loop().execute(done))));
+    public void consult(Directory directory) {
+        onEveryLoop(host -> host.consult(directory));
     }
 
     @Override

@@ -10,8 +10,12 @@ public interface StateMachine {
     /// The last index applied. After opening, that is the last one saved.
     long appliedIndex();
 
+    /// The term of that entry. It is saved with the index, so that a state can be compared with a log that it is
+    /// ahead of.
+    int appliedTerm();
+
     /// Applies the committed entry after [#appliedIndex]. Raft's own entries arrive empty. The array is never altered.
-    void apply(long index, byte[] entry);
+    void apply(long index, int term, byte[] entry);
 
     /// This member leads, and has applied every entry of earlier terms.
     void lead(Leadership leadership);

@@ -13,6 +13,9 @@ public interface StateStore {
     /// Starts a copy beside the group's present state, which stays in use.
     Import startImport(int group);
 
+    /// Durably keeps a copy of the group's saved state and of these log entries, which nothing automatic deletes.
+    CompletableFuture<Void> setAside(int group, byte[] entries);
+
     interface Export extends AutoCloseable {
         long appliedIndex();
 

@@ -63,6 +63,8 @@ final class Inbox implements Network.Receiver, Post.Local {
                 routes.toldBy(fromNode, Catalog.DIRECTORY, fromNode);
                 catalog.refreshSoon();
             }
+            case ToGateway.ShareCatalog(int version) -> catalog.share(gateway.post(), letter.from(), version);
+            case ToGateway.SharedCatalog(ToGateway.Events events) -> catalog.takeIn(events, loop);
             case ToGateway.Survey survey -> surveyor.asked(letter.from(), survey);
             case ToGateway.Surveyed findings -> surveyor.answered(letter.from().call(), findings);
             case ToGateway.AskClock _ -> clocks.asked(letter.from());

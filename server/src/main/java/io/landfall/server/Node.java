@@ -75,6 +75,7 @@ public final class Node implements Front {
                 .toList();
         groups = RaftGroups.start(
                 identity.node(),
+                platform.drawnRun(),
                 platform.loops(),
                 platform.network(),
                 platform.log(),
@@ -115,7 +116,15 @@ public final class Node implements Front {
 
     @Override
     public void call(Requester requester, List<Call> batch, Consumer<Answer> answers) {
-        calls.run(requester, batch, answers);
+        Refusal refusal = report.refusal();
+        if (refusal == null) {
+            calls.run(requester, batch, answers);
+        } else {
+            batch.forEach(call -> answers.accept(Answer.newBuilder()
+                    .setTag(call.getTag())
+                    .setFailure(refusal.toFailure())
+                    .build()));
+        }
     }
 
     @Override

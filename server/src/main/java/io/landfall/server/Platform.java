@@ -13,10 +13,13 @@ import java.util.random.RandomGenerator;
 /// @param log not yet replayed
 /// @param wallMicros microseconds since 1970; orders rivals by age and dates outcomes. Alone it decides nothing
 /// @param random used only while the node starts, to seed others
+/// @param drawnRun from `NodeRun.draw`, for this process alone. An empty node shows it in its status, so that
+/// `landfall init` can name it.
 public record Platform(
         List<Loop> loops,
         Network network,
         SharedLog log,
         Store store,
         LongSupplier wallMicros,
-        RandomGenerator random) {}
+        RandomGenerator random,
+        long drawnRun) {}

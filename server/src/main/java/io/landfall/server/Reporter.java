@@ -52,8 +52,7 @@ final class Reporter {
 
     private void glance() {
         Catalog known = catalog.get();
-        // A node that is not yet vouched for could not found a group, so it must not be given any.
-        if (groups.isVouchedFor() && (moving || known.version() != seenVersion || isDue())) {
+        if (moving || known.version() != seenVersion || isDue()) {
             var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, held)));
         } else {
             glanceLater();

@@ -1,5 +1,6 @@
 package io.landfall.server;
 
+import io.grpc.Status;
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
@@ -104,11 +105,31 @@ final class StatusReport {
                         .distinct()
                         .sorted()
                         .toList());
-        if (count(staying, Groups.Status::catchingUp) > 0 || !groups.isVouchedFor()) {
+        if (isRetired(known) || groups.isFenced()) {
+            status.setState(isRetired(known) ? NodeStatus.State.RETIRED : NodeStatus.State.FENCED);
+        } else if (count(staying, Groups.Status::catchingUp) > 0 || !catalog.knowsItsGroups()) {
             status.setState(NodeStatus.State.UNCONFIRMED);
         } else {
             status.setState(status.getGroupsWithoutLeader() > 0 ? NodeStatus.State.WAITING : NodeStatus.State.SERVING);
         }
+    }
+
+    /// Why this node takes no calls from clients, or null if it does.
+    @Nullable
+    Refusal refusal() {
+        if (isRetired(catalog.get())) {
+            return new Refusal(Status.Code.UNAVAILABLE, "this node is retired: send the same call to another");
+        }
+        return groups.isFenced()
+                ? new Refusal(
+                        Status.Code.UNAVAILABLE,
+                        "another process is running as this node: send the same call to another node")
+                : null;
+    }
+
+    private boolean isRetired(Catalog known) {
+        return identity.node() < known.nodes().size()
+                && known.nodes().get(identity.node()).retired();
     }
 
     private boolean isStaying(Groups.Status group, Catalog known) {
@@ -134,7 +155,14 @@ final class StatusReport {
                 .addAllVoters(group.voters())
                 .setAppliedIndex(group.appliedIndex())
                 .setCatchingUp(group.catchingUp())
-                .addAllWaitingFor(group.waitingFor());
+                .addAllWaitingFor(group.waitingFor())
+                .setLoss(
+                        switch (group.blockage().cause()) {
+                            case NONE, SILENT -> GroupStatus.Loss.LOSS_UNSPECIFIED;
+                            case MOST_LOST -> GroupStatus.Loss.MOST_MEMBERS;
+                            case ENTRIES_MISSING -> GroupStatus.Loss.SOME_ENTRIES;
+                            case ALL_LOST -> GroupStatus.Loss.EVERY_COPY;
+                        });
         return (group.leader() < 0 ? status : status.setLeader(group.leader())).build();
     }
 }

@@ -28,6 +28,11 @@ final class StoredState implements StateStore {
         return new Imported(store.startImport(group));
     }
 
+    @Override
+    public CompletableFuture<Void> setAside(int group, byte[] entries) {
+        return store.setAside(group, entries);
+    }
+
     private record Exported(Store.Export rows) implements Export {
         @Override
         public long appliedIndex() {

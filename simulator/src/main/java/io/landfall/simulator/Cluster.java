@@ -3,6 +3,7 @@ package io.landfall.simulator;
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
+import io.landfall.replication.member.NodeRun;
 import io.landfall.server.Identity;
 import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.World;
@@ -31,7 +32,11 @@ final class Cluster {
     Cluster(World world, Plan plan) {
         this.world = world;
         this.plan = plan;
-        this.founders = IntStream.range(0, plan.nodes()).mapToObj(Host::info).toList();
+        this.founders = IntStream.range(0, plan.nodes())
+                .mapToObj(id -> Host.info(id).toBuilder()
+                        .setRun(NodeRun.draw(world.random()))
+                        .build())
+                .toList();
         founders.forEach(founder -> add(founder.getId()));
         addresses = founders.size();
     }
@@ -39,7 +44,9 @@ final class Cluster {
     /// Adds a host with an empty disk, switched off.
     Host add(int id) {
         Machine machine = world.addMachine(id).configure(world.random().nextInt(1, 4), plan.segmentBytes());
-        Host host = new Host(machine, new Identity("simulated", id, founders, plan.ledgerShards()), plan.settings());
+        long run = id < founders.size() ? founders.get(id).getRun() : NodeRun.draw(world.random());
+        Host host =
+                new Host(machine, new Identity("simulated", id, founders, plan.ledgerShards()), run, plan.settings());
         everyHost.put(id, host);
         members.add(host);
         return host;

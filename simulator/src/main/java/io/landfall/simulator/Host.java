@@ -3,6 +3,7 @@ package io.landfall.simulator;
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
+import io.landfall.replication.member.NodeRun;
 import io.landfall.server.Front;
 import io.landfall.server.Identity;
 import io.landfall.server.Node;
@@ -35,11 +36,14 @@ final class Host {
 
     private @Nullable Front front;
     private NodeStatus status = NodeStatus.getDefaultInstance();
+    private long nextRun;
     private boolean everBad;
     private boolean rotten;
     private Trust trust = Trust.UNCONFIRMED;
 
-    Host(Machine machine, Identity identity, NodeSettings settings) {
+    /// @param firstRun the run that its first process will begin
+    Host(Machine machine, Identity identity, long firstRun, NodeSettings settings) {
+        this.nextRun = firstRun;
         this.machine = machine;
         this.identity = identity;
         this.settings = settings;
@@ -81,8 +85,10 @@ final class Host {
                         process.log(),
                         process.store(),
                         process::wallMicros,
-                        process.random()),
+                        process.random(),
+                        nextRun),
                 settings));
+        nextRun = NodeRun.draw(machine.process().random());
         rotten = false;
         poll(machine.process());
     }

@@ -75,22 +75,31 @@ final class Database implements AutoCloseable {
 
     Database(Path folder) {
         this.folder = folder;
-        List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
-        descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.small()));
-        for (Table table : Table.values()) {
-            byte[] name = table.name().toLowerCase(Locale.ROOT).getBytes(UTF_8);
-            descriptors.add(new ColumnFamilyDescriptor(name, tuning.of(table)));
-        }
+
         try {
             requireCurrentFile(folder);
             var options = tuning.database().setListeners(List.of(tuning.own(new BackgroundErrors())));
-            rocks = RocksDB.open(options, folder.toString(), descriptors, families);
+            rocks = RocksDB.open(options, folder.toString(), describeFamilies(tuning), families);
         } catch (RocksDBException e) {
             tuning.close();
             throw StoreFailure.of(folder, e.getStatus());
         }
         familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
         reclaimer = new Reclaimer(this, folder, tuning.own(new CompactRangeOptions()));
+    }
+
+    static List<ColumnFamilyDescriptor> describeFamilies(Tuning tuning) {
+        List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+        descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.small()));
+        for (Table table : Table.values()) {
+            byte[] name = table.name().toLowerCase(Locale.ROOT).getBytes(UTF_8);
+            descriptors.add(new ColumnFamilyDescriptor(name, tuning.of(table)));
+        }
+        return descriptors;
+    }
+
+    Path folder() {
+        return folder;
     }
 
     /// Until this is called, failures are only thrown.

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 
@@ -32,13 +34,15 @@ final class Generations {
 
     Generations(Database database) {
         this.database = database;
+        live = database.call(Generations::readLive);
+        live.byGroup().values().forEach(generation -> newest.accumulateAndGet(generation, Math::max));
+        database.call(rocks -> marked(rocks, SPARE)).forEach(this::delete);
+    }
+
+    static Live readLive(RocksDB rocks) throws RocksDBException {
         Map<Integer, Integer> byGroup = new HashMap<>();
-        for (Prefix prefix : marked(LIVE)) {
-            byGroup.put(prefix.group(), prefix.generation());
-            newest.accumulateAndGet(prefix.generation(), Math::max);
-        }
-        live = new Live(byGroup);
-        marked(SPARE).forEach(this::delete);
+        marked(rocks, LIVE).forEach(prefix -> byGroup.put(prefix.group(), prefix.generation()));
+        return new Live(byGroup);
     }
 
     Live live() {
@@ -97,18 +101,16 @@ final class Generations {
         }
     }
 
-    private List<Prefix> marked(byte kind) {
-        return database.call(rocks -> {
-            List<Prefix> found = new ArrayList<>();
-            try (RocksIterator rows = rocks.newIterator()) {
-                for (rows.seek(new byte[] {kind}); rows.isValid() && rows.key()[0] == kind; rows.next()) {
-                    ByteBuffer key = ByteBuffer.wrap(rows.key());
-                    found.add(new Prefix(key.getInt(1), key.getInt(5)));
-                }
-                rows.status();
+    private static List<Prefix> marked(RocksDB rocks, byte kind) throws RocksDBException {
+        List<Prefix> found = new ArrayList<>();
+        try (RocksIterator rows = rocks.newIterator()) {
+            for (rows.seek(new byte[] {kind}); rows.isValid() && rows.key()[0] == kind; rows.next()) {
+                ByteBuffer key = ByteBuffer.wrap(rows.key());
+                found.add(new Prefix(key.getInt(1), key.getInt(5)));
             }
-            return found;
-        });
+            rows.status();
+        }
+        return found;
     }
 
     private static byte[] mark(byte kind, Prefix prefix) {

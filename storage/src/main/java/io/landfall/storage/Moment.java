@@ -4,8 +4,10 @@ import io.landfall.storage.Store.Table;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
@@ -47,19 +49,32 @@ final class Moment implements Store.View, AutoCloseable {
     @Override
     public void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
         database.run(rocks -> {
-            try (Slice end = new Slice(prefix.end());
-                    ReadOptions options = options().setIterateUpperBound(end).setFillCache(false);
-                    RocksIterator rows = rocks.newIterator(database.family(table), options)) {
-                for (rows.seek(prefix.before(start)); rows.isValid(); rows.next()) {
-                    byte[] key = rows.key();
-                    if (!visitor.test(Arrays.copyOfRange(key, Prefix.BYTES, key.length), rows.value())) {
-                        return;
-                    }
-                }
-                // Corruption looks like the end of the rows until this is asked.
-                rows.status();
+            try (ReadOptions options = options()) {
+                scan(rocks, database.family(table), options, prefix, start, visitor);
             }
         });
+    }
+
+    static void scan(
+            RocksDB rocks,
+            ColumnFamilyHandle family,
+            ReadOptions options,
+            Prefix prefix,
+            byte[] start,
+            BiPredicate<byte[], byte[]> visitor)
+            throws RocksDBException {
+        try (Slice end = new Slice(prefix.end());
+                RocksIterator rows = rocks.newIterator(
+                        family, options.setIterateUpperBound(end).setFillCache(false))) {
+            for (rows.seek(prefix.before(start)); rows.isValid(); rows.next()) {
+                byte[] key = rows.key();
+                if (!visitor.test(Arrays.copyOfRange(key, Prefix.BYTES, key.length), rows.value())) {
+                    return;
+                }
+            }
+            // Corruption looks like the end of the rows until this is asked.
+            rows.status();
+        }
     }
 
     private ReadOptions options() {

@@ -4,6 +4,7 @@ import io.landfall.storage.Store.Table;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 
 /// Cuts a group's rows into pages, table by table, and reads such pages back.
 ///
@@ -15,11 +16,16 @@ final class Pages {
     private static final byte FORMAT = 1;
     private static final Table[] TABLES = Table.values();
 
-    private final Store.View rows;
+    /// One group's rows, in the order of [Store.View#scan].
+    interface Source {
+        void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor);
+    }
+
+    private final Source rows;
     private int table;
     private byte[] nextKey = new byte[0];
 
-    Pages(Store.View rows) {
+    Pages(Source rows) {
         this.rows = rows;
     }
 

@@ -2,6 +2,7 @@ package io.landfall.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +44,7 @@ public final class RocksStore implements Store {
     private final ExecutorService slowReads = threads("read", READ_THREADS + 1);
 
     private final ExecutorService flushes = threads("flush", 1);
+    private final ExecutorService settingAside = threads("set-aside", 1);
     private final ExecutorService upkeep = threads("upkeep", 3);
 
     private RocksStore(Database database, Generations generations, long filterBytes) {
@@ -179,6 +181,22 @@ public final class RocksStore implements Store {
         return new RocksImport(generations.unused(group));
     }
 
+    /// The copy is a [SetAsideFile] in the folder `set-aside`, beside the store's own.
+    @Override
+    public CompletableFuture<Void> setAside(int group, byte[] entries) {
+        Path folder = database.folder().resolveSibling("set-aside");
+        return run(settingAside, () -> {
+            try (Moment moment = Moment.now(database, generations, group)) {
+                SetAsideFile.write(folder, group, entries, new Pages(moment::scan));
+            } catch (IOException e) {
+                throw database.fail(new StoreFailure(
+                        StoreFailure.Kind.OTHER,
+                        "cannot write in " + folder + " (" + e.getMessage() + "): free some space, or check the disk",
+                        e));
+            }
+        });
+    }
+
     /// Like a crash, this keeps only what has been flushed.
     @Override
     public void close() {
@@ -187,7 +205,7 @@ public final class RocksStore implements Store {
             database.reclaimer().cancel();
         }
         lanes.forEach(lane -> lane.thread.close());
-        List.of(lookups, slowLookups, slowReads, flushes, upkeep).forEach(ExecutorService::close);
+        List.of(lookups, slowLookups, slowReads, flushes, settingAside, upkeep).forEach(ExecutorService::close);
         database.close();
     }
 
@@ -230,7 +248,7 @@ public final class RocksStore implements Store {
 
         RocksExport(Moment moment) {
             this.moment = moment;
-            this.pages = new Pages(moment);
+            this.pages = new Pages(moment::scan);
         }
 
         @Override

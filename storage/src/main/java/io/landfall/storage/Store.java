@@ -94,6 +94,10 @@ public interface Store extends AutoCloseable {
     /// Starts a copy beside the group's present rows, which stay in use. A crash before it finishes discards it.
     Import startImport(int group);
 
+    /// Durably keeps a copy of the group's rows and of these log entries outside the store, where nothing deletes
+    /// it. The rows are no older than the last write that finished.
+    CompletableFuture<Void> setAside(int group, byte[] entries);
+
     @Override
     void close();
 

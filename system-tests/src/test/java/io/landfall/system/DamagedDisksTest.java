@@ -87,7 +87,7 @@ class DamagedDisksTest {
             Await.until("it sets the damage aside", () -> latestOutput().contains("set-aside"));
 
             assertThat(latestOutput()).contains("is damaged");
-            assertThat(data.resolve("set-aside/state")).isNotEmptyDirectory();
+            assertThat(data.resolve("set-aside/1/state")).isNotEmptyDirectory();
             verifyThatItCounts(load);
             assertThat(nodes.node(VICTIM).pid()).isEqualTo(pid);
         }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /// The cluster's nodes and groups at one version. It is the sum of the directory's events, which every node caches.
@@ -25,10 +26,8 @@ public final class Catalog {
             switch (this) {
                 case Node node -> node.writeFields(out.number(1));
                 case Group group ->
-                    out.number(0)
-                            .number(group.id)
-                            .text(group.name)
-                            .integers(group.founders)
+                    group.birth
+                            .write(out.number(0).number(group.id).text(group.name))
                             .integers(group.members)
                             .number(group.home)
                             .number(group.cell);
@@ -39,7 +38,7 @@ public final class Catalog {
 
         static Event read(Decoder in) {
             return switch (in.integer()) {
-                case 0 -> new Group(in.integer(), in.text(), in.integers(), in.integers(), in.integer(), in.integer());
+                case 0 -> new Group(in.integer(), in.text(), Birth.read(in), in.integers(), in.integer(), in.integer());
                 case 1 -> Node.readFields(in);
                 case 2 -> new Revocation(in.text());
                 case 7 -> new Retained(Retention.read(in));
@@ -115,23 +114,47 @@ public final class Catalog {
         }
     }
 
+    /// How a group began. Only the founders' runs that are named here may start as new members, so a node that
+    /// has lost its disk cannot found the group again.
+    ///
     /// @param founders the members that it started with
+    /// @param runs each founder's run when the group was created, or 0 where that was not known
+    /// @param recorded whether the group is known to have had a leader. Clients cannot use a collection until
+    /// then.
+    public record Birth(List<Integer> founders, List<Long> runs, boolean recorded) {
+        Encoder write(Encoder out) {
+            return out.integers(founders).list(runs, (run, to) -> to.fixed(run)).flag(recorded);
+        }
+
+        static Birth read(Decoder in) {
+            Birth birth = new Birth(in.integers(), in.list(Decoder::fixed), in.flag());
+            if (birth.runs.size() != birth.founders.size()) {
+                throw new Decoder.Malformed("each founder needs one run");
+            }
+            return birth;
+        }
+    }
+
+    /// @param members the voters that it should have
     /// @param home the member that should lead
     /// @param cell where its members should all be
-    public record Group(int id, String name, List<Integer> founders, List<Integer> members, int home, int cell)
-            implements Event {
+    public record Group(int id, String name, Birth birth, List<Integer> members, int home, int cell) implements Event {
+        Group born() {
+            return new Group(id, name, new Birth(birth.founders, birth.runs, true), members, home, cell);
+        }
+
         Group swap(int out, int in) {
             List<Integer> next =
                     members.stream().map(node -> node == out ? in : node).toList();
-            return new Group(id, name, founders, next, home == out ? in : home, cell);
+            return new Group(id, name, birth, next, home == out ? in : home, cell);
         }
 
         Group homedAt(int node) {
-            return new Group(id, name, founders, members, node, cell);
+            return new Group(id, name, birth, members, node, cell);
         }
 
         Group boundFor(int number) {
-            return new Group(id, name, founders, members, home, number);
+            return new Group(id, name, birth, members, home, number);
         }
     }
 
@@ -158,10 +181,17 @@ public final class Catalog {
     }
 
     /// Version 0, which every node works out for itself from how the cluster was formed.
-    public static Catalog founded(List<Node> founders, int ledgerShards) {
+    ///
+    /// @param runOf the run of each founder that was formed
+    public static Catalog founded(List<Node> founders, IntToLongFunction runOf, int ledgerShards) {
         Catalog empty = new Catalog(ledgerShards, 0, List.of(), List.of(), Map.of());
-        Catalog catalog = empty.with(Placer.found(founders, ledgerShards));
+        Catalog catalog = empty.with(Placer.found(founders, runOf, ledgerShards));
         return new Catalog(ledgerShards, 0, catalog.nodes, catalog.groups, catalog.collections);
+    }
+
+    /// The same layout with no run named, so that no node could found its groups.
+    public static Catalog founded(List<Node> founders, int ledgerShards) {
+        return founded(founders, _ -> 0, ledgerShards);
     }
 
     public Catalog with(List<? extends Event> events) {
@@ -230,7 +260,14 @@ public final class Catalog {
         return id >= 0 && id < groups.size() ? groups.get(id) : null;
     }
 
+    /// Null also if the collection's birth is not recorded, since it must serve nobody until then.
     public @Nullable Group collection(String name) {
+        Group group = created(name);
+        return group != null && group.birth.recorded ? group : null;
+    }
+
+    /// The collection with that name, whether or not it has been born.
+    public @Nullable Group created(String name) {
         return collections.get(name);
     }
 

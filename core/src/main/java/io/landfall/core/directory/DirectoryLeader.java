@@ -47,10 +47,14 @@ final class DirectoryLeader implements Leader {
     public void receive(Address from, Message message) {
         steward.advanceTo(host.nanoTime());
         switch (message) {
-            case ToDirectory.Fetch(int version) -> fetch(from, version);
+            case ToDirectory.Fetch(int version, long run) -> {
+                steward.noteRun(from.node(), run);
+                fetch(from, version);
+            }
             case ToDirectory.Retain request -> rounds.answer(from, retain(request));
             case ToDirectory.Revoke(String tokenId) -> rounds.answer(from, revoke(tokenId));
-            case ToDirectory.Create(String name) -> rounds.answer(from, create(name));
+            case ToDirectory.Create(String name) -> create(from, name);
+            case ToDirectory.RecordBirth(int group) -> rounds.answer(from, recordBirth(group));
             case ToDirectory.Replace request -> rounds.answer(from, roster.replace(request));
             case ToDirectory.Join(Catalog.Node fresh) -> rounds.answer(from, join(fresh));
             case ToDirectory.Drain request -> rounds.answer(from, roster.drain(request));
@@ -79,14 +83,25 @@ final class DirectoryLeader implements Leader {
         return new ToGateway.Done();
     }
 
-    private ToGateway create(String name) {
+    private void create(Address from, String name) {
         Catalog catalog = steward.catalog();
-        if (catalog.collection(name) == null) {
-            if (catalog.collections().size() >= MAX_COLLECTIONS) {
-                return Roster.invalid(
-                        "the cluster already has " + MAX_COLLECTIONS + " collections; use key prefixes instead");
-            }
-            steward.create(name);
+        if (catalog.created(name) == null && catalog.collections().size() >= MAX_COLLECTIONS) {
+            rounds.answer(
+                    from,
+                    Roster.invalid(
+                            "the cluster already has " + MAX_COLLECTIONS + " collections; use key prefixes instead"));
+        } else if (catalog.created(name) != null || steward.create(name)) {
+            rounds.answer(from, new ToGateway.Done());
+        }
+    }
+
+    private ToGateway recordBirth(int id) {
+        Catalog.Group group = steward.catalog().group(id);
+        if (group == null) {
+            return Roster.invalid("there is no group " + id);
+        }
+        if (!group.birth().recorded()) {
+            steward.decide(List.of(group.born()));
         }
         return new ToGateway.Done();
     }

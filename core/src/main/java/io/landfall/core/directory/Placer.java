@@ -9,20 +9,24 @@ import io.landfall.core.directory.Catalog.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 
 /// Decides where new groups live. Homes go round the nodes and machines, and a group lives in its home's cell.
 final class Placer {
     private Placer() {}
 
-    static List<Event> found(List<Node> founders, int ledgerShards) {
+    /// These groups count as born at once. If the forming is cut short, it has to be done again on empty nodes.
+    static List<Event> found(List<Node> founders, IntToLongFunction runOf, int ledgerShards) {
         List<Node> nodes = new Cells(founders).cutAfresh();
         Cells cells = new Cells(nodes);
         Shares shards = new Shares(nodes, List.of());
         List<Event> events = new ArrayList<>(nodes);
-        events.add(group(Catalog.DIRECTORY, "directory/0", nodes, cells, shards, _ -> false));
+        events.add(group(Catalog.DIRECTORY, "directory/0", nodes, cells, shards, _ -> false, runOf)
+                .born());
         for (int shard = 0; shard < ledgerShards; shard++) {
-            Group group = group(1 + shard, "ledger/" + shard, nodes, cells, shards, _ -> false);
+            Group group = group(1 + shard, "ledger/" + shard, nodes, cells, shards, _ -> false, runOf)
+                    .born();
             shards.add(group);
             events.add(group);
         }
@@ -31,8 +35,9 @@ final class Placer {
 
     /// @param shares of the collections
     /// @param silent the nodes to avoid
-    static Group collection(Catalog catalog, Cells cells, Shares shares, Predicate<Node> silent, String name) {
-        return group(catalog.groups().size(), name, catalog.nodes(), cells, shares, silent);
+    static Group collection(
+            Catalog catalog, Cells cells, Shares shares, Predicate<Node> silent, IntToLongFunction runOf, String name) {
+        return group(catalog.groups().size(), name, catalog.nodes(), cells, shares, silent, runOf);
     }
 
     /// Retires a node, and gives its cell and all its groups to a new one.
@@ -47,7 +52,13 @@ final class Placer {
     }
 
     private static Group group(
-            int id, String name, List<Node> nodes, Cells cells, Shares shares, Predicate<Node> silent) {
+            int id,
+            String name,
+            List<Node> nodes,
+            Cells cells,
+            Shares shares,
+            Predicate<Node> silent,
+            IntToLongFunction runOf) {
         Comparator<Node> fewestHomes = comparing(silent::test)
                 .thenComparingInt(shares::homes)
                 .thenComparingInt(node -> shares.homesOnLoopOf(id, node))
@@ -61,6 +72,8 @@ final class Placer {
                                 .thenComparing(silent::test)
                                 .thenComparingInt(shares::held));
         List<Integer> members = set.stream().map(Node::id).sorted().toList();
-        return new Group(id, name, members, members, first.id(), first.cell());
+        Catalog.Birth birth = new Catalog.Birth(
+                members, members.stream().map(runOf::applyAsLong).toList(), false);
+        return new Group(id, name, birth, members, first.id(), first.cell());
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /// One member's applied state. It changes only by applying committed entries, and is saved behind the log, each
 /// time together with its index.
 public abstract class Replica {
-    /// The row of [Rows.Table#STATE] that holds the applied index.
+    /// The row of [Rows.Table#STATE] that holds the applied index, and then that entry's term.
     public static final Bytes APPLIED_ROW = Bytes.of("applied");
 
     /// A leader keeps a row in memory until it is saved. A follower does not, and larger saves cost less for each row.
@@ -35,6 +35,7 @@ public abstract class Replica {
     private final Deque<List<Runnable>> savesInFlight = new ArrayDeque<>();
     private final List<Runnable> awaitingNextSave = new ArrayList<>();
     private long appliedIndex;
+    private int appliedTerm;
     private long savingIndex;
     private long appliedEntries;
     private long savedEntries;
@@ -46,7 +47,12 @@ public abstract class Replica {
     protected Replica(Host host, Rows.View saved) {
         this.host = host;
         unsaved = new UnsavedWrites(host.memory());
-        appliedIndex = appliedIndex(saved.get(Rows.Table.STATE, APPLIED_ROW.array()));
+        byte[] row = saved.get(Rows.Table.STATE, APPLIED_ROW.array());
+        if (row != null) {
+            Decoder applied = new Decoder(row);
+            appliedIndex = applied.number();
+            appliedTerm = applied.integer();
+        }
         savingIndex = appliedIndex;
     }
 
@@ -56,6 +62,10 @@ public abstract class Replica {
 
     public final long appliedIndex() {
         return appliedIndex;
+    }
+
+    public final int appliedTerm() {
+        return appliedTerm;
     }
 
     /// Carries out the next decision in an entry.
@@ -95,11 +105,12 @@ public abstract class Replica {
         return false;
     }
 
-    public final void apply(long index, byte[] entry) {
+    public final void apply(long index, int term, byte[] entry) {
         for (Decoder decisions = new Decoder(entry); decisions.hasMore(); ) {
             applyDecision(decisions);
         }
         appliedIndex = index;
+        appliedTerm = term;
         appliedEntries += entry.length > 0 ? 1 : 0;
         unsaved.add(entry.length);
         unsaved.report();
@@ -183,7 +194,7 @@ public abstract class Replica {
 
     private void startSave() {
         Consumer<Rows.Writer> changes = takeUnsaved();
-        byte[] index = new Encoder().number(appliedIndex).toArray();
+        byte[] index = new Encoder().number(appliedIndex).number(appliedTerm).toArray();
         long entries = appliedEntries;
         savingIndex = appliedIndex;
         long bytes = unsaved.startSave();

@@ -8,15 +8,15 @@ import java.util.List;
 
 /// What the directory's leader is asked. A request that it grants is answered with [ToGateway.Done].
 public sealed interface ToDirectory extends Message {
-    /// Asks for the events after the first `version`.
-    record Fetch(int version) implements ToDirectory {
+    /// Asks for the events after the first `version`, and says which run of its node the asker is.
+    record Fetch(int version, long run) implements ToDirectory {
         @Override
         public void write(Encoder out) {
-            out.number(version);
+            out.number(version).fixed(run);
         }
 
         static Fetch read(Decoder in) {
-            return new Fetch(in.integer());
+            return new Fetch(in.integer(), in.fixed());
         }
     }
 
@@ -28,6 +28,14 @@ public sealed interface ToDirectory extends Message {
 
         static Create read(Decoder in) {
             return new Create(in.text());
+        }
+    }
+
+    /// The new collection has answered a read, so it has a leader and must never be founded again.
+    record RecordBirth(int group) implements ToDirectory {
+        @Override
+        public void write(Encoder out) {
+            out.number(group);
         }
     }
 

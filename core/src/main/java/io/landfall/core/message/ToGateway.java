@@ -103,6 +103,22 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /// Asks a peer for the events after the first `version` in its own copy of the catalog.
+    record ShareCatalog(int version) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            out.number(version);
+        }
+    }
+
+    /// Events from a peer's copy of the catalog, which are committed but may not be the latest.
+    record SharedCatalog(Events events) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            events.write(out);
+        }
+    }
+
     /// The directory's events after the first `version`.
     record Events(int version, List<Catalog.Event> events) implements ToGateway {
         @Override

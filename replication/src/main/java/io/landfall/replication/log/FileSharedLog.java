@@ -65,9 +65,10 @@ public final class FileSharedLog implements SharedLog {
     // Guarded by this.
     private final Queue<Append> waiting = new ArrayDeque<>();
     private boolean writing;
-    private boolean vouched;
+
     private boolean closed;
-    private volatile Mark durable = new Mark(0, 0, 0);
+    private volatile Mark durable = new Mark(0, 0, 0, 0);
+    private volatile long notedRun;
     private volatile LongConsumer syncTimer = _ -> {};
 
     // Used only by the writer, once replay has set them.
@@ -100,7 +101,9 @@ public final class FileSharedLog implements SharedLog {
     @Override
     public Condition replay(BlockReader reader) {
         try {
-            LogScan.Result found = new LogScan(segments, note.read(), reader).run();
+            Mark noted = note.read();
+            notedRun = noted == null ? 0 : noted.run();
+            LogScan.Result found = new LogScan(segments, noted, reader).run();
             if (found.condition() != Condition.CURRENT) {
                 // This run will not keep the note up, and a stale one could vouch for an old copy.
                 note.write(null);
@@ -116,8 +119,8 @@ public final class FileSharedLog implements SharedLog {
             writtenHistory = found.history();
             startSegment();
             synchronized (this) {
-                vouched = found.condition() == Condition.CURRENT;
-                publish(new Mark(segments.firstBase(), writtenEnd, writtenHistory));
+                long run = found.condition() == Condition.CURRENT ? notedRun : 0;
+                publish(new Mark(segments.firstBase(), writtenEnd, writtenHistory, run));
             }
             return found.condition();
         } catch (IOException e) {
@@ -206,7 +209,7 @@ public final class FileSharedLog implements SharedLog {
             if (closed) {
                 return;
             }
-            publish(new Mark(durable.start(), writtenEnd, writtenHistory));
+            publish(new Mark(durable.start(), writtenEnd, writtenHistory, durable.run()));
         }
         for (Written block : written) {
             block.durable.accept(block.position);
@@ -222,7 +225,7 @@ public final class FileSharedLog implements SharedLog {
     }
 
     private synchronized void publish(Mark mark) {
-        if (vouched && !closed) {
+        if (mark.run() != 0 && !closed) {
             note.write(mark);
         }
         durable = mark;
@@ -265,15 +268,19 @@ public final class FileSharedLog implements SharedLog {
         // Stops short of the end, so that the noted end always lies in a segment that is kept.
         Segment keep = segments.holding(Math.min(position, end() - 1));
         if (keep != null && keep.base() > durable.start()) {
-            publish(new Mark(keep.base(), durable.end(), durable.history()));
+            publish(new Mark(keep.base(), durable.end(), durable.history(), durable.run()));
             run(workers.background(), () -> segments.removeBefore(keep.base()));
         }
     }
 
     @Override
-    public synchronized void vouch() {
-        vouched = true;
-        publish(durable);
+    public long notedRun() {
+        return notedRun;
+    }
+
+    @Override
+    public synchronized void vouch(long run) {
+        publish(new Mark(durable.start(), durable.end(), durable.history(), run));
     }
 
     /// Blocks that are not yet durable are dropped, as in a crash.

@@ -8,7 +8,8 @@ public interface PositionNote extends AutoCloseable {
     /// @param start the log keeps every block from here
     /// @param end the log is durable up to here
     /// @param history a digest of all that was ever written before `end`
-    record Mark(long start, long end, long history) {}
+    /// @param run the run of the node that wrote the note
+    record Mark(long start, long end, long history, long run) {}
 
     @Nullable
     Mark read();

@@ -60,19 +60,16 @@ final class Segments {
         return segment;
     }
 
-    /// Takes segments out of the log, and keeps them for inspection in place of any set aside before.
+    /// Takes segments out of the log, and keeps them for inspection beside any that were set aside before.
     void setAside(List<Long> bases) throws IOException {
-        for (String name : disk.list()) {
-            if (name.endsWith(DAMAGED)) {
-                disk.delete(name);
-            }
-        }
+        String suffix = "."
+                + disk.list().stream().filter(name -> name.endsWith(DAMAGED)).count() + DAMAGED;
         for (long base : bases.reversed()) {
             Segment opened = byBase.remove(base);
             if (opened != null) {
                 opened.file().close();
             }
-            disk.rename(name(base), name(base) + DAMAGED);
+            disk.rename(name(base), name(base) + suffix);
             disk.syncFolder();
         }
     }

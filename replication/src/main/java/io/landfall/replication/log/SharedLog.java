@@ -46,9 +46,13 @@ public interface SharedLog extends AutoCloseable {
     /// Allows blocks below the position to be deleted. They go a whole file at a time.
     void trim(long position);
 
-    /// From now on, notes the durable position outside the disk before reporting it, so that the next replay can
-    /// find the log `CURRENT`. A log that was found `CURRENT` does so from the start.
-    void vouch();
+    /// The run that the note named when the log was replayed, or 0 if there was no note.
+    long notedRun();
+
+    /// From now on, notes this run and the durable position outside the disk before reporting that position, so
+    /// that the next replay can find the log `CURRENT`. A log that was found `CURRENT` goes on noting the same
+    /// run until then.
+    void vouch(long run);
 
     @Override
     void close();

@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /// A [PositionNote] in a small mapped file in `/dev/shm`, so writing it takes no system call.
 ///
-/// The file holds the machine's boot ID, a selector and two slots. A write fills the unused slot and then selects it.
+/// The file holds the machine's boot ID, a selector and two slots. A write fills the unused slot and then selects
+/// it. It is locked, so that two processes on one machine cannot both continue the run that it names.
 public final class SharedMemoryNote implements PositionNote {
     private static final Logger LOG = LoggerFactory.getLogger(SharedMemoryNote.class);
     private static final Path FOLDER = Path.of("/dev/shm");
@@ -37,10 +38,11 @@ public final class SharedMemoryNote implements PositionNote {
     private static final int BOOT = 0;
     private static final int SELECTOR = 1;
     private static final int FIRST_SLOT = 2;
-    private static final int SECOND_SLOT = 5;
-    private static final int FILE_BYTES = 64;
+    private static final int SECOND_SLOT = 6;
+    private static final int FILE_BYTES = 80;
 
     private final Arena arena = Arena.ofShared();
+    private final FileChannel file;
     private final MemorySegment words;
 
     /// Where there is no such memory, returns a note that ends with the process: every start is then unconfirmed.
@@ -50,7 +52,7 @@ public final class SharedMemoryNote implements PositionNote {
             return new SharedMemoryNote(path);
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot use {} ({}). After each restart this node must be confirmed by its peers.", path, e + "");
-            var _ = path.toFile().delete(); // it will fall behind, and would then vouch for an old copy
+
             return new InMemory();
         }
     }
@@ -84,12 +86,19 @@ public final class SharedMemoryNote implements PositionNote {
     private SharedMemoryNote(Path path) throws IOException {
         UUID boot = UUID.fromString(Files.readString(BOOT_ID).strip());
         var ownerOnly = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-        try (FileChannel file = FileChannel.open(path, Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS), ownerOnly)) {
+        file = FileChannel.open(path, Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS), ownerOnly);
+        try {
+            if (file.tryLock() == null) {
+                throw new IOException("another process is running as this node");
+            }
             if (file.size() != FILE_BYTES) {
                 // Claims the memory now. Finding none through the mapping would crash the process.
                 file.truncate(0).write(ByteBuffer.allocate(FILE_BYTES));
             }
             words = file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, arena);
+        } catch (IOException | RuntimeException e) {
+            file.close();
+            throw e;
         }
         long thisBoot = boot.getMostSignificantBits() ^ boot.getLeastSignificantBits();
         if (get(BOOT) != thisBoot) {
@@ -101,7 +110,9 @@ public final class SharedMemoryNote implements PositionNote {
     @Override
     public @Nullable Mark read() {
         long slot = get(SELECTOR);
-        return slot == FIRST_SLOT || slot == SECOND_SLOT ? new Mark(get(slot), get(slot + 1), get(slot + 2)) : null;
+        return slot == FIRST_SLOT || slot == SECOND_SLOT
+                ? new Mark(get(slot), get(slot + 1), get(slot + 2), get(slot + 3))
+                : null;
     }
 
     @Override
@@ -114,12 +125,18 @@ public final class SharedMemoryNote implements PositionNote {
         set(slot, mark.start());
         set(slot + 1, mark.end());
         set(slot + 2, mark.history());
+        set(slot + 3, mark.run());
         select(slot);
     }
 
     @Override
     public void close() {
         arena.close();
+        try {
+            file.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void select(int slot) {

@@ -89,6 +89,9 @@ public final class Checkpoints {
                 }
                 keepFrom.accumulateAndGet(Math.min(own.index().positionAfter(base), member.pin()), Math::min);
             }
+            if (host.equals(first)) {
+                first.nodeRun().write(first.writer());
+            }
             host.writer().whenDurable(writing.add());
         }
 

@@ -134,8 +134,9 @@ final class Consensus
             return;
         }
         if (message instanceof AppendEntriesRequest append) {
-            if (append.getTerm() >= state.term()) {
-                log.requireNoFork(append.getPreviousLogIndex(), append.getPreviousLogTerm());
+            if (append.getTerm() >= state.term() && isForkedFrom(append)) {
+                member.recovery().onFork();
+                return;
             }
             storage.leaderCommitted(append.getCommitIndex());
         } else if (leader != null && message instanceof AppendEntriesSuccessResponse ack) {
@@ -160,6 +161,26 @@ final class Consensus
                         && (member.machine().isBacklogged() || host.writer().isBacklogged())
                 ? Codec.slice(append, 0, 0)
                 : message;
+    }
+
+    /// Whether the leader has another entry where this member has a committed one. MicroRaft would not look.
+    private boolean isForkedFrom(AppendEntriesRequest append) {
+        long previous = append.getPreviousLogIndex();
+        List<LogEntry> entries = append.getLogEntries();
+        LogEnd applied = member.machine().applied();
+        for (long index = previous; index <= Math.min(previous + entries.size(), applied.index()); index++) {
+            int term = index == previous
+                    ? append.getPreviousLogTerm()
+                    : entries.get((int) (index - previous - 1)).getTerm();
+            // The state can be ahead of the log and of the term, and then a deposed leader may rightly differ
+            // from it.
+            boolean differsFromState =
+                    index == applied.index() && term != applied.term() && append.getTerm() >= applied.term();
+            if (differsFromState || log.contradicts(index, term)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void tick() {
@@ -313,7 +334,12 @@ final class Consensus
                 requireNonNull(leader).feeder().behind(to);
             } else if (elections.releases(message)) {
                 long candidacy = elections.candidacyOf(message);
-                log.whenDurable(() -> member.send(to.node(), message, candidacy));
+                log.whenDurable(() -> {
+                    // A vote or an acknowledgement must not go out under a later run than the one that gave it.
+                    if (!stopped) {
+                        member.send(to.node(), message, candidacy);
+                    }
+                });
             }
         } catch (RuntimeException | Error e) {
             failure = e;
@@ -330,7 +356,7 @@ final class Consensus
         if (failure == null) {
             try {
                 endLeadershipIfOver();
-                member.apply(index, (byte[]) entry);
+                member.apply(index, entry instanceof byte[] bytes ? bytes : Wire.EMPTY);
             } catch (RuntimeException | Error e) {
                 failure = e;
             }

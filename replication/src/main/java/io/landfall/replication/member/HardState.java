@@ -2,28 +2,29 @@ package io.landfall.replication.member;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// What a member must remember besides its entries.
 ///
 /// @param vote whom it voted for in its term, or [Peer#NOBODY]
-/// @param unconfirmed whether it may have forgotten votes or entries, and so takes no part in Raft
-/// @param discarded whether its log proved unusable and was thrown away since it was last confirmed
-/// @param floor a log at least as good as any that it has forgotten; it helps elect nobody whose log is below that
+/// @param confirmedIn the [NodeRun] in which it was last confirmed. It takes part in Raft only during that run.
+/// @param lostData whether it is known to have lost entries, which it has regained once its log reaches the floor
+/// @param floor a log at least as good as any that it has forgotten; it helps elect nobody whose log is below
+/// that
 /// @param removedBy a committed configuration without this member, once it has retired
-/// @param exiles for each node that the group went on without, the term from which it did; see [Exiles]
 record HardState(
         List<Integer> founders,
         int term,
         int vote,
-        boolean unconfirmed,
-        boolean discarded,
+        long confirmedIn,
+        boolean lostData,
         LogEnd floor,
         @Nullable Configuration removedBy,
-        Map<Integer, Integer> exiles) {
+        Fences fences) {
+
+    /// The state of a member of which the disk has no record. It may have lost anything.
     static HardState blank(List<Integer> founders) {
-        return new HardState(founders, 0, Peer.NOBODY, true, false, LogEnd.EMPTY, null, Map.of());
+        return new HardState(founders, 0, Peer.NOBODY, NodeRun.NONE, true, LogEnd.UNKNOWN, null, Fences.NONE);
     }
 
     /// Whether the member has never been confirmed on this disk.
@@ -32,44 +33,43 @@ record HardState(
     }
 
     HardState withVote(int newTerm, int newVote) {
-        return new HardState(founders, newTerm, newVote, unconfirmed, discarded, floor, removedBy, exiles);
+        return new HardState(founders, newTerm, newVote, confirmedIn, lostData, floor, removedBy, fences);
     }
 
     HardState withFloor(LogEnd newFloor) {
-        return new HardState(founders, term, vote, unconfirmed, discarded, newFloor, removedBy, exiles);
+        return new HardState(founders, term, vote, confirmedIn, lostData, newFloor, removedBy, fences);
+    }
+
+    HardState withFences(Fences newFences) {
+        return new HardState(founders, term, vote, confirmedIn, lostData, floor, removedBy, newFences);
     }
 
     /// It may have voted in any term up to the one given, so it takes that as spent, on itself.
-    HardState confirmed(int self, int highestTerm, LogEnd newFloor) {
-        return new HardState(founders, Math.max(term, highestTerm), self, false, false, newFloor, null, exiles);
+    HardState confirmed(int self, long run, int highestTerm, LogEnd newFloor, boolean stillLacksData) {
+        int spent = Math.max(Math.max(term, highestTerm), fences.firstTermOf(self));
+        return new HardState(founders, spent, self, run, stillLacksData, newFloor, null, fences);
     }
 
-    HardState withExiles(Map<Integer, Integer> newExiles) {
-        return new HardState(founders, term, vote, unconfirmed, discarded, floor, removedBy, newExiles);
+    /// The state of a member that is known to have lost some or all of its log, and so has to be confirmed again.
+    HardState afterLoss() {
+        return new HardState(founders, term, vote, NodeRun.NONE, true, LogEnd.UNKNOWN, removedBy, fences);
     }
 
-    HardState inDoubt() {
-        return new HardState(founders, term, vote, true, discarded, floor, null, exiles);
-    }
-
-    HardState withoutLog() {
-        return new HardState(founders, term, vote, true, true, floor, removedBy, exiles);
-    }
-
-    HardState retired(Configuration without) {
-        return new HardState(founders, term, vote, true, discarded, floor, without, exiles);
+    /// @param without null for a retired member that is placed again
+    HardState withRemovedBy(@Nullable Configuration without) {
+        return new HardState(founders, term, vote, confirmedIn, lostData, floor, without, fences);
     }
 
     void write(ByteBuf out) {
         Wire.writeNodes(out, founders);
         Wire.writeInt(out, term);
         Wire.writeInt(out, vote);
-        Wire.writeEnd(out.writeBoolean(unconfirmed).writeBoolean(discarded), floor.term(), floor.index());
+        Wire.writeEnd(out.writeLong(confirmedIn).writeBoolean(lostData), floor.term(), floor.index());
         out.writeBoolean(removedBy != null);
         if (removedBy != null) {
             Wire.writeMembers(out, removedBy);
         }
-        Exiles.write(out, exiles);
+        fences.write(out);
     }
 
     static HardState read(ByteBuf in) {
@@ -77,10 +77,10 @@ record HardState(
                 Wire.readNodes(in),
                 Wire.readInt(in),
                 Wire.readInt(in),
-                in.readBoolean(),
+                in.readLong(),
                 in.readBoolean(),
                 Wire.readEnd(in),
                 in.readBoolean() ? Wire.readMembers(in) : null,
-                Exiles.read(in));
+                Fences.read(in));
     }
 }

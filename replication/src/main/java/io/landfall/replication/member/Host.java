@@ -12,7 +12,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -40,23 +39,16 @@ public final class Host {
     private final double copyNanosPerByte;
     private final IntObjectMap<Member> byGroup = new IntObjectHashMap<>();
     private final List<Member> members = new ArrayList<>();
-    /// Groups of which the log holds too little to start from, but enough to show that they are not new.
-    private final Set<Integer> halfForgotten = new HashSet<>();
-
-    /// Groups that were placed while the disk was empty and not yet vouched for.
-    private final Set<Integer> placedOnEmptyDisk = new HashSet<>();
-
-    /// For the groups that are yet to be placed before this disk is vouched for.
-    private final Set<Integer> excused = new HashSet<>();
 
     private final FeedPace feedPace;
 
     private final Slots feedSlots = new Slots(8);
     private final Slots copySlots = new Slots(4);
-    private Consumer<Runnable> refresh = Runnable::run;
+    private Groups.Directory directory = (_, _) -> {};
     private boolean started;
-    private boolean vouched;
-    private boolean startedEmpty;
+
+    /// This loop's view of the [NodeRun]. It changes only between tasks, so one task never acts under two runs.
+    private long run;
     private long now;
     private long bytesSinceHeapMark;
     private long copyFreeAtNanos = Long.MIN_VALUE;
@@ -73,95 +65,79 @@ public final class Host {
     }
 
     /// Starts the members that were found in the log.
-    public void start(Replay replay, IntPredicate isMine, boolean current) {
-        vouched = current;
-        startedEmpty = replay.isBlank();
+    public void start(Replay replay, IntPredicate isMine) {
+        run = nodeRun().current();
+        if (loop.index() == 0) {
+            nodeRun().write(writer);
+        }
         replay.groups().forEach((group, found) -> {
             if (isMine.test(group)) {
-                restore(group, found, current);
+                restore(group, found);
             }
         });
         started = true;
         tick();
     }
 
-    private void restore(int group, Replay.Found found, boolean current) {
+    private void restore(int group, Replay.Found found) {
         HardState hardState = found.hardState;
-        if (hardState == null) {
-            halfForgotten.add(group);
-        } else if (found.base == null || !found.isWhole()) {
-            count(Event.LOGS_DISCARDED);
-            add(group, new MemberLog(group, writer, hardState.withoutLog()), null)
-                    .start(List.of());
-        } else {
+        if (hardState != null && found.base != null && found.isWhole()) {
             MemberLog log = new MemberLog(group, writer, hardState, found.index, found.base, found.committed);
-            if (!current && !hardState.unconfirmed()) {
-                log.write(hardState.inDoubt());
+            if (nodeRun().isKnownToHaveForgotten()) {
+                log.write(hardState.afterLoss());
             }
             add(group, log, null).start(found.entries);
+        } else if (hardState != null) {
+            count(Event.LOGS_DISCARDED);
+            add(group, new MemberLog(group, writer, hardState.afterLoss()), null)
+                    .start(List.of());
         }
         found.entries.clear();
     }
 
     public void place(int group, Groups.Placement placement) {
         Member member = byGroup.get(group);
-        if (member != null) {
+        if (!started) {
+            // Tasks from different threads run in any order, and the log may yet turn out to hold this group.
+            loop.schedule(tickNanos(), () -> place(group, placement));
+        } else if (member != null) {
             member.place(placement);
-        } else if (placement.members().contains(self()) || placement.founders().contains(self())) {
+        } else if (placement.members().contains(self())
+                || placement.birth().founders().contains(self())) {
             // A founder that is no longer wanted starts too: it has a vote until the group's own log removes it.
-            // So every founder keeps a record, and one with none on a vouched disk never took part.
-            boolean isNew = vouched
-                    && !halfForgotten.contains(group)
-                    && placement.founders().contains(self());
-            HardState blank = HardState.blank(placement.founders());
-            HardState hardState = isNew ? blank.confirmed(self(), 0, LogEnd.EMPTY) : blank;
-            add(group, new MemberLog(group, writer, hardState), placement).start(List.of());
+            startBlank(group, placement.birth().founders(), placement);
         }
     }
 
-    public void refreshPlacementsBy(Consumer<Runnable> next) {
-        refresh = next;
+    private void startBlank(int group, List<Integer> founders, Groups.@Nullable Placement placement) {
+        add(group, new MemberLog(group, writer, HardState.blank(founders)), placement)
+                .start(List.of());
     }
 
-    /// Calls back, if ever, once the placements are at least as new as the directory's are now.
-    void refreshPlacements(Runnable done) {
-        refresh.accept(done);
+    public void consult(Groups.Directory next) {
+        directory = next;
+    }
+
+    /// Calls back, if ever, with a placement that is at least as new as the directory's is now, and that the
+    /// member has.
+    void refreshPlacement(Member member, Consumer<Groups.Placement> refreshed) {
+        directory.fetch(
+                member.group(),
+                placement -> loop.execute(() -> {
+                    member.place(placement);
+                    refreshed.accept(placement);
+                }));
     }
 
     private Member add(int group, MemberLog log, Groups.@Nullable Placement placement) {
         Member member = new Member(group, this, log, placement);
-        member.clearance().excuse(excused);
-        if (isWiped(group)) {
-            placedOnEmptyDisk.add(group);
-        }
         byGroup.put(group, member);
         members.add(member);
         return member;
     }
 
-    /// Takes groups placed from now on as new, and calls back once those placed so far are durable.
-    public void vouch(Runnable durable) {
-        vouched = true;
-        excused.clear();
-        writer.whenDurable(durable);
-    }
-
-    public boolean holdsNothing() {
-        return members.isEmpty() && halfForgotten.isEmpty();
-    }
-
-    /// Lets a later start tell a node that has joined and not yet been given a group from one that has been wiped.
-    public void noteHeldNothing(Runnable durable) {
-        var _ = writer.begin();
-        var _ = RecordKind.HELD_NOTHING.begin(writer.bytes(), 0);
-        writer.whenDurable(durable);
-    }
-
     public void excuse(Set<Integer> nodes) {
-        members.forEach(member -> member.clearance().excuse(nodes));
-        if (!vouched) {
-            excused.addAll(nodes);
-        }
+        members.forEach(member -> member.recovery().excuse(nodes));
     }
 
     public void stepDown(Runnable done) {
@@ -191,26 +167,31 @@ public final class Host {
     }
 
     public void receive(int from, int group, ByteBuf in) {
+        long fromRun;
         Object message;
         long candidacy;
         try {
+            fromRun = in.readLong();
             boolean isNote = in.getByte(in.readerIndex()) >= Note.FIRST_KIND;
-            message = isNote ? Note.read(in) : Codec.read(in, group, new Peer(from));
+            message = isNote ? FencedNote.read(in) : Codec.read(in, group, new Peer(from));
             candidacy = message instanceof RaftMessage raft && Codec.namesCandidacy(raft) ? in.readLong() : 0;
         } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
             count(Event.MALFORMED_MESSAGES);
             return;
         }
+        if (started
+                && !byGroup.containsKey(group)
+                && message instanceof FencedNote sent
+                && sent.note() instanceof Note.Ask ask) {
+            // A cold start waits for a member that has lost its disk, even if the directory cannot place it or no
+            // longer does.
+            startBlank(group, ask.founders(), null);
+        }
         Member member = byGroup.get(group);
-        if (member == null) {
-            // A voter that is on its way out and has lost its disk is never placed, but a cold start waits for it.
-            if (started && message instanceof Note.Ask ask) {
-                send(from, Network.Channel.RAFT, group, Inquiry.blankAnswer(ask, isWiped(group))::write);
-            }
-        } else if (message instanceof Note note) {
-            member.receive(from, note);
-        } else {
-            member.receive((RaftMessage) message, candidacy);
+        if (member != null && message instanceof FencedNote note) {
+            member.receive(from, fromRun, note);
+        } else if (member != null) {
+            member.receive(fromRun, (RaftMessage) message, candidacy);
         }
     }
 
@@ -224,6 +205,11 @@ public final class Host {
 
     private void tick() {
         now++;
+        if (loop.index() == 0 && nodeRun().tick(now, random)) {
+            count(Event.RUNS_SUPERSEDED);
+            nodeRun().write(writer);
+        }
+        run = nodeRun().current();
         handovers = Math.min(handovers + 2, MAX_HANDOVERS_AT_ONCE);
         members.forEach(Member::tick);
         if (now % Ticks.HEARTBEAT == 0) {
@@ -280,7 +266,7 @@ public final class Host {
     }
 
     void send(int to, Network.Channel channel, int group, Consumer<ByteBuf> message) {
-        services.network().send(loop, to, channel, group, message);
+        services.network().send(loop, to, channel, group, out -> message.accept(out.writeLong(run)));
     }
 
     void count(Event event) {
@@ -300,9 +286,12 @@ public final class Host {
         return heartbeatNanos() / Ticks.HEARTBEAT;
     }
 
-    /// Whether knowing nothing of the group is due to an empty disk, rather than to having missed its creation.
-    boolean isWiped(int group) {
-        return (startedEmpty && !vouched) || placedOnEmptyDisk.contains(group) || halfForgotten.contains(group);
+    long run() {
+        return run;
+    }
+
+    NodeRun nodeRun() {
+        return services.run();
     }
 
     List<Member> members() {

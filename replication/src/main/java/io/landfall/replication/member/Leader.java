@@ -140,10 +140,13 @@ final class Leader implements Leadership {
         return true;
     }
 
-    /// Commits a fresh entry for an unconfirmed member, which cannot have helped, and then tells it so.
+    /// Commits a fresh entry for an unconfirmed member, which cannot have helped, and then tells it so. The entry
+    /// holds the fences, which by now name the member's run, so every later leader drops the messages of its
+    /// older runs.
     void rejoin(int asker, long nonce) {
         Rejoiner known = rejoiners.get(asker);
-        if ((known == null || known.nonce != nonce) && replicate(Wire.EMPTY)) {
+        if ((known == null || known.nonce != nonce)
+                && replicate(member.log().hardState().fences())) {
             rejoiners.put(asker, new Rejoiner(nonce, lastIndex()));
         }
     }

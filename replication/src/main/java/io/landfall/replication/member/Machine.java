@@ -33,12 +33,17 @@ final class Machine {
         return open == null ? 0 : open.appliedIndex();
     }
 
+    /// The last entry in the state.
+    LogEnd applied() {
+        return open == null ? LogEnd.EMPTY : new LogEnd(open.appliedTerm(), open.appliedIndex());
+    }
+
     /// Skips the entry if the state is ahead of the log, as it can be after a restart.
-    void apply(long index, byte[] entry) {
+    void apply(long index, int term, byte[] entry) {
         StateMachine machine = requireNonNull(open);
         long applied = machine.appliedIndex();
         if (index == applied + 1) {
-            machine.apply(index, entry);
+            machine.apply(index, term, entry);
         } else if (index > applied) {
             throw new IllegalStateException("Group " + group + " got entry " + index + " after " + applied);
         }

@@ -7,6 +7,9 @@ import io.landfall.replication.StateStore;
 import io.landfall.replication.net.Network;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.RaftMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -17,15 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /// This node's member of one group.
 ///
-/// It always has a [MemberLog] and, until it retires, a [Machine]. While [Clearance] lets it take part, a
+/// It always has a [MemberLog] and, until it retires, a [Machine]. While [MemberRecovery] lets it take part, a
 /// [Consensus] runs MicroRaft. [CopySender] and [CopyReceiver] move whole states, outside Raft.
 final class Member {
     private final int group;
     private final Host host;
     private final MemberLog log;
     private final Machine machine;
-    private final Clearance clearance;
-    private final Exiles exiles;
+    private final MemberRecovery recovery;
+    private final Fencing fencing;
     private final CopySender sender;
     private final CopyReceiver receiver;
     /// The commit index at each of the host's last few marks, oldest first.
@@ -43,8 +46,8 @@ final class Member {
         this.log = log;
         this.placement = placement;
         machine = new Machine(group, host);
-        clearance = new Clearance(this);
-        exiles = new Exiles(this);
+        recovery = new MemberRecovery(this);
+        fencing = new Fencing(this);
         sender = new CopySender(this);
         receiver = new CopyReceiver(this);
     }
@@ -56,28 +59,30 @@ final class Member {
         }
         machine.open();
         if (machine.appliedIndex() < log.base().index()) {
-            // The state is older than the log says, so they were not copied at the same moment.
+            // The state is older than the log says: it was damaged, or they were not copied at the same moment.
             host.count(Event.LOGS_DISCARDED);
+            host.await(host.store().setAside(group, encode(replayed)), _ -> {});
             log.reset(
-                    log.hardState().withoutLog(),
-                    Point.beginning(log.hardState().founders()));
+                    log.hardState().afterLoss(), Point.beginning(log.hardState().founders()));
         } else {
             replayed.stream()
                     .filter(entry -> entry.getIndex() <= log.committed())
-                    .forEach(entry -> machine.apply(entry.getIndex(), Wire.payload(entry)));
+                    .forEach(entry -> machine.apply(entry.getIndex(), entry.getTerm(), Wire.payload(entry)));
             uncommitted = replayed.stream()
                     .filter(entry -> entry.getIndex() > log.committed())
                     .toList();
         }
-        if (log.hardState().unconfirmed()) {
-            clearance.tick(0);
-        } else {
-            startConsensus();
-        }
+        startConsensus();
+        recovery.review();
+        recovery.tick(0);
     }
 
     void place(Groups.Placement next) {
+        if (placement != null && next.version() < placement.version()) {
+            return;
+        }
         placement = next;
+        recovery.review();
         if (consensus != null && isHome()) {
             consensus.elections().cameHome();
         }
@@ -88,50 +93,52 @@ final class Member {
             return;
         }
         if (isRetired()) {
-            if (placement != null && placement.members().contains(host.self())) {
+            if (isWanted()) {
                 // An order to go on without someone was about the group as it stood then.
-                clearance.endExcuses();
-                log.write(log.hardState().inDoubt());
+                recovery.endExcuses();
+                log.write(log.hardState().withRemovedBy(null));
                 start(List.of());
             }
             return;
         }
+        recovery.review();
         if (consensus != null) {
             consensus.tick();
             if (consensus.knownLeader() != Peer.NOBODY) {
-                clearance.endExcuses();
+                recovery.endExcuses();
             }
         }
-        clearance.tick(consensus == null ? 0 : consensus.elections().leaderlessTicks());
+        recovery.tick(consensus == null ? 0 : consensus.elections().leaderlessTicks());
         sender.tick();
         receiver.tick();
     }
 
-    void receive(RaftMessage message, long candidacy) {
-        if (consensus != null && exiles.admits(Peer.nodeOf(message.getSender()), message.getTerm())) {
+    void receive(long run, RaftMessage message, long candidacy) {
+        if (consensus != null && fencing.admits(Peer.nodeOf(message.getSender()), run, message.getTerm())) {
             consensus.deliver(message, candidacy);
         }
     }
 
-    void receive(int from, Note note) {
-        if (!exiles.admits(from, note.term())) {
+    void receive(int from, long run, FencedNote sent) {
+        boolean admitted = fencing.admits(from, run, sent);
+        recovery.review();
+        if (!admitted) {
             return;
         }
-        switch (note) {
+        switch (sent.note()) {
             case Note.Ask ask -> answer(from, ask);
-            case Note.Answer answer -> clearance.answered(from, answer);
-            case Note.Confirmed confirmed -> clearance.confirmed(confirmed);
+            case Note.Answer answer -> recovery.onAnswer(from, run, answer);
+            case Note.Confirmed confirmed -> recovery.onConfirmed(confirmed);
             case Note.CopyOffer offer -> receiver.offered(from, offer);
             case Note.PageRequest request -> sender.requested(from, request);
             case Note.Page page -> receiver.received(page);
             case Note.CopyGone gone -> receiver.gone(gone.copy());
-            case Note.WhoWasLeft _ -> exiles.tell(from);
-            case Note.Left left -> exiles.told(left);
+            case Note.FenceExchange _ -> {}
         }
     }
 
     private void answer(int asker, Note.Ask ask) {
-        Note.Answer answer = Inquiry.answer(this, ask);
+        Note.Answer answer = RecoveryProbe.answer(this, ask);
         log.whenDurable(() -> send(asker, answer));
         if (ask.unconfirmed()) {
             asLeader(leader -> leader.rejoin(asker, ask.nonce()));
@@ -155,7 +162,7 @@ final class Member {
 
     void apply(long index, byte[] entry) {
         log.commit(index);
-        machine.apply(index, entry);
+        machine.apply(index, log.index().termAt(index), entry);
         host.applied(entry.length);
     }
 
@@ -175,13 +182,26 @@ final class Member {
     }
 
     void send(int to, Note note) {
-        host.send(to, note instanceof Note.Page ? Network.Channel.CATCH_UP : Network.Channel.RAFT, group, note::write);
+        FencedNote fenced =
+                new FencedNote(note, log.hardState().term(), log.hardState().fences());
+        host.send(
+                to, note instanceof Note.Page ? Network.Channel.CATCH_UP : Network.Channel.RAFT, group, fenced::write);
     }
 
+    /// This is the only way into Raft, and it is open only to a trusted member.
     void startConsensus() {
-        consensus = new Consensus(this, uncommitted);
-        uncommitted = List.of();
-        consensus.start();
+        if (recovery.isTrusted()) {
+            consensus = new Consensus(this, uncommitted);
+            uncommitted = List.of();
+            consensus.start();
+        }
+    }
+
+    /// Stops taking part in Raft, and keeps the log and the state.
+    void suspend() {
+        List<LogEntry> kept = List.copyOf(uncommitted());
+        stopConsensus();
+        uncommitted = kept;
     }
 
     private void stopConsensus() {
@@ -190,7 +210,7 @@ final class Member {
             consensus = null;
         }
         uncommitted = List.of();
-        clearance.reset();
+        recovery.endProbe();
         sender.close();
         receiver.abandon();
     }
@@ -221,13 +241,39 @@ final class Member {
     /// Drops the log and the state, and keeps only the hard state. If the member is placed again, it is unconfirmed.
     void retire(Configuration removedBy) {
         host.count(Event.MEMBERS_RETIRED);
+        empty(log.hardState().afterLoss().withRemovedBy(removedBy), () -> {});
+    }
+
+    /// Keeps a copy of the state and of the entries after it for the operator, and then starts again with
+    /// neither.
+    void setAside() {
+        host.count(Event.MEMBERS_SET_ASIDE);
+        suspend();
+        replacingState = true;
+        byte[] entries = encode(uncommitted);
+        machine.save(() -> host.await(
+                host.store().setAside(group, entries),
+                _ -> empty(log.hardState().afterLoss(), machine::open)));
+    }
+
+    private void empty(HardState next, Runnable emptied) {
         stopConsensus();
-        log.reset(
-                log.hardState().retired(removedBy),
-                Point.beginning(log.hardState().founders()));
+        log.reset(next, Point.beginning(next.founders()));
         replacingState = true;
         // If the state went first, a crash would leave a log that looks as if it came from another disk.
-        log.whenDurable(() -> machine.replaceState(host.store().startImport(group), () -> replacingState = false));
+        log.whenDurable(() -> machine.replaceState(host.store().startImport(group), () -> {
+            replacingState = false;
+            emptied.run();
+        }));
+    }
+
+    private static byte[] encode(Collection<LogEntry> entries) {
+        ByteBuf out = Unpooled.buffer();
+        for (LogEntry entry : entries) {
+            Wire.writeLong(out, entry.getIndex());
+            Wire.writeEntry(out, entry);
+        }
+        return ByteBufUtil.getBytes(out);
     }
 
     /// Notes how far the log is committed, and drops from the heap what was committed `kept` marks ago.
@@ -258,10 +304,10 @@ final class Member {
                 group,
                 consensus == null ? Peer.NOBODY : consensus.knownLeader(),
                 log.hardState().term(),
-                log.awaitedVoters(),
+                log.awaitedVoters(placement == null ? log.latestMembers().all() : placement.members()),
                 machine.appliedIndex(),
                 consensus == null || receiver.isActive() || log.isBelowFloor(),
-                clearance.waitingFor());
+                recovery.blockage());
     }
 
     void forEachLag(BiConsumer<Integer, Long> viewer) {
@@ -281,6 +327,15 @@ final class Member {
 
     boolean isRunning() {
         return consensus != null;
+    }
+
+    /// Whether the member is only waiting to be confirmed.
+    boolean isIdle() {
+        return consensus == null && !replacingState && !isRetired();
+    }
+
+    boolean isWanted() {
+        return placement != null && placement.members().contains(host.self());
     }
 
     boolean isRetired() {
@@ -303,8 +358,8 @@ final class Member {
         return log;
     }
 
-    Exiles exiles() {
-        return exiles;
+    Fencing fencing() {
+        return fencing;
     }
 
     /// Call only while a consensus runs.
@@ -313,8 +368,8 @@ final class Member {
         running.run(() -> running.node().toFollower(term));
     }
 
-    Clearance clearance() {
-        return clearance;
+    MemberRecovery recovery() {
+        return recovery;
     }
 
     Machine machine() {

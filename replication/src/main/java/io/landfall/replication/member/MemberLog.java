@@ -72,11 +72,12 @@ final class MemberLog {
         return recorded.index() >= latestMembers().index();
     }
 
-    /// The latest voters, and those that have left but that a cold start would still wait for.
-    List<Integer> awaitedVoters() {
-        return Stream.concat(latestMembers().voters().stream(), recorded.voters().stream())
-                .distinct()
-                .toList();
+    /// The latest voters, and any other members that are leaving but that a cold start would still wait for.
+    List<Integer> awaitedVoters(List<Integer> staying) {
+        Configuration latest = latestMembers();
+        Stream<Integer> leaving = Stream.concat(recorded.all().stream(), latest.all().stream())
+                .filter(node -> recorded.voters().contains(node) || !staying.contains(node));
+        return Stream.concat(latest.voters().stream(), leaving).distinct().toList();
     }
 
     boolean isBelowFloor() {
@@ -89,13 +90,9 @@ final class MemberLog {
                 || (index.covers(point.index()) && index.termAt(point.index()) == point.term());
     }
 
-    /// Stops the node if the leader has another entry where this member has a committed one. MicroRaft would not look.
-    void requireNoFork(long entry, int leadersTerm) {
-        if (entry <= committed && index.covers(entry) && index.termAt(entry) != leadersTerm) {
-            throw new IllegalStateException(
-                    "Group " + group + " went on without this node's committed entry " + entry
-                            + ", as it can after an operator lets it proceed without this node. Empty this node's data folder.");
-        }
+    /// Whether this member has a committed entry at that index, from another term.
+    boolean contradicts(long entry, int term) {
+        return entry <= committed && index.covers(entry) && index.termAt(entry) != term;
     }
 
     void commit(long entry) {
@@ -121,6 +118,12 @@ final class MemberLog {
 
     /// @param knownCommitted lets a restart apply entries without waiting for a leader
     void append(List<LogEntry> entries, long knownCommitted) {
+        for (LogEntry entry : entries) {
+            // The fences are written first, so that no crash leaves the entry without them.
+            if (entry.getOperation() instanceof Fences fences) {
+                write(hardState.withFences(hardState.fences().merge(fences)));
+            }
+        }
         lastWrite = writer.begin();
         ByteBuf out = writer.bytes();
         for (LogEntry entry : entries) {

@@ -88,7 +88,7 @@ final class Mover {
     private boolean isPlacementRefreshed() {
         if (!refreshed && --beatsBeforeNextRefresh <= 0) {
             beatsBeforeNextRefresh = BEATS_BETWEEN_REFRESHES;
-            host.refreshPlacements(() -> refreshed = true);
+            host.refreshPlacement(member, _ -> refreshed = true);
         }
         return refreshed;
     }

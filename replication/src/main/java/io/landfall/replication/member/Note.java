@@ -1,28 +1,32 @@
 package io.landfall.replication.member;
 
 import io.netty.buffer.ByteBuf;
-import java.util.Map;
+import java.util.List;
 
-/// The messages between members that are not Raft's: those of an [Inquiry], and those of a copy.
+/// The messages between members that are not Raft's: those of a [RecoveryProbe], of a copy, and of [Fencing].
 sealed interface Note {
     /// A first byte below this begins one of [Codec]'s messages.
     int FIRST_KIND = 16;
 
     /// @param unconfirmed whether the asker also wants a leader to commit an entry for it
-    record Ask(long nonce, int round, boolean unconfirmed) implements Note {}
+    /// @param founders lets a node that has no record of the group start a member, which must remember who asked
+    record Ask(long nonce, int round, boolean unconfirmed, List<Integer> founders) implements Note {}
 
-    /// @param blank whether the member has lost its whole log, to an empty disk or to damage
+    /// @param applied the last entry in the member's state, which is committed and may be ahead of its log
+    /// @param lostData see [MemberRecovery#hasLostData]
     record Answer(
-            long nonce, int round, int term, LogEnd end, boolean blank, Configuration committed, Configuration latest)
+            long nonce,
+            int round,
+            int term,
+            LogEnd end,
+            LogEnd applied,
+            boolean lostData,
+            Configuration committed,
+            Configuration latest)
             implements Note {}
 
     /// The leader appended this entry after it heard the nonce, and has committed it.
-    record Confirmed(long nonce, LogEnd entry) implements Note {
-        @Override
-        public int term() {
-            return entry.term();
-        }
-    }
+    record Confirmed(long nonce, LogEnd entry) implements Note {}
 
     /// The leader has no entries up to this point, so a member that lacks them needs a copy.
     record CopyOffer(int term, Point oldest) implements Note {}
@@ -34,15 +38,8 @@ sealed interface Note {
 
     record CopyGone(long copy) implements Note {}
 
-    /// See [Exiles].
-    record WhoWasLeft() implements Note {}
-
-    record Left(int throughTerm, Map<Integer, Integer> exiles) implements Note {}
-
-    /// The sender's term, or 0 if this kind of note has none.
-    default int term() {
-        return 0;
-    }
+    /// Says nothing itself, and is sent for the fences that travel with every note.
+    record FenceExchange(boolean wantsReply) implements Note {}
 
     default void write(ByteBuf out) {
         switch (this) {
@@ -51,6 +48,7 @@ sealed interface Note {
                         .writeLong(ask.nonce)
                         .writeInt(ask.round)
                         .writeBoolean(ask.unconfirmed);
+                Wire.writeNodes(out, ask.founders);
             }
             case Answer answer -> {
                 out.writeByte(FIRST_KIND + 1)
@@ -58,7 +56,8 @@ sealed interface Note {
                         .writeInt(answer.round)
                         .writeInt(answer.term);
                 Wire.writeEnd(out, answer.end.term(), answer.end.index());
-                Wire.writeMembers(out.writeBoolean(answer.blank), answer.committed);
+                Wire.writeEnd(out, answer.applied.term(), answer.applied.index());
+                Wire.writeMembers(out.writeBoolean(answer.lostData), answer.committed);
                 Wire.writeMembers(out, answer.latest);
             }
             case Confirmed(long nonce, LogEnd entry) ->
@@ -77,20 +76,21 @@ sealed interface Note {
                 Wire.writeBytes(out, page.bytes);
             }
             case CopyGone(long copy) -> out.writeByte(FIRST_KIND + 6).writeLong(copy);
-            case WhoWasLeft _ -> out.writeByte(FIRST_KIND + 7);
-            case Left left -> Exiles.write(out.writeByte(FIRST_KIND + 8).writeInt(left.throughTerm), left.exiles);
+            case FenceExchange(boolean wantsReply) ->
+                out.writeByte(FIRST_KIND + 7).writeBoolean(wantsReply);
         }
     }
 
     static Note read(ByteBuf in) {
         int kind = in.readByte();
         return switch (kind - FIRST_KIND) {
-            case 0 -> new Ask(in.readLong(), in.readInt(), in.readBoolean());
+            case 0 -> new Ask(in.readLong(), in.readInt(), in.readBoolean(), Wire.readNodes(in));
             case 1 ->
                 new Answer(
                         in.readLong(),
                         in.readInt(),
                         in.readInt(),
+                        Wire.readEnd(in),
                         Wire.readEnd(in),
                         in.readBoolean(),
                         Wire.readMembers(in),
@@ -100,8 +100,7 @@ sealed interface Note {
             case 4 -> new PageRequest(in.readLong(), in.readInt());
             case 5 -> new Page(in.readLong(), in.readInt(), in.readInt(), Wire.readPoint(in), Wire.readBytes(in));
             case 6 -> new CopyGone(in.readLong());
-            case 7 -> new WhoWasLeft();
-            case 8 -> new Left(in.readInt(), Exiles.read(in));
+            case 7 -> new FenceExchange(in.readBoolean());
             default -> throw new IllegalArgumentException("Unknown kind of message: " + kind);
         };
     }

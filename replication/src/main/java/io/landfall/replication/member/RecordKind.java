@@ -13,8 +13,8 @@ enum RecordKind {
     BASE,
     /// Like `BASE`, but the point replaces the whole log.
     RESET,
-    /// Of no group: the node was vouched for while it held nothing, so it has forgotten nothing.
-    HELD_NOTHING;
+    /// Of no group: the runs that this disk has served. See [NodeRun].
+    RUNS;
 
     private static final List<RecordKind> ALL = List.of(values());
 

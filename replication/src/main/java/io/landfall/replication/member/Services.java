@@ -9,6 +9,7 @@ import io.landfall.replication.net.Network;
 /// What all the members on one node share.
 public record Services(
         int self,
+        NodeRun run,
         Network network,
         SharedLog log,
         StateStore store,

@@ -107,11 +107,11 @@ final class Wire {
     /// Leaves out the index, which the reader knows from where the entry is.
     static void writeEntry(ByteBuf out, LogEntry entry) {
         writeInt(out, entry.getTerm());
-        if (entry.getOperation() instanceof byte[] bytes) {
-            writeBytes(out.writeBoolean(false), bytes);
-        } else {
-            UpdateRaftGroupMembersOp change = (UpdateRaftGroupMembersOp) entry.getOperation();
-            writeMembers(out.writeBoolean(true), Configuration.of(entry.getIndex(), change));
+        switch (entry.getOperation()) {
+            case byte[] bytes -> writeBytes(out.writeByte(0), bytes);
+            case UpdateRaftGroupMembersOp change ->
+                writeMembers(out.writeByte(1), Configuration.of(entry.getIndex(), change));
+            default -> ((Fences) entry.getOperation()).write(out.writeByte(2));
         }
     }
 
@@ -120,7 +120,13 @@ final class Wire {
                 .createLogEntryBuilder()
                 .setIndex(index)
                 .setTerm(readInt(in))
-                .setOperation(in.readBoolean() ? readMembers(in).asChange() : readBytes(in))
+                .setOperation(
+                        switch (in.readByte()) {
+                            case 0 -> readBytes(in);
+                            case 1 -> readMembers(in).asChange();
+                            case 2 -> Fences.read(in);
+                            default -> throw new IllegalArgumentException("Unknown kind of entry");
+                        })
                 .build();
     }
 

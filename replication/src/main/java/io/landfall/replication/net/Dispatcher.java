@@ -54,6 +54,14 @@ final class Dispatcher {
         }
     }
 
+    /// Call on a loop.
+    void refused() {
+        Receiver receiver = receivers.get(Channel.RAFT.ordinal());
+        if (receiver != null) {
+            receiver.refused();
+        }
+    }
+
     private void handOver(Loop loop, int fromNode, ByteBuf body) {
         if (waitingBytes.get(loop.index()) > MAX_WAITING_BYTES) {
             return;

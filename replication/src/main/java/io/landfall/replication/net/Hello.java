@@ -7,13 +7,15 @@ import io.netty.handler.codec.CorruptedFrameException;
 
 /// The first frame on a connection. The sender waits for the [Reply] before it sends more.
 ///
+/// @param run which run of its node the sender is
 /// @param address where the sender listens
 /// @param to the node that the sender expects to have reached
 /// @param loop the sender's loop
-/// @param introduction what an empty node needs in order to become node `to`; empty until it has said that it is empty
-record Hello(String cluster, int from, String address, int to, int loop, byte[] introduction) {
+/// @param introduction what an empty node needs in order to become node `to`; empty until it has said that it is
+/// empty
+record Hello(String cluster, int from, long run, String address, int to, int loop, byte[] introduction) {
     static final int MAX_BYTES = 1 << 20;
-    static final int WIRE_VERSION = 2;
+    static final int WIRE_VERSION = 3;
 
     private static final int MAGIC = 0x4c4e4446; // "LNDF"
 
@@ -23,7 +25,8 @@ record Hello(String cluster, int from, String address, int to, int loop, byte[] 
         NO_IDENTITY("it belongs to no cluster yet"),
         OTHER_VERSION("it speaks another wire version. Run compatible releases on all nodes"),
         OTHER_CLUSTER("it belongs to another cluster. Check its --peer address and its data folder"),
-        OTHER_NODE("it is another node of this cluster. Check its --peer address and its data folder");
+        OTHER_NODE("it is another node of this cluster. Check its --peer address and its data folder"),
+        ID_IN_USE("it hears from another process with this node's ID. Stop one of the two");
 
         final String meaning;
 
@@ -33,7 +36,12 @@ record Hello(String cluster, int from, String address, int to, int loop, byte[] 
     }
 
     void write(ByteBuf out) {
-        out.writeInt(MAGIC).writeInt(WIRE_VERSION).writeInt(from).writeInt(to).writeInt(loop);
+        out.writeInt(MAGIC)
+                .writeInt(WIRE_VERSION)
+                .writeInt(from)
+                .writeInt(to)
+                .writeInt(loop)
+                .writeLong(run);
         writeBytes(out, cluster.getBytes(UTF_8));
         writeBytes(out, address.getBytes(UTF_8));
         writeBytes(out, introduction);
@@ -52,12 +60,13 @@ record Hello(String cluster, int from, String address, int to, int loop, byte[] 
         int from = in.readInt();
         int to = in.readInt();
         int loop = in.readInt();
+        long run = in.readLong();
         if (from < 0 || to < 0) {
             throw new CorruptedFrameException("its hello names a negative node");
         }
         String cluster = new String(readBytes(in), UTF_8);
         String address = new String(readBytes(in), UTF_8);
-        return new Hello(cluster, from, address, to, loop, readBytes(in));
+        return new Hello(cluster, from, run, address, to, loop, readBytes(in));
     }
 
     private static void writeBytes(ByteBuf out, byte[] bytes) {

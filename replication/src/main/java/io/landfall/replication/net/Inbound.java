@@ -27,6 +27,13 @@ final class Inbound extends ByteToMessageDecoder {
     interface Host {
         Reply admit(Hello hello);
 
+        /// Whether the process that sent the hello still speaks for its node.
+        default boolean holdsItsId(Hello hello, long nowNanos) {
+            return true;
+        }
+
+        default void disconnected(Hello hello) {}
+
         /// Moves the connection to the loop that matches the sender's, and calls back there.
         void move(Channel connection, int senderLoop, Consumer<Loop> moved);
 
@@ -45,7 +52,7 @@ final class Inbound extends ByteToMessageDecoder {
     private State state = State.AWAITING_HELLO;
     private @Nullable Loop loop;
     private @Nullable Future<?> eviction;
-    private int sender;
+    private @Nullable Hello sender;
     private long repliedNanos;
     private int framesSinceReply;
 
@@ -70,6 +77,9 @@ final class Inbound extends ByteToMessageDecoder {
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
         cancelEviction();
+        if (sender != null) {
+            host.disconnected(sender);
+        }
     }
 
     private void cancelEviction() {
@@ -107,7 +117,7 @@ final class Inbound extends ByteToMessageDecoder {
         }
         cancelEviction();
         state = State.MOVING;
-        sender = hello.from();
+        sender = hello;
         host.move(context.channel(), hello.loop(), home -> {
             if (state == State.MOVING) {
                 state = State.OPEN;
@@ -120,6 +130,11 @@ final class Inbound extends ByteToMessageDecoder {
     private void readMessages(ChannelHandlerContext context, ByteBuf stream) {
         Loop here = Objects.requireNonNull(loop);
         long now = here.nanoTime();
+        Hello from = Objects.requireNonNull(sender);
+        if (!host.holdsItsId(from, now)) {
+            refuse(context, Reply.ID_IN_USE);
+            return;
+        }
         ByteBuf body = Frames.readBody(stream, Frames.MAX_BODY_BYTES);
         // A ping may be stuck behind a backlog, so a busy connection is answered without one.
         boolean busy = body == null || ++framesSinceReply >= Link.FRAMES_PER_PING;
@@ -127,7 +142,7 @@ final class Inbound extends ByteToMessageDecoder {
             signOfLife(context, now);
         }
         if (body != null) {
-            dispatcher.dispatch(here, sender, body);
+            dispatcher.dispatch(here, from.from(), body);
         }
     }
 

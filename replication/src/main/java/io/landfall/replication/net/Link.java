@@ -50,6 +50,7 @@ final class Link implements Batcher.Route {
     private long waitingBytes;
     private @Nullable Connection connection;
     private long backoffNanos;
+    private int failedAttempts;
 
     /// The introduction lists every founder, so only a peer that has said it is empty gets one.
     private boolean peerIsEmpty;
@@ -120,6 +121,7 @@ final class Link implements Batcher.Route {
     private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         private @Nullable Channel socket;
         private @Nullable Channel welcomed;
+        private NettyNetwork.Pairing pairing = network.pairWith(peer, "");
         private int unansweredPings;
         private int idlePeriods;
         private int framesInDoubt;
@@ -127,11 +129,12 @@ final class Link implements Batcher.Route {
         private boolean ended;
 
         void resolve() {
-            String address = network.addressOf(peer);
+            String address = network.addressOf(peer, failedAttempts);
             if (address == null) {
                 end();
                 return;
             }
+            pairing = network.pairWith(peer, address);
             var _ = Addresses.resolve(address)
                     .whenComplete((resolved, failure) -> loop.execute(() -> {
                         if (failure == null) {
@@ -175,7 +178,10 @@ final class Link implements Batcher.Route {
         private void watch() {
             periodsInDoubt += framesInDoubt > 0 ? 1 : 0;
             boolean due = welcomed == null || framesInDoubt >= FRAMES_PER_PING || periodsInDoubt >= PERIODS_PER_PING;
-            if (ended || (due && ++unansweredPings > MAX_UNANSWERED_PINGS) || ++idlePeriods > MAX_IDLE_PERIODS) {
+            if (ended
+                    || (due && ++unansweredPings > MAX_UNANSWERED_PINGS)
+                    || ++idlePeriods > MAX_IDLE_PERIODS
+                    || network.isOutdated(peer, pairing)) {
                 end();
                 return;
             }
@@ -190,7 +196,8 @@ final class Link implements Batcher.Route {
             if (ended || !replies.isReadable()) {
                 return;
             }
-            int reply = replies.readUnsignedByte();
+            // A refusal is the last thing that a peer sends, and may follow signs of life.
+            int reply = replies.getUnsignedByte(replies.writerIndex() - 1);
             peerIsEmpty = reply == Reply.NO_IDENTITY.ordinal();
             if (reply != Reply.WELCOME.ordinal()) {
                 refused(reply);
@@ -203,6 +210,7 @@ final class Link implements Batcher.Route {
                 welcomed = context.channel();
                 network.traffic().connectionsOpened.increment();
                 backoffNanos = 0;
+                failedAttempts = 0;
                 waitingBytes = 0;
                 while (!waiting.isEmpty()) {
                     send(context.channel(), waiting.remove());
@@ -211,9 +219,12 @@ final class Link implements Batcher.Route {
         }
 
         private void refused(int reply) {
+            if (reply == Reply.ID_IN_USE.ordinal()) {
+                network.refused(pairing);
+            }
             if (reply != Reply.NO_IDENTITY.ordinal()) {
                 String why = reply < Reply.values().length ? Reply.values()[reply].meaning : "it is not a peer port";
-                network.complain("Cannot use " + network.addressOf(peer) + " as node " + peer + ": " + why);
+                network.complain("Cannot use " + pairing.peerAddress() + " as node " + peer + ": " + why);
             }
             end();
         }
@@ -227,7 +238,7 @@ final class Link implements Batcher.Route {
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             if (cause.getCause() instanceof SSLException tls) {
                 network.complain(
-                        "Cannot use " + network.addressOf(peer) + " as node " + peer + ": " + Complaints.explain(tls));
+                        "Cannot use " + pairing.peerAddress() + " as node " + peer + ": " + Complaints.explain(tls));
             }
             peerHasGone();
         }
@@ -246,6 +257,7 @@ final class Link implements Batcher.Route {
             ended = true;
             network.traffic().connectionsClosed.add(welcomed != null ? 1 : 0);
             connection = null;
+            failedAttempts += welcomed == null && !peerIsEmpty ? 1 : 0;
             backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
             waitingBytes = 0;
             waiting.forEach(ByteBuf::release);

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// The [Network] over TCP. Each loop has its own connection to each peer that it talks to, and a second one for
@@ -44,6 +45,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final LinkFaults faults = new LinkFaults();
     private final Traffic traffic = new Traffic();
     private final Complaints complaints = new Complaints();
+    private final ProcessRegistry processes = new ProcessRegistry();
     private final Map<Integer, String> addresses = new ConcurrentHashMap<>();
     /// For each loop, and used only on it.
     private final List<IntObjectMap<Batcher>> batchers = new ArrayList<>();
@@ -51,6 +53,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final ChannelFuture listening;
     private final String address;
     private volatile @Nullable Self self;
+    private volatile long run;
+    private volatile IntPredicate mayInvite = _ -> true;
     private volatile boolean closed;
 
     /// Listens at `listenAt`, and tells peers the host of `address`. Port 0 picks a free one.
@@ -179,6 +183,25 @@ public final class NettyNetwork implements Network, AutoCloseable {
         addresses.put(node, address);
     }
 
+    @Override
+    public void runAs(long next) {
+        run = next;
+    }
+
+    @Override
+    public List<Integer> callers() {
+        return processes.callers(nanoTime());
+    }
+
+    @Override
+    public void inviteIf(IntPredicate test) {
+        mayInvite = test;
+    }
+
+    private long nanoTime() {
+        return loops.get(0).nanoTime();
+    }
+
     /// Stops listening and sending. Open connections end with the loops.
     @Override
     public void close() {
@@ -188,9 +211,36 @@ public final class NettyNetwork implements Network, AutoCloseable {
         }
     }
 
+    /// A node may have moved from where it was located, and may have moved back with an empty disk. So attempts
+    /// to reach a silent one alternate between that address and the one that it last called from.
     @Nullable
-    String addressOf(int node) {
-        return addresses.get(node);
+    String addressOf(int node, int failedAttempts) {
+        String located = addresses.get(node);
+        String called = processes.addressOf(node);
+        return called != null && (located == null || failedAttempts % 2 == 0 || processes.isAlive(node, nanoTime()))
+                ? called
+                : located;
+    }
+
+    /// Which two processes a connection to the node would join if it were opened now. One that was opened under
+    /// another pairing may lead to a process that has been superseded, and makes way for a new one.
+    record Pairing(long ownRun, long peerRun, String peerAddress) {}
+
+    Pairing pairWith(int node, String peerAddress) {
+        return new Pairing(run, processes.runOf(node), peerAddress);
+    }
+
+    boolean isOutdated(int node, Pairing opened) {
+        boolean peerChanged = (opened.peerRun != 0 && opened.peerRun != processes.runOf(node))
+                || !opened.peerAddress.equals(processes.addressOf(node));
+        return opened.ownRun != run || (peerChanged && processes.isAlive(node, nanoTime()));
+    }
+
+    /// A refusal of a run that this process has since left behind says nothing about the present one.
+    void refused(Pairing opened) {
+        if (opened.ownRun == run) {
+            dispatcher.refused();
+        }
     }
 
     /// Call on a new connection to a peer, before anything is written to it.
@@ -202,7 +252,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     Hello helloFor(int peer, int loop, boolean introduce) {
         Self me = Objects.requireNonNull(self);
-        return new Hello(me.cluster, me.node, address, peer, loop, introduce ? me.introduction : new byte[0]);
+        return new Hello(
+                me.cluster,
+                me.node,
+                run,
+                address,
+                peer,
+                loop,
+                introduce && mayInvite.test(peer) ? me.introduction : new byte[0]);
     }
 
     void disconnected(Loop loop, int peer) {
@@ -245,8 +302,22 @@ public final class NettyNetwork implements Network, AutoCloseable {
                         .formatted(hello.from(), hello.cluster(), hello.address(), hello.to(), me.node, me.cluster));
                 return me.cluster.equals(hello.cluster()) ? Reply.OTHER_NODE : Reply.OTHER_CLUSTER;
             }
-            locate(hello.from(), hello.address());
+            if (!holdsItsId(hello, nanoTime())) {
+                complain("Refused a process at %s: node %d is already running at %s"
+                        .formatted(hello.address(), hello.from(), processes.addressOf(hello.from())));
+                return Reply.ID_IN_USE;
+            }
             return Reply.WELCOME;
+        }
+
+        @Override
+        public void disconnected(Hello hello) {
+            processes.disconnected(hello.from(), hello.run(), nanoTime());
+        }
+
+        @Override
+        public boolean holdsItsId(Hello hello, long nowNanos) {
+            return processes.admits(hello.from(), hello.run(), hello.address(), nowNanos);
         }
 
         @Override

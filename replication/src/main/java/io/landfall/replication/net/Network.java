@@ -2,7 +2,9 @@ package io.landfall.replication.net;
 
 import io.landfall.replication.loop.Loop;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /// Messages between the nodes of one cluster. Any of them may be lost, delayed, repeated or reordered, but none is
 /// altered. All that one loop sends to one node in one turn travels together.
@@ -24,6 +26,10 @@ public interface Network {
 
         /// A hint, on any loop, that the node's process has gone: its connection was closed or refused.
         default void disconnected(int node) {}
+
+        /// A hint, on any loop, that a peer has refused this process because it hears from a higher run of the
+        /// same node.
+        default void refused() {}
     }
 
     /// Call on `from`. The writer runs at once, or never if the message is dropped. A node may send to itself.
@@ -41,4 +47,16 @@ public interface Network {
 
     /// Says where a node listens, as HOST:PORT. Connections open on demand. May be called from any thread.
     void locate(int node, String address);
+
+    /// Tells peers which run of its node this process is, for their [ProcessRegistry]. May be called from any
+    /// thread.
+    default void runAs(long run) {}
+
+    /// The nodes that have called this one in the last few seconds. May be called from any thread.
+    default List<Integer> callers() {
+        return List.of();
+    }
+
+    /// Says which nodes may be told who they are if they turn out to be empty. The test runs on any loop.
+    default void inviteIf(IntPredicate mayInvite) {}
 }

@@ -69,7 +69,7 @@ class FileSharedLogTest {
     private SharedLog.Condition openAndVouch(Path folder, int node) throws IOException {
         try (SharedLog log = FileSharedLog.open(folder, cluster, node, 1 << 30)) {
             SharedLog.Condition condition = log.replay((_, _) -> {});
-            log.vouch();
+            log.vouch(1);
             return condition;
         }
     }

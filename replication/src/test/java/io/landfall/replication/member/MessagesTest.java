@@ -63,12 +63,24 @@ class MessagesTest {
                 .setCommitIndex(6)
                 .setQuerySequenceNumber(1000)
                 .setFlowControlSequenceNumber(Long.MAX_VALUE)
-                .setLogEntries(List.of(entry(8, new byte[] {1, 2, 3}), entry(9, MEMBERS.asChange())))
+                .setLogEntries(List.of(
+                        entry(8, new byte[] {1, 2, 3}),
+                        entry(9, MEMBERS.asChange()),
+                        entry(10, Fences.NONE.withRun(3, 1L << 41).leavingBehind(2, 70))))
                 .build();
         return Stream.<Consumer<ByteBuf>>of(
                         out -> Codec.write(out, append),
-                        new Note.Ask(-5, 1, true)::write,
-                        new Note.Answer(-5, 1, 77, new LogEnd(76, 9), false, MEMBERS, MEMBERS.without(1))::write,
+                        new Note.Ask(-5, 1, true, MEMBERS.voters())::write,
+                        new Note.FenceExchange(true)::write,
+                        new Note.Answer(
+                                        -5,
+                                        1,
+                                        77,
+                                        new LogEnd(76, 9),
+                                        new LogEnd(76, 8),
+                                        false,
+                                        MEMBERS,
+                                        MEMBERS.without(1))::write,
                         new Note.Confirmed(-5, new LogEnd(77, 10))::write,
                         new Note.CopyOffer(78, POINT)::write,
                         new Note.PageRequest(-6, 2)::write,

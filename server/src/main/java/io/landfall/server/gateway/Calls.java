@@ -193,22 +193,26 @@ public final class Calls {
         });
     }
 
-    /// A collection serves once it answers a read. One that this node knows of needs no directory.
+    /// The directory creates the group, the group answers a read, and then the directory records its birth.
+    /// Nobody can use the collection before that. One that this node knows to be born needs no directory.
     private Plan create(String name) {
         return new Plan(0, exchange -> {
-            Consumer<Catalog> awaitService = known -> {
-                Catalog.Group group = requireNonNull(known.collection(name));
-                Answer.Builder created = Answer.newBuilder().setCollection(Responses.collection(group));
-                exchange.ask(
-                        group.id(),
-                        new ToCollection.Read(List.of()),
-                        ToGateway.KeyStates.class,
-                        _ -> exchange.answer(created));
-            };
-            if (catalog.get().collection(name) != null) {
+            Consumer<Catalog> awaitService = known -> awaitService(exchange, requireNonNull(known.created(name)));
+            if (catalog.get().created(name) != null) {
                 awaitService.accept(catalog.get());
             } else {
                 changeDirectory(exchange, new ToDirectory.Create(name), awaitService);
+            }
+        });
+    }
+
+    private void awaitService(Exchange exchange, Catalog.Group group) {
+        Answer.Builder created = Answer.newBuilder().setCollection(Responses.collection(group));
+        exchange.ask(group.id(), new ToCollection.Read(List.of()), ToGateway.KeyStates.class, _ -> {
+            if (group.birth().recorded()) {
+                exchange.answer(created);
+            } else {
+                changeDirectory(exchange, new ToDirectory.RecordBirth(group.id()), _ -> exchange.answer(created));
             }
         });
     }
@@ -225,6 +229,7 @@ public final class Calls {
     private static ListCollectionsResponse describeCollections(Catalog known) {
         ListCollectionsResponse.Builder response = ListCollectionsResponse.newBuilder();
         known.collections().stream()
+                .filter(group -> group.birth().recorded())
                 .sorted(Comparator.comparing(Catalog.Group::name))
                 .forEach(group -> response.addCollections(Responses.collection(group)));
         return response.build();

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.directory.EventRows;
 import io.landfall.core.group.Rows;
+import io.landfall.core.message.Address;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
 import io.landfall.replication.Groups;
@@ -15,6 +16,7 @@ import io.landfall.server.Identity;
 import io.landfall.server.NodeInfos;
 import io.landfall.server.Platform;
 import io.landfall.server.member.StoredRows;
+import io.landfall.server.post.Post;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /// This node's copy of the catalog. Bookings use it as it is, so they go on while the directory has no majority.
 /// Each change is passed on to the network and to the groups, and saved for the next start.
+///
+/// A copy can be so old that it names none of the directory's present members. So a node that cannot reach the
+/// directory takes the events that it lacks from a peer that has called it.
 public final class CatalogCache {
     /// The rows are kept as if they were this group's.
     private static final int ROWS = Integer.MAX_VALUE;
@@ -36,15 +41,24 @@ public final class CatalogCache {
     private final int self;
     private final Platform platform;
     private final Catalog founded;
+    private final boolean wasFormedAsThisProcess;
+    private final List<Catalog.Event> events;
     private volatile Catalog catalog;
     private volatile @Nullable Gateway gateway;
-    private @Nullable Groups groups;
+    private volatile @Nullable Groups groups;
     private volatile Consumer<Catalog.Group> groupMoved = _ -> {};
     private final Set<Integer> arriving = ConcurrentHashMap.newKeySet();
     private boolean unflushed;
+
+    /// Whether the directory has answered this process.
+    private volatile boolean answered;
+
+    /// Whether the directory or a peer has.
+    private volatile boolean compared;
     /// These belong to the gateway's loop.
     private OptionalLong confirmedNanos = OptionalLong.empty();
 
+    private int peersAsked;
     private boolean fetching;
 
     private boolean fetchAgain;
@@ -54,9 +68,28 @@ public final class CatalogCache {
         this.platform = platform;
         List<Catalog.Node> founders =
                 identity.founders().stream().map(NodeInfos::toNode).toList();
-        founded = Catalog.founded(founders, identity.ledgerShards());
-        catalog = founded.with(platform.store().readNow(ROWS, rows -> EventRows.load(StoredRows.view(rows))));
+        founded =
+                Catalog.founded(founders, node -> identity.founders().get(node).getRun(), identity.ledgerShards());
+        wasFormedAsThisProcess =
+                self < founders.size() && identity.founders().get(self).getRun() == platform.drawnRun();
+        events = platform.store().readNow(ROWS, rows -> EventRows.load(StoredRows.view(rows)));
+        catalog = founded.with(events);
+        platform.network().inviteIf(this::mayInvite);
         catalog.nodes().forEach(node -> platform.network().locate(node.id(), node.peer()));
+    }
+
+    /// A retired machine that is started empty must not get its old identity back. A node that has just lost its
+    /// disk knows only the founders, which may all be retired, so it invites nobody until it has compared its
+    /// catalog with another.
+    private boolean mayInvite(int node) {
+        Catalog known = catalog;
+        return (known.version() > 0 || compared || wasFormedAsThisProcess)
+                && (node >= known.nodes().size() || !known.nodes().get(node).retired());
+    }
+
+    /// False while the disk may have forgotten that some groups were placed here.
+    public boolean knowsItsGroups() {
+        return answered || (requireNonNull(groups).hasResumedRun() && catalog.version() > 0);
     }
 
     public Catalog founded() {
@@ -88,8 +121,16 @@ public final class CatalogCache {
     public synchronized void start(Groups started, Gateway own) {
         groups = started;
         gateway = own;
-        started.refreshPlacementsBy(done ->
-                own.loop().execute(() -> refresh(own, own.loop().nanoTime() + FETCH_NANOS, _ -> done.run(), () -> {})));
+        started.consult((group, fetched) -> own.loop()
+                .execute(() -> refresh(
+                        own,
+                        own.loop().nanoTime() + FETCH_NANOS,
+                        fresh -> {
+                            if (fresh.group(group) instanceof Catalog.Group placed) {
+                                fetched.accept(placement(placed, fresh));
+                            }
+                        },
+                        () -> {})));
         catalog.groups().forEach(this::place);
         own.loop().execute(() -> poll(own));
     }
@@ -98,11 +139,13 @@ public final class CatalogCache {
     public void refresh(Gateway via, long deadlineNanos, Consumer<Catalog> refreshed, Runnable timedOut) {
         via.ask(
                 Catalog.DIRECTORY,
-                new ToDirectory.Fetch(catalog.version()),
+                new ToDirectory.Fetch(catalog.version(), requireNonNull(groups).run()),
                 deadlineNanos,
                 answer -> {
-                    if (answer instanceof ToGateway.Events events) {
-                        refreshed.accept(takeIn(events, via.loop()));
+                    if (answer instanceof ToGateway.Events news) {
+                        Catalog fresh = takeIn(news, via.loop());
+                        answered = true;
+                        refreshed.accept(fresh);
                     } else {
                         timedOut.run();
                     }
@@ -132,7 +175,29 @@ public final class CatalogCache {
                 confirmedNanos = OptionalLong.of(askedNanos);
                 fetched(own, fetchAgain);
             };
-            refresh(own, askedNanos + FETCH_NANOS, confirmed, () -> fetched(own, true));
+            refresh(own, askedNanos + FETCH_NANOS, confirmed, () -> {
+                askAPeer(own.post());
+                fetched(own, true);
+            });
+        }
+    }
+
+    private void askAPeer(Post post) {
+        List<Integer> peers = platform.network().callers();
+        if (!peers.isEmpty()) {
+            post.sendTo(
+                    peers.get(peersAsked++ % peers.size()),
+                    -1,
+                    new Address(self, -1, 0),
+                    new ToGateway.ShareCatalog(catalog.version()));
+        }
+    }
+
+    /// Answers a peer that cannot reach the directory.
+    public synchronized void share(Post post, Address asker, int version) {
+        if (version <= events.size()) {
+            List<Catalog.Event> news = List.copyOf(events.subList(version, events.size()));
+            post.reply(asker, -1, new ToGateway.SharedCatalog(new ToGateway.Events(version, news)));
         }
     }
 
@@ -143,13 +208,14 @@ public final class CatalogCache {
         }
     }
 
-    private synchronized Catalog takeIn(ToGateway.Events answer, Loop loop) {
+    public synchronized Catalog takeIn(ToGateway.Events answer, Loop loop) {
         Catalog before = catalog;
         int known = before.version() - answer.version();
-        if (known < answer.events().size()) {
+        if (groups != null && known >= 0 && known < answer.events().size()) {
             List<Catalog.Event> news =
                     answer.events().subList(known, answer.events().size());
             catalog = before.with(news);
+            events.addAll(news);
             for (Catalog.Event event : news) {
                 switch (event) {
                     case Catalog.Revocation _, Catalog.Retained _ -> {}
@@ -162,14 +228,13 @@ public final class CatalogCache {
             unflushed = true;
             // A move can wait for the poll's flush. There is one every second while a node fills.
             if (!news.stream()
-                    .allMatch(event -> event instanceof Catalog.Group group && before.group(group.id()) != null)) {
+                    .allMatch(event -> event instanceof Catalog.Group group
+                            && before.group(group.id()) instanceof Catalog.Group old
+                            && old.birth().equals(group.birth()))) {
                 flushOnceQuiet(loop);
             }
         }
-        // The directory answered after this node started, so it named every group that an earlier life took part in.
-        if (!requireNonNull(groups).isVouchedFor()) {
-            groups.vouch();
-        }
+        compared = true;
         return catalog;
     }
 
@@ -184,9 +249,7 @@ public final class CatalogCache {
         }
         if (!group.members().contains(self)) {
             arriving.remove(group.id());
-        } else if (old != null
-                && !old.members().contains(self)
-                && requireNonNull(groups).isVouchedFor()) {
+        } else if (old != null && !old.members().contains(self) && knowsItsGroups()) {
             arriving.add(group.id());
         }
         place(group);
@@ -194,7 +257,16 @@ public final class CatalogCache {
 
     /// Also a group that has left this node: its member may still lead, and must know to hand over.
     private void place(Catalog.Group group) {
-        requireNonNull(groups).place(group.id(), new Groups.Placement(group.founders(), group.members(), group.home()));
+        requireNonNull(groups).place(group.id(), placement(group, catalog));
+    }
+
+    private static Groups.Placement placement(Catalog.Group group, Catalog known) {
+        Catalog.Birth birth = group.birth();
+        return new Groups.Placement(
+                known.version(),
+                new Groups.Birth(birth.founders(), birth.runs(), birth.recorded()),
+                group.members(),
+                group.home());
     }
 
     /// A flush is of the whole store, so a burst of changes shares one. If they never pause, the poll flushes.

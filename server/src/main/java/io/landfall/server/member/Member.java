@@ -170,8 +170,13 @@ final class Member implements StateMachine, OpenRequests.Handler {
     }
 
     @Override
-    public void apply(long index, byte[] entry) {
-        replica.apply(index, entry);
+    public int appliedTerm() {
+        return replica.appliedTerm();
+    }
+
+    @Override
+    public void apply(long index, int entryTerm, byte[] entry) {
+        replica.apply(index, entryTerm, entry);
     }
 
     @Override

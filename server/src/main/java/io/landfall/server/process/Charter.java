@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /// The part of an [Identity] that all nodes of a cluster share. Peers hand it to an empty node.
-record Charter(String cluster, List<NodeInfo> founders, int ledgerShards) {
+public record Charter(String cluster, List<NodeInfo> founders, int ledgerShards) {
     private static final int FEWEST_FOUNDERS = 5;
     private static final int MOST_FOUNDERS = 1000;
     private static final int MOST_SHARDS = 256;
@@ -35,6 +35,7 @@ record Charter(String cluster, List<NodeInfo> founders, int ledgerShards) {
         Set<String> addresses = new HashSet<>();
         for (NodeInfo node : request.getNodesList()) {
             require(!numbered || node.getId() == founders.size(), "number the founders from 0, in order");
+            require(node.getRun() > 0, "give each founder's run, as the status of the empty node shows it");
             require(!node.getRetired(), "a founder cannot be retired");
             require(isPlace(node.getZone()), "name a zone with at most 64 letters, digits, '.', '_' or '-'");
             require(isPlace(node.getMachine()), "name a machine with at most 64 letters, digits, '.', '_' or '-'");
@@ -50,7 +51,7 @@ record Charter(String cluster, List<NodeInfo> founders, int ledgerShards) {
                 shards == 0 ? Math.clamp(4L * count, 20, MOST_SHARDS) : shards);
     }
 
-    static Charter of(Identity identity) {
+    public static Charter of(Identity identity) {
         return new Charter(identity.cluster(), identity.founders(), identity.ledgerShards());
     }
 
@@ -62,13 +63,19 @@ record Charter(String cluster, List<NodeInfo> founders, int ledgerShards) {
         }
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         return FormRequest.newBuilder()
                 .setCluster(cluster)
                 .addAllNodes(founders)
                 .setLedgerShards(ledgerShards)
                 .build()
                 .toByteArray();
+    }
+
+    /// How peers name the cluster to each other. Forming it again under the same name makes a different cluster.
+    public String peerName() {
+        return cluster + "#"
+                + Long.toHexString(founders.stream().mapToLong(NodeInfo::getRun).reduce(0, (a, b) -> 31 * a + b));
     }
 
     Identity forNode(int node) {

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,12 +29,13 @@ import org.slf4j.LoggerFactory;
 /// identity     which node of which cluster this is: a format, the node, the Charter, and a checksum of those
 /// log/         the Raft log of every group
 /// state/       the rows of every group
-/// damaged      says that the log and the state must not be used again
-/// set-aside/   the last log and state that were given up, for a person to look at
+/// damaged      says that the state must not be used again
+/// salvaging/   that state, while its intact groups are copied into a new one
+/// set-aside/   whatever was given up and may be a last copy. Only a person deletes it.
 /// ```
 final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-    static final int FORMAT = 2;
+    static final int FORMAT = 3;
     private static final int HEADER_BYTES = 8;
     private static final int CHECKSUM_BYTES = 4;
 
@@ -109,9 +111,10 @@ final class DataFolder implements AutoCloseable {
 
     /// Whatever the folder held without an identity could be any node's, so it is set aside first.
     void writeIdentity(Identity identity) throws IOException {
-        if (Files.exists(log()) || Files.exists(state())) {
-            markDamaged();
-            setAsideIfDamaged();
+        List<Path> unowned =
+                Stream.of(log(), state(), salvaging()).filter(Files::exists).toList();
+        if (!unowned.isEmpty()) {
+            LOG.warn("This folder held data but no identity. That data is now in {}.", setAside(unowned));
         }
         byte[] charter = Charter.of(identity).encode();
         ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + charter.length + CHECKSUM_BYTES);
@@ -131,28 +134,52 @@ final class DataFolder implements AutoCloseable {
         sync(root);
     }
 
-    /// The log goes with the state, because it has been trimmed on the state's word. The marker goes last, so a
-    /// crash in between cannot leave one of them in use without the other.
-    void setAsideIfDamaged() throws IOException {
+    /// The state that was marked as damaged, if its salvage has yet to finish. There is then no other state: one
+    /// that was there is an unfinished copy of it.
+    Optional<Path> takeDamagedState() throws IOException {
         Path marker = root.resolve("damaged");
-        if (!Files.exists(marker)) {
-            return;
+        if (Files.exists(marker) && Files.exists(state()) && !Files.exists(salvaging())) {
+            Files.move(state(), salvaging(), ATOMIC_MOVE);
+            sync(root);
         }
-        Path aside = Files.createDirectories(root.resolve("set-aside"));
-        for (Path part : List.of(log(), state())) {
-            Path target = aside.resolve(part.getFileName());
-            if (Files.exists(part)) {
-                if (Files.exists(target)) {
-                    MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
-                }
-                Files.move(part, target, ATOMIC_MOVE);
-            }
+        if (Files.deleteIfExists(marker)) {
+            sync(root);
+        }
+        if (!Files.exists(salvaging())) {
+            return Optional.empty();
+        }
+        if (Files.exists(state())) {
+            MoreFiles.deleteRecursively(state(), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        return Optional.of(salvaging());
+    }
+
+    /// Call once the salvaged rows are durable. Returns where the damaged state now is.
+    Path setDamagedStateAside() throws IOException {
+        return setAside(List.of(salvaging()));
+    }
+
+    private Path salvaging() {
+        return root.resolve("salvaging");
+    }
+
+    /// Moves the parts into a folder that is new, so that nothing that was set aside before is lost.
+    private Path setAside(List<Path> parts) throws IOException {
+        Path all = Files.createDirectories(root.resolve("set-aside"));
+        int number = 1;
+        while (Files.exists(all.resolve(String.valueOf(number)))) {
+            number++;
+        }
+        Path aside = Files.createDirectory(all.resolve(String.valueOf(number)));
+        sync(all);
+        sync(root);
+        for (Path part : parts) {
+            boolean isTheOnlyState = part.equals(salvaging()) && !parts.contains(state());
+            Files.move(part, aside.resolve((isTheOnlyState ? state() : part).getFileName()), ATOMIC_MOVE);
         }
         sync(aside);
         sync(root);
-        Files.delete(marker);
-        sync(root);
-        LOG.warn("The old log and state are now in {}, which may be deleted. Peers will restore them.", aside);
+        return aside;
     }
 
     /// Call before the log or the store is opened, so that a power cut cannot drop their folders.

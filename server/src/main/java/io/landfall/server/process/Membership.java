@@ -5,33 +5,34 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.server.Identity;
 import io.landfall.server.Refusal;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// Decides, once, which node of which cluster this process is: from its disk, from an operator, or from a peer.
 /// Any thread may call.
-final class Membership {
+public final class Membership {
     private final NodeInfo self;
     private final @Nullable String expectedCluster;
     private final CompletableFuture<Identity> identity = new CompletableFuture<>();
 
     /// @param self this process's addresses and zone
-    Membership(NodeInfo self, @Nullable String expectedCluster) {
+    public Membership(NodeInfo self, @Nullable String expectedCluster) {
         this.self = self;
         this.expectedCluster = expectedCluster;
     }
 
-    CompletableFuture<Identity> identity() {
+    public CompletableFuture<Identity> identity() {
         return identity;
     }
 
     /// Takes the identity that the folder holds, unless the folder is plainly not this node's.
-    void resume(Identity stored, DataFolder folder) {
+    public void resume(Identity stored, Path folder) {
         if (!isExpected(stored.cluster())) {
             throw new CannotStart(
                     "the data folder %s is from cluster %s, not %s: give --data this node's own folder, or an empty one",
-                    folder.root(), stored.cluster(), String.valueOf(expectedCluster));
+                    folder, stored.cluster(), String.valueOf(expectedCluster));
         }
         // A replacement may have taken over a founder's address, but no founder takes over another's.
         Optional<NodeInfo> here = Charter.of(stored).founderAt(self.getPeer());
@@ -41,12 +42,12 @@ final class Membership {
             throw new CannotStart(
                     "the data folder %s is node %d's, but %s is node %d's address:"
                             + " give --data this node's own folder, or an empty one",
-                    folder.root(), stored.node(), self.getPeer(), here.get().getId());
+                    folder, stored.node(), self.getPeer(), here.get().getId());
         }
         identity.complete(stored);
     }
 
-    void form(FormRequest request) {
+    public void form(FormRequest request) {
         Charter charter = Charter.of(request);
         if (!isExpected(charter.cluster())) {
             throw conflict("this node was started with --cluster-id " + expectedCluster + ": form that cluster");
@@ -70,12 +71,12 @@ final class Membership {
     /// comes back, and how a replacement joins.
     ///
     /// @throws Refusal if the invitation is not one to accept
-    void invited(String cluster, int node, byte[] introduction) {
+    public void invited(String peerName, int node, byte[] introduction) {
         if (identity.isDone()) {
             return;
         }
         Charter charter = Charter.decode(introduction);
-        if (!charter.cluster().equals(cluster) || !isExpected(cluster)) {
+        if (!charter.peerName().equals(peerName) || !isExpected(charter.cluster())) {
             throw conflict("it is from cluster " + charter.cluster() + ", and --cluster-id is " + expectedCluster);
         }
         identity.complete(charter.forNode(node));

@@ -7,11 +7,11 @@ import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
-import io.landfall.replication.LeftBehind;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.UnknownFormat;
 import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.NettyLoops;
+import io.landfall.replication.member.NodeRun;
 import io.landfall.replication.net.LinkFaults;
 import io.landfall.replication.net.NettyNetwork;
 import io.landfall.replication.net.PeerTls;
@@ -28,6 +28,7 @@ import io.landfall.server.api.Exposure;
 import io.landfall.server.budget.Coalescer;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.storage.RocksStore;
+import io.landfall.storage.Salvage;
 import io.landfall.storage.Store;
 import io.landfall.storage.StoreFailure;
 import java.io.IOException;
@@ -39,6 +40,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +80,7 @@ final class NodeProcess implements Backend {
     private final NettyLoops loops;
     private final NettyNetwork network;
     private final CompletableFuture<Front> node = new CompletableFuture<>();
+    private final long drawnRun = NodeRun.draw(new SecureRandom());
     private final AtomicBoolean refusedInvitation = new AtomicBoolean();
     private final Coalescer<NodeStatus> statusAlone = new Coalescer<>(() -> gatherStatus(false));
     private final Coalescer<NodeStatus> statusWithGroups = new Coalescer<>(() -> gatherStatus(true));
@@ -106,7 +109,7 @@ final class NodeProcess implements Backend {
         } catch (IOException e) {
             throw new CannotStart("%s", explain(options.data(), e));
         }
-        stored.ifPresent(identity -> membership.resume(identity, folder));
+        stored.ifPresent(identity -> membership.resume(identity, folder.root()));
         NodeProcess process = new NodeProcess(options, folder, membership);
         Halt.unless(process::restartIfDamaged);
         var _ = membership
@@ -170,10 +173,13 @@ final class NodeProcess implements Backend {
                             options.settings().raft().keptLogBytes()),
                     store,
                     () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                    new SecureRandom());
-            network.identify(
-                    identity.cluster(), identity.node(), Charter.of(identity).encode());
-            node.complete(Node.start(identity, platform, options.settings(), budget));
+                    new SecureRandom(),
+                    drawnRun);
+            Node started = Node.start(identity, platform, options.settings(), budget);
+            // Peers are greeted only now that the run is known.
+            Charter charter = Charter.of(identity);
+            network.identify(charter.peerName(), identity.node(), charter.encode());
+            node.complete(started);
             LOG.info(
                     "This is node {} of cluster {}, at {}.",
                     identity.node(),
@@ -195,16 +201,24 @@ final class NodeProcess implements Backend {
             if (e.kind() != StoreFailure.Kind.DAMAGED) {
                 throw e;
             }
-            LOG.warn("Starting with an empty disk, because {}", e.getMessage());
+            LOG.warn("Saving what can be read, because {}", e.getMessage());
             folder.markDamaged();
             return openStoreOnce();
         }
     }
 
     private Store openStoreOnce() throws IOException {
-        folder.setAsideIfDamaged();
+        Optional<Path> damaged = folder.takeDamagedState();
         folder.makeParts();
-        return RocksStore.open(folder.state(), this::stop);
+        Store store = RocksStore.open(folder.state(), this::stop);
+        if (damaged.isPresent()) {
+            List<Integer> saved = Salvage.copy(damaged.get(), store);
+            LOG.warn(
+                    "The state is damaged. {} groups were intact, and peers will restore any others. The old state is now in {}: keep it until `landfall status` shows every group serving.",
+                    saved.size(),
+                    folder.setDamagedStateAside());
+        }
+        return store;
     }
 
     private void stop(StoreFailure failure) {
@@ -213,19 +227,18 @@ final class NodeProcess implements Backend {
     }
 
     /// Every thread that touches a damaged store fails. The first restarts the node, and the others wait here.
-    /// A disk that the cluster has left behind is treated the same way.
+
     private synchronized void restartIfDamaged(Throwable thrown) {
         for (Throwable cause : Throwables.getCausalChain(thrown)) {
-            if (cause instanceof LeftBehind
-                    || (cause instanceof StoreFailure failure && failure.kind() == StoreFailure.Kind.DAMAGED)) {
+            if (cause instanceof StoreFailure failure && failure.kind() == StoreFailure.Kind.DAMAGED) {
                 try {
                     folder.markDamaged();
                 } catch (IOException e) {
-                    throw Halt.because(cause.getMessage() + ". Start it again with an empty data folder", null);
+                    throw Halt.because(cause.getMessage() + ". Check its disk, and start it again", null);
                 }
                 String obstacle = Restart.because(String.valueOf(cause.getMessage()));
                 throw Halt.because(
-                        "%s, and %s. Start it again, and it will copy its data from its peers"
+                        "%s, and %s. Start it again, and it will save what it can and copy the rest from its peers"
                                 .formatted(cause.getMessage(), obstacle),
                         null);
             }
@@ -307,6 +320,7 @@ final class NodeProcess implements Backend {
         return status.thenApply(found -> found.toBuilder()
                 .setSelf(options.self().toBuilder()
                         .setId(found.getSelf().getId())
+                        .setRun(found.getState() == NodeStatus.State.EMPTY ? drawnRun : 0)
                         .setRetired(found.getSelf().getRetired()))
                 .setState(stopping && node.isDone() ? NodeStatus.State.STOPPING : found.getState())
                 .setCpuMillis(cpuMillis)

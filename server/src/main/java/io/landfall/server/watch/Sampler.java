@@ -111,7 +111,7 @@ public final class Sampler {
                 .filter(group -> !group.catchingUp())
                 .map(Groups.Status::group)
                 .toList();
-        boolean counts = counted.size() == held.size() && groups.isVouchedFor();
+        boolean counts = counted.size() == held.size() && !groups.isFenced();
         return Survey.Node.newBuilder()
                 .addAllGroupsCounted(counted)
                 .setOverview(NodeOverview.newBuilder()

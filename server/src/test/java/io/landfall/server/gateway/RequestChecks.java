@@ -14,13 +14,13 @@ import java.util.stream.IntStream;
 public final class RequestChecks {
     private static final List<Integer> NODES = List.of(0, 1, 2, 3, 4);
     private static final Requests REQUESTS = new Requests(NodeSettings.defaults(), () -> 1, 0);
+    private static final Catalog.Birth BORN = new Catalog.Birth(List.of(), List.of(), true);
     private static final Catalog CATALOG = Catalog.founded(
                     IntStream.range(0, 5)
                             .mapToObj(id -> new Catalog.Node(id, "api" + id, "peer" + id, "", ""))
                             .toList(),
                     1)
-            .with(List.of(
-                    new Catalog.Group(2, "a", NODES, NODES, 0, 0), new Catalog.Group(3, "b", NODES, NODES, 0, 0)));
+            .with(List.of(new Catalog.Group(2, "a", BORN, NODES, 0, 0), new Catalog.Group(3, "b", BORN, NODES, 0, 0)));
 
     private RequestChecks() {}
 

@@ -58,17 +58,17 @@ class IdentityTest {
         Membership membership = new Membership(node(2), "tide");
         byte[] stranger = Charter.of(form("other", 5).build()).encode();
         assertThatThrownBy(() -> membership.invited("other", 1, stranger)).hasMessageContaining("--cluster-id");
-        membership.invited("tide", 2, CHARTER.encode());
-        membership.invited("tide", 3, CHARTER.encode());
+        membership.invited(CHARTER.peerName(), 2, CHARTER.encode());
+        membership.invited(CHARTER.peerName(), 3, CHARTER.encode());
         membership.form(form("tide", 5).build());
         assertThat(membership.identity()).isCompletedWithValue(NODE_2);
     }
 
     @Test
     void aFolderFromAnotherClusterOrNodeIsRefused() {
-        assertThatThrownBy(() -> new Membership(node(2), "other").resume(NODE_2, folder))
+        assertThatThrownBy(() -> new Membership(node(2), "other").resume(NODE_2, root))
                 .hasMessageContaining("is from cluster tide");
-        assertThatThrownBy(() -> new Membership(node(1), null).resume(NODE_2, folder))
+        assertThatThrownBy(() -> new Membership(node(1), null).resume(NODE_2, root))
                 .hasMessageContaining("is node 2's");
     }
 
@@ -101,19 +101,24 @@ class IdentityTest {
     }
 
     @Test
-    void damageSetsTheLogAsideWithTheStateAndKeepsOneCopy() throws IOException {
+    void damageKeepsTheLogInUseAndNeverReplacesAnEarlierCopy() throws IOException {
         folder.writeIdentity(NODE_2);
         for (String life : new String[] {"first", "second"}) {
             folder.makeParts();
-            Files.createFile(folder.log().resolve(life));
-            folder.setAsideIfDamaged();
-            assertThat(folder.log().resolve(life)).exists();
+            Files.createFile(folder.state().resolve(life));
+            assertThat(folder.takeDamagedState()).isEmpty();
             folder.markDamaged();
-            folder.setAsideIfDamaged();
-            assertThat(folder.log()).doesNotExist();
+            assertThat(folder.takeDamagedState().orElseThrow().resolve(life)).exists();
+
+            // A crash cuts the salvage short, and the next start begins it again.
+            folder.makeParts();
+            assertThat(folder.takeDamagedState().orElseThrow().resolve(life)).exists();
             assertThat(folder.state()).doesNotExist();
+            assertThat(folder.log()).exists();
+            var _ = folder.setDamagedStateAside();
         }
-        assertThat(root.resolve("set-aside/log").toFile().list()).containsExactly("second");
+        assertThat(root.resolve("set-aside/1/state/first")).exists();
+        assertThat(root.resolve("set-aside/2/state/second")).exists();
         assertThat(folder.readIdentity()).hasValue(NODE_2);
     }
 
@@ -136,6 +141,7 @@ class IdentityTest {
         return NodeInfo.newBuilder()
                 .setApi("host" + host + ":7400")
                 .setPeer("host" + host + ":7500")
+                .setRun(1 + host)
                 .build();
     }
 }

@@ -47,7 +47,13 @@ class SurveyorTest {
                                 .map(node -> node % NODES)
                                 .boxed()
                                 .toList();
-                        return new Catalog.Group(2 + i, "c-" + i, members, members, members.getLast(), 0);
+                        return new Catalog.Group(
+                                2 + i,
+                                "c-" + i,
+                                new Catalog.Birth(List.of(), List.of(), true),
+                                members,
+                                members.getLast(),
+                                0);
                     })
                     .toList());
 

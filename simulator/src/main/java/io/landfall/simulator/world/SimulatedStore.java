@@ -83,6 +83,11 @@ final class SimulatedStore implements Store {
     }
 
     @Override
+    public CompletableFuture<Void> setAside(int group, byte[] entries) {
+        return later(() -> group).thenAccept(_ -> {});
+    }
+
+    @Override
     public CompletableFuture<Export> export(int group) {
         return later(() -> new Pages(rows.group(group).copy()));
     }

@@ -3,12 +3,18 @@ package io.landfall.replication.member;
 import static io.landfall.replication.member.ScriptedGroup.FOUNDERS;
 import static io.landfall.replication.member.ScriptedGroup.GROUP;
 import static io.landfall.replication.member.ScriptedGroup.OTHERS;
+import static io.landfall.replication.member.ScriptedGroup.OTHERS_RUN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.landfall.replication.Groups;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -66,22 +72,121 @@ class OldDiskRuleTest {
         stand();
         elect(group.candidacy());
         acknowledge(1);
-        group.tell(4, new Note.Ask(42, 0, true));
+        group.tell(4, new Note.Ask(42, 0, true, FOUNDERS));
         assertThat(group.sent(Note.Confirmed.class)).isEmpty();
         acknowledge(2);
         assertThat(group.sent(Note.Confirmed.class)).containsExactly(new Note.Confirmed(42, new LogEnd(TERM + 1, 2)));
     }
 
+    @Test
+    void anOlderRunGetsNoVoteOnceANewerOneHasAskedEvenAfterARestart() {
+        confirmWith(BEST);
+        group.tell(1, OTHERS_RUN + 1, new Note.Ask(42, 0, true, FOUNDERS), Fences.NONE);
+        group.restart();
+        assertThat(votesFor(TERM + 1, BEST)).isFalse();
+    }
+
+    /// Node 2's new run asked only the leader, so the others can know of it from the log alone.
+    @Test
+    void aMemberThatHoldsTheEntryForANewRunDoesNotCountTheOlderRunsVote() {
+        confirmWith(LogEnd.EMPTY);
+        append(TERM, Fences.NONE.withRun(2, OTHERS_RUN + 1));
+        group.restart();
+        win(List.of(1, 3));
+        elect(group.candidacy());
+        assertThat(group.sent(AppendEntriesRequest.class)).isEmpty();
+    }
+
+    @Test
+    void aLeadersEntryForAMemberNamesItsRun() {
+        stand();
+        elect(group.candidacy());
+        acknowledge(1);
+        group.tell(4, OTHERS_RUN + 1, new Note.Ask(42, 0, true, FOUNDERS), Fences.NONE);
+        assertThat(group.lastSent(AppendEntriesRequest.class).getLogEntries())
+                .extracting(LogEntry::getOperation)
+                .anyMatch(entry -> entry instanceof Fences fences && fences.runOf(4) == OTHERS_RUN + 1);
+    }
+
+    @Test
+    void anAnswerFromARunThatHasBeenSupersededSinceDoesNotCount() {
+        answer(OTHERS, BEST);
+        answer(List.of(1, 2, 3), BEST);
+        group.tell(3, OTHERS_RUN, new Note.FenceExchange(false), Fences.NONE.withRun(2, OTHERS_RUN + 1));
+        answer(List.of(4), BEST);
+        assertThat(group.status().waitingFor()).containsExactly(2);
+    }
+
+    @Test
+    void aProcessThatHearsOfALaterRunOfItsNodeStopsVotingAndBeginsAHigherOne() {
+        confirmWith(BEST);
+        long later = group.run() + (5L << 40);
+        group.tell(1, OTHERS_RUN, new Note.FenceExchange(false), Fences.NONE.withRun(0, later));
+        assertThat(votesFor(TERM + 1, BEST)).isFalse();
+
+        group.runFor(Duration.ofSeconds(2));
+        assertThat(group.run()).isGreaterThan(later);
+        assertThat(votesFor(TERM + 2, BEST)).isFalse();
+        confirmWith(BEST);
+        assertThat(votesFor(TERM + 3, BEST)).isTrue();
+    }
+
+    @Test
+    void anAppliedEntryThatIsInNoLogBlocksAColdStart() {
+        for (int round = 0; round < 2; round++) {
+            Note.Ask ask = group.lastSent(Note.Ask.class);
+            answer(List.of(1, 2, 3), SHORTER);
+            Configuration members = Configuration.founding(FOUNDERS);
+            group.tell(4, new Note.Answer(ask.nonce(), ask.round(), TERM, SHORTER, BEST, false, members, members));
+        }
+        assertThat(group.status().blockage())
+                .isEqualTo(new Groups.Blockage(Groups.Blockage.Cause.ENTRIES_MISSING, List.of(4)));
+    }
+
+    @Test
+    void aMemberWhoseCommittedEntryTheLeaderLacksStopsAndKeepsIt() {
+        confirmWith(LogEnd.EMPTY);
+        append(TERM, Wire.EMPTY);
+        append(TERM + 1, Wire.EMPTY);
+        assertThat(group.sent(AppendEntriesSuccessResponse.class))
+                .extracting(RaftMessage::getTerm)
+                .containsOnly(TERM);
+        assertThat(group.status().catchingUp()).isTrue();
+        assertThat(group.status().appliedIndex()).isOne();
+    }
+
+    /// Node 1 leads that term, and has committed this as its first entry.
+    private void append(int term, Object operation) {
+        LogEntry entry = Codec.MODELS
+                .createLogEntryBuilder()
+                .setIndex(1)
+                .setTerm(term)
+                .setOperation(operation)
+                .build();
+        group.tell(
+                1,
+                Codec.MODELS
+                        .createAppendEntriesRequestBuilder()
+                        .setGroupId(GROUP)
+                        .setSender(new Peer(1))
+                        .setTerm(term)
+                        .setCommitIndex(1)
+                        .setLogEntries(List.of(entry))
+                        .build(),
+                0);
+    }
+
     private void confirmWith(LogEnd end) {
         answer(OTHERS, end);
         answer(OTHERS, end);
+        group.runFor(Duration.ofMillis(60));
     }
 
     private void answer(List<Integer> nodes, LogEnd end) {
         Note.Ask ask = group.lastSent(Note.Ask.class);
         Configuration members = Configuration.founding(FOUNDERS);
-        nodes.forEach(node ->
-                group.tell(node, new Note.Answer(ask.nonce(), ask.round(), TERM, end, false, members, members)));
+        nodes.forEach(node -> group.tell(
+                node, new Note.Answer(ask.nonce(), ask.round(), TERM, end, LogEnd.EMPTY, false, members, members)));
     }
 
     private boolean votesFor(int term, LogEnd candidatesLog) {
@@ -99,8 +204,13 @@ class OldDiskRuleTest {
 
     private void stand() {
         confirmWith(LogEnd.EMPTY);
+        win(List.of(1, 2));
+    }
+
+    /// These nodes grant its pre-vote.
+    private void win(List<Integer> nodes) {
         int term = group.lastSent(PreVoteRequest.class).getTerm();
-        for (int node : List.of(1, 2)) {
+        for (int node : nodes) {
             var vote = Codec.MODELS.createPreVoteResponseBuilder().setGroupId(GROUP);
             group.tell(
                     node,

@@ -22,7 +22,7 @@ public final class RaftMessageFuzzer {
     private static ByteBuf readAndWrite(ByteBuf in) {
         ByteBuf out = Unpooled.buffer();
         if (in.getByte(0) >= Note.FIRST_KIND) {
-            Note.read(in).write(out);
+            FencedNote.read(in).write(out);
         } else {
             Codec.write(out, Codec.read(in, 1, new Peer(2)));
         }

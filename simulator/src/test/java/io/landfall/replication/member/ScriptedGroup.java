@@ -1,5 +1,6 @@
 package io.landfall.replication.member;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.replication.Groups;
@@ -16,9 +17,11 @@ import io.microraft.model.message.RaftMessage;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// A group with one real member, node 0, which starts on an empty disk. The test speaks for the other four.
 final class ScriptedGroup {
@@ -26,11 +29,15 @@ final class ScriptedGroup {
     static final List<Integer> FOUNDERS = List.of(0, 1, 2, 3, 4);
     static final List<Integer> OTHERS = FOUNDERS.subList(1, 5);
 
+    /// The run in which the others speak, unless a test says otherwise.
+    static final long OTHERS_RUN = 1;
+
     private final World world = new World(1);
     private final List<Machine> machines =
             FOUNDERS.stream().map(world::addMachine).toList();
     private final List<Object> sent = new ArrayList<>();
     private long candidacy;
+    private @Nullable RaftGroups groups;
 
     ScriptedGroup() {
         for (int node : OTHERS) {
@@ -45,6 +52,20 @@ final class ScriptedGroup {
     void restart() {
         machines.getFirst().crash();
         boot();
+    }
+
+    long run() {
+        return requireNonNull(groups).run();
+    }
+
+    Groups.Status status() {
+        var status = requireNonNull(groups).status();
+        world.runFor(Duration.ofMillis(30));
+        return status.resultNow().getFirst();
+    }
+
+    void runFor(Duration time) {
+        world.runFor(time);
     }
 
     /// What the member has sent of this kind, to anyone.
@@ -66,11 +87,15 @@ final class ScriptedGroup {
     }
 
     void tell(int from, Note note) {
-        tell(from, note::write);
+        tell(from, OTHERS_RUN, note, Fences.NONE);
+    }
+
+    void tell(int from, long run, Note note, Fences fences) {
+        tell(from, run, new FencedNote(note, 0, fences)::write);
     }
 
     void tell(int from, RaftMessage message, long namedCandidacy) {
-        tell(from, out -> {
+        tell(from, OTHERS_RUN, out -> {
             Codec.write(out, message);
             if (Codec.namesCandidacy(message)) {
                 out.writeLong(namedCandidacy);
@@ -78,14 +103,16 @@ final class ScriptedGroup {
         });
     }
 
-    private void tell(int from, Consumer<ByteBuf> message) {
+    private void tell(int from, long run, Consumer<ByteBuf> message) {
         SimulatedProcess process = machines.get(from).process();
         var loop = process.loops().getFirst();
-        loop.execute(() -> process.network().send(loop, 0, Network.Channel.RAFT, GROUP, message));
+        loop.execute(() -> process.network()
+                .send(loop, 0, Network.Channel.RAFT, GROUP, out -> message.accept(out.writeLong(run))));
         world.runFor(Duration.ofMillis(30));
     }
 
     private void record(int from, ByteBuf in) {
+        in.skipBytes(Long.BYTES);
         boolean isNote = in.getByte(in.readerIndex()) >= Note.FIRST_KIND;
         sent.add(isNote ? Note.read(in) : Codec.read(in, GROUP, new Peer(from)));
         if (sent.getLast() instanceof RaftMessage raft && Codec.namesCandidacy(raft)) {
@@ -94,9 +121,10 @@ final class ScriptedGroup {
     }
 
     private void boot() {
-        RaftGroups groups = machines.getFirst()
+        groups = machines.getFirst()
                 .boot(process -> RaftGroups.start(
                         0,
+                        NodeRun.draw(process.random()),
                         process.loops(),
                         process.network(),
                         process.log(),
@@ -104,14 +132,17 @@ final class ScriptedGroup {
                         _ -> new Stateless(),
                         RaftSettings.defaults(),
                         process.random()));
-        groups.place(GROUP, new Groups.Placement(FOUNDERS, FOUNDERS, 0));
-        groups.vouch();
+        Groups.Birth unborn = new Groups.Birth(FOUNDERS, Collections.nCopies(5, OTHERS_RUN), false);
+        Groups.Placement placement = new Groups.Placement(0, unborn, FOUNDERS, 0);
+        groups.place(GROUP, placement);
+        groups.consult((_, fetched) -> fetched.accept(placement));
         world.runFor(Duration.ofMillis(100));
     }
 
     /// The logs here are too short to be trimmed, so no state is ever copied.
     private static final class Stateless implements StateMachine, StateStore {
         private long applied;
+        private int appliedTerm;
 
         @Override
         public CompletableFuture<Void> flush() {
@@ -134,8 +165,19 @@ final class ScriptedGroup {
         }
 
         @Override
-        public void apply(long index, byte[] entry) {
+        public int appliedTerm() {
+            return appliedTerm;
+        }
+
+        @Override
+        public CompletableFuture<Void> setAside(int group, byte[] entries) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void apply(long index, int term, byte[] entry) {
             applied = index;
+            appliedTerm = term;
         }
 
         @Override

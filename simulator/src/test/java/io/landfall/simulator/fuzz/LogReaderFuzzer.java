@@ -33,7 +33,7 @@ public final class LogReaderFuzzer {
         List<Block> written = new ArrayList<>();
         SharedLog log = open(disk, note, 1);
         log.replay((_, _) -> {});
-        log.vouch();
+        log.vouch(1);
         for (int blocks = data.consumeInt(1, 12); blocks > 0; blocks--) {
             byte[] bytes = data.consumeBytes(data.consumeInt(0, 24));
             log.append(

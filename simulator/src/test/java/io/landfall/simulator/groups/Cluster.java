@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.landfall.replication.Groups;
 import io.landfall.replication.RaftGroups;
 import io.landfall.replication.RaftSettings;
+import io.landfall.replication.member.NodeRun;
 import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
@@ -17,12 +18,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Simulated nodes that run [RaftGroups] of [HashingMachine]s, and stand in for the directory that places them.
 final class Cluster {
     static final List<Integer> FOUNDERS = List.of(0, 1, 2, 3, 4);
 
+    record SetAside(int node, int group) {}
+
     final World world;
+    final List<SetAside> setAside = new ArrayList<>();
     final int groupCount;
     boolean loaded = true;
     boolean flushesAreLost;
@@ -35,9 +40,12 @@ final class Cluster {
     private final RaftSettings settings;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<Integer, RaftGroups> nodes = new TreeMap<>();
+    private final Map<Integer, Groups.Placement> placedByHand = new TreeMap<>();
     private final Map<Integer, Truth> truths = new TreeMap<>();
     private final Map<String, Long> pastCounters = new TreeMap<>();
     private List<Integer> members = FOUNDERS;
+    private Groups.@Nullable Birth birth;
+    private int version;
 
     Cluster(long seed, int groupCount, RaftSettings settings) {
         this.groupCount = groupCount;
@@ -82,10 +90,11 @@ final class Cluster {
         RaftGroups groups = machine(node)
                 .boot(process -> RaftGroups.start(
                         node,
+                        NodeRun.draw(process.random()),
                         process.loops(),
                         process.network(),
                         process.log(),
-                        new HashingStore(process.store(), this, process),
+                        new HashingStore(node, process.store(), this, process),
                         group -> new HashingMachine(
                                 group,
                                 this,
@@ -97,10 +106,9 @@ final class Cluster {
         if (before != null) {
             before.counters().forEach((name, count) -> pastCounters.merge(name, count, Long::sum));
         }
-        machine(node).process().after(directoryDelay(), () -> {
-            place(groups);
-            groups.vouch();
-        });
+        groups.consult((group, fetched) -> fetched.accept(
+                group < groupCount ? placement(members, home(group)) : requireNonNull(placedByHand.get(group))));
+        machine(node).process().after(directoryDelay(), () -> place(groups));
     }
 
     /// Changes every group's placement. The nodes learn of it at different times.
@@ -119,8 +127,23 @@ final class Cluster {
 
     private void place(RaftGroups groups) {
         for (int group = 0; group < groupCount; group++) {
-            groups.place(group, new Groups.Placement(FOUNDERS, members, home(group)));
+            groups.place(group, placement(members, home(group)));
         }
+    }
+
+    /// Places a group that is not among the first `groupCount`, on one node.
+    void place(int node, int group, Groups.Placement placement) {
+        placedByHand.put(group, placement);
+        node(node).place(group, placement);
+    }
+
+    /// The directory names the runs that the founders have when it is first asked.
+    Groups.Placement placement(List<Integer> wanted, int home) {
+        if (birth == null) {
+            birth = new Groups.Birth(
+                    FOUNDERS, FOUNDERS.stream().map(node -> node(node).run()).toList(), true);
+        }
+        return new Groups.Placement(++version, birth, wanted, home);
     }
 
     int home(int group) {

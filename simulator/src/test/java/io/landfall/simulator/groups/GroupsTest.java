@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.Groups;
-import io.landfall.replication.LeftBehind;
 import io.landfall.replication.RaftSettings;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.simulator.world.Machine;
@@ -300,12 +299,8 @@ class GroupsTest {
         back.forEach(cluster::boot);
 
         cluster.boot(4);
-        assertThatThrownBy(() -> cluster.world.runFor(A_WHILE)).isInstanceOf(LeftBehind.class);
-
-        cluster.machine(4).crash();
-        cluster.machine(4).wipeDisk();
-        cluster.boot(4);
         cluster.awaitConvergence();
+        assertThat(cluster.setAside).hasSize(4).doesNotHaveDuplicates().allMatch(member -> member.node() == 4);
         cluster.members().forEach(node -> cluster.machine(node).losePower());
         cluster.bootAll().awaitConvergence();
     }
@@ -325,10 +320,10 @@ class GroupsTest {
     @Test
     void aNodeThatHasHeldNothingIsNotTakenForAThirdEmptyDisk() {
         Cluster cluster = new Cluster(1, 0, RaftSettings.defaults()).bootAll();
-        Groups.Placement placement = new Groups.Placement(Cluster.FOUNDERS, Cluster.FOUNDERS, 0);
+        Groups.Placement placement = cluster.placement(Cluster.FOUNDERS, 0);
         cluster.world.runFor(A_WHILE);
         cluster.machine(4).losePower();
-        List.of(0, 1, 2, 3).forEach(node -> cluster.node(node).place(0, placement));
+        List.of(0, 1, 2, 3).forEach(node -> cluster.place(node, 0, placement));
         cluster.world.runFor(A_WHILE);
         for (int node : List.of(0, 1)) {
             cluster.machine(node).losePower();
@@ -336,7 +331,7 @@ class GroupsTest {
         }
         for (int node : List.of(0, 1, 4)) {
             cluster.boot(node);
-            cluster.node(node).place(0, placement);
+            cluster.place(node, 0, placement);
         }
         cluster.await("a leader", A_WHILE, () -> cluster.status(4).stream().anyMatch(member -> member.leader() >= 0));
     }
@@ -417,8 +412,8 @@ class GroupsTest {
     void foundersThatNeverTookPartStartAsNewEvenIfTheGroupHasMoved() {
         Cluster cluster = settled(1, RaftSettings.defaults());
         cluster.machine(4).losePower();
-        var moved = new Groups.Placement(Cluster.FOUNDERS, List.of(0, 1, 2, 3, 5), 0);
-        List.of(0, 1, 2).forEach(node -> cluster.node(node).place(1, moved));
+        var moved = cluster.placement(List.of(0, 1, 2, 3, 5), 0);
+        List.of(0, 1, 2).forEach(node -> cluster.place(node, 1, moved));
         cluster.world.runFor(A_WHILE);
         assertThat(cluster.status(0).get(1).leader()).isZero();
     }
@@ -428,8 +423,8 @@ class GroupsTest {
     void aFounderThatIsNoLongerWantedStillVotesUntilItHasBeenRemoved() {
         Cluster cluster = settled(1, RaftSettings.defaults());
         List.of(0, 1).forEach(node -> cluster.machine(node).losePower());
-        var moved = new Groups.Placement(Cluster.FOUNDERS, List.of(0, 1, 5, 3, 4), 3);
-        List.of(2, 3, 4).forEach(node -> cluster.node(node).place(1, moved));
+        var moved = cluster.placement(List.of(0, 1, 5, 3, 4), 3);
+        List.of(2, 3, 4).forEach(node -> cluster.place(node, 1, moved));
         cluster.world.runFor(A_WHILE);
         assertThat(cluster.status(3).get(1).leader()).isNotNegative();
     }
@@ -438,12 +433,12 @@ class GroupsTest {
     void aFounderThatFirstHearsOfAGroupAfterItsRemovalStopsAgain() {
         Cluster cluster = settled(1, RaftSettings.defaults());
         cluster.boot(5);
-        var moved = new Groups.Placement(Cluster.FOUNDERS, List.of(0, 1, 5, 3, 4), 3);
+        var moved = cluster.placement(List.of(0, 1, 5, 3, 4), 3);
         cluster.world.runFor(A_WHILE);
-        moved.members().forEach(node -> cluster.node(node).place(1, moved));
+        moved.members().forEach(node -> cluster.place(node, 1, moved));
         cluster.world.runFor(A_WHILE);
         int term = cluster.status(3).get(1).term();
-        cluster.node(2).place(1, moved);
+        cluster.place(2, 1, moved);
         cluster.world.runFor(A_WHILE);
         assertThat(cluster.status(2)).hasSize(1);
         assertThat(cluster.status(3).get(1).term()).isEqualTo(term);
@@ -480,9 +475,9 @@ class GroupsTest {
         cluster.boot(5);
         cluster.awaitConvergence();
         cluster.machine(0).crash();
-        var old = new Groups.Placement(Cluster.FOUNDERS, Cluster.FOUNDERS, 1);
+        var old = cluster.placement(Cluster.FOUNDERS, 1);
         for (int node = 1; node <= 5; node++) {
-            cluster.node(node).refreshPlacementsBy(_ -> {});
+            cluster.node(node).consult((_, _) -> {});
             cluster.node(node).place(0, old);
         }
         cluster.world.runFor(A_WHILE);

@@ -35,6 +35,7 @@ final class HashingMachine implements StateMachine {
     private long calls;
     private long callbacks;
     private long applied;
+    private int appliedTerm;
     private long hash;
     private boolean closed;
 
@@ -49,6 +50,7 @@ final class HashingMachine implements StateMachine {
         if (head != null) {
             applied = ByteBuffer.wrap(head).getLong(0);
             hash = ByteBuffer.wrap(head).getLong(Long.BYTES);
+            appliedTerm = ByteBuffer.wrap(head).getInt(2 * Long.BYTES);
         }
         truth.applied(applied, hash);
         checkRows();
@@ -74,9 +76,15 @@ final class HashingMachine implements StateMachine {
     }
 
     @Override
-    public void apply(long index, byte[] entry) {
+    public int appliedTerm() {
+        return appliedTerm;
+    }
+
+    @Override
+    public void apply(long index, int term, byte[] entry) {
         truth.check(!closed && index == applied + 1, "entry " + index + " was applied after " + applied);
         applied = index;
+        appliedTerm = term;
         hash = hash * 0x9E3779B97F4A7C15L + Arrays.hashCode(entry);
         truth.applied(index, hash);
         if (entry.length > 0) {
@@ -164,7 +172,11 @@ final class HashingMachine implements StateMachine {
         truth.check(!closed, "saved after closing");
         Map<Long, Long> rows = new TreeMap<>(unsavedRows);
         unsavedRows.clear();
-        byte[] head = ByteBuffer.allocate(16).putLong(applied).putLong(hash).array();
+        byte[] head = ByteBuffer.allocate(20)
+                .putLong(applied)
+                .putLong(hash)
+                .putInt(appliedTerm)
+                .array();
         var _ = store.write(group, writer -> {
                     rows.forEach((index, value) -> writer.put(Store.Table.HISTORY, bytes(index), bytes(value)));
                     writer.put(Store.Table.STATE, HEAD, head);

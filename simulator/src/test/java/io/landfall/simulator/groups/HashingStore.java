@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 
 /// The rows of [HashingMachine]s, as replication sees them.
-record HashingStore(Store store, Cluster cluster, SimulatedProcess process) implements StateStore {
+record HashingStore(int node, Store store, Cluster cluster, SimulatedProcess process) implements StateStore {
     @Override
     public CompletableFuture<Void> flush() {
         return cluster.flushesAreLost ? CompletableFuture.allOf() : store.flush();
@@ -34,6 +34,12 @@ record HashingStore(Store store, Cluster cluster, SimulatedProcess process) impl
                 rows.close();
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<Void> setAside(int group, byte[] entries) {
+        cluster.setAside.add(new Cluster.SetAside(node, group));
+        return store.setAside(group, entries);
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.landfall.simulator.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.landfall.replication.LeftBehind;
 import io.landfall.replication.RaftSettings;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
@@ -50,8 +49,13 @@ class ProceedWithoutFaultsTest {
             cluster.awaitConvergence();
             for (int outage = 0; outage < 2; outage++) {
                 goOnWithoutSome();
-                settingAside(() -> world.runFor(Duration.ofSeconds(10)));
-                settingAside(cluster::awaitConvergence);
+                world.runFor(Duration.ofSeconds(10));
+                cluster.awaitConvergence();
+                assertThat(cluster.setAside)
+                        .as("the members set aside in this outage")
+                        .allMatch(member -> named.contains(member.node()))
+                        .doesNotHaveDuplicates();
+                cluster.setAside.clear();
             }
         }
 
@@ -90,18 +94,6 @@ class ProceedWithoutFaultsTest {
         private void bootIfDown(int node) {
             if (!cluster.machine(node).isUp()) {
                 cluster.boot(node);
-            }
-        }
-
-        private void settingAside(Runnable work) {
-            try {
-                work.run();
-            } catch (LeftBehind left) {
-                assertThat(named).as("the nodes named in this outage").contains(left.node());
-                cluster.machine(left.node()).crash();
-                cluster.machine(left.node()).wipeDisk();
-                cluster.boot(left.node());
-                settingAside(work);
             }
         }
 

@@ -35,7 +35,7 @@ class SharedLogFaultsTest {
             world = new World(seed);
             machine = world.addMachine(0).configure(1, 1000);
             assertThat(boot()).isEqualTo(UNCONFIRMED);
-            log().vouch();
+            log().vouch(1);
         }
 
         SharedLog log() {
@@ -118,7 +118,7 @@ class SharedLogFaultsTest {
                 assertThat(rig.replayed.entrySet()).as("seed %d", seed).containsAll(rig.reported.entrySet());
                 assertThat(rig.appended).containsAll(rig.replayed.values());
                 rig.reported.putAll(rig.replayed); // what a replay shows must stay, too
-                rig.log().vouch();
+                rig.log().vouch(1);
             }
         }
     }
@@ -197,7 +197,7 @@ class SharedLogFaultsTest {
         rig.appendDurably(1);
         assertThat(rig.bootFrom(old)).isEqualTo(UNCONFIRMED);
 
-        rig.log().vouch();
+        rig.log().vouch(1);
         assertThat(rig.restart()).isEqualTo(CURRENT);
         rig.machine.crash();
         rig.machine.wipeDisk();
@@ -212,7 +212,7 @@ class SharedLogFaultsTest {
         rig.appendDurably(10);
         Machine.Image longer = rig.machine.copyDisk();
         rig.bootFrom(fork);
-        rig.log().vouch();
+        rig.log().vouch(1);
         assertThat(rig.bootFrom(longer)).isEqualTo(UNCONFIRMED);
     }
 

@@ -1,0 +1,197 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.Groups;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Decides whether a member may take part in Raft. Trust needs positive evidence: the member's hard state must
+/// say that it was confirmed in the present [NodeRun]. It is confirmed in one of three ways:
+///
+/// 1. It is a founder, the act that created the group names the present run, and it has never been confirmed. A
+///    run forgets nothing, so it cannot have voted or acknowledged before.
+/// 2. A leader commits a fresh entry for it, without its help.
+/// 3. With no leader, all the other members answer a [RecoveryProbe].
+///
+/// A trusted member that is long without a leader probes too, if it may have been removed, or if its floor may
+/// have come from an uncommitted entry on a disk that has since been lost.
+final class MemberRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberRecovery.class);
+    private static final int DOUBT_AFTER_TICKS = 2 * Ticks.LEADER_TIMEOUT;
+
+    private final Member member;
+    private final Host host;
+    private final MemberLog log;
+
+    /// Whom the operator said not to wait for. That holds only until the group has a leader again.
+    private final Set<Integer> excused = new HashSet<>();
+
+    private @Nullable RecoveryProbe probe;
+    private long nextProbeAt;
+
+    MemberRecovery(Member member) {
+        this.member = member;
+        host = member.host();
+        log = member.log();
+    }
+
+    boolean isTrusted() {
+        return log.hardState().confirmedIn() == host.run() && !isSuperseded() && !isLeftBehind();
+    }
+
+    private boolean isSuperseded() {
+        return log.hardState().fences().runOf(host.self()) > host.run();
+    }
+
+    boolean isLeftBehind() {
+        return log.hardState().term() < log.hardState().fences().firstTermOf(host.self());
+    }
+
+    /// Whether the member lacks entries that it may have acknowledged.
+    boolean hasLostData() {
+        return isLeftBehind() || (log.hardState().lostData() && log.isBelowFloor() && !hasOnlyMissedTheBirth());
+    }
+
+    /// A founder with no record has lost nothing if this disk served the run that the birth names. If the birth
+    /// names none, it could have taken part only in a run that the others recorded.
+    private boolean hasOnlyMissedTheBirth() {
+        HardState state = log.hardState();
+        if (!state.isBlank() || member.placement() == null || !state.founders().contains(host.self())) {
+            return false;
+        }
+        return runAtBirth() == NodeRun.NONE
+                ? !state.fences().restarted().contains(host.self())
+                : host.nodeRun().wasOnThisDisk(runAtBirth());
+    }
+
+    private long runAtBirth() {
+        Groups.Placement placement = member.placement();
+        return placement == null ? NodeRun.NONE : placement.birth().runOf(host.self());
+    }
+
+    /// Acts on a change of the run, the fences or the placement.
+    void review() {
+        host.nodeRun().heardOf(log.hardState().fences().runOf(host.self()));
+        if (member.isRunning() && !isTrusted()) {
+            member.suspend();
+        }
+        if (probe != null && !probe.wasBegunAs(host.run(), isLeftBehind())) {
+            probe = null;
+        }
+        if (member.isIdle() && log.hardState().isBlank() && runAtBirth() == host.run()) {
+            confirm(0, LogEnd.EMPTY);
+        }
+    }
+
+    /// @param leaderlessTicks how long a trusted member has been without a leader
+    void tick(long leaderlessTicks) {
+        boolean trusted = member.isRunning();
+        if (trusted && (leaderlessTicks <= DOUBT_AFTER_TICKS || (!log.isBelowFloor() && member.isWanted()))) {
+            probe = null;
+            return;
+        }
+        if (probe == null && (!trusted || host.now() >= nextProbeAt)) {
+            probe = new RecoveryProbe(member, excused);
+        }
+        if (probe != null) {
+            probe.tick();
+            probe.conclude().ifPresent(this::onVerdict);
+        }
+    }
+
+    void onAnswer(int from, long run, Note.Answer answer) {
+        if (probe == null || probe.nonce() != answer.nonce()) {
+            return;
+        }
+        probe.record(from, run, answer);
+        Configuration committed = probe.committed();
+        boolean removed = !member.isWanted()
+                && !committed.all().contains(host.self())
+                && (committed.index() >= log.latestMembers().index() || isLeftBehind());
+        // Retiring deletes this member's copy, so it takes the word of a present member that holds a later one.
+        boolean isHeldElsewhere = committed.all().contains(from)
+                && !answer.lostData()
+                && answer.committed().equals(committed);
+        if (!removed || !isHeldElsewhere) {
+            probe.conclude().ifPresent(this::onVerdict);
+        } else if (holdsAForkedCopy()) {
+            member.setAside();
+        } else {
+            member.retire(committed);
+        }
+    }
+
+    void onConfirmed(Note.Confirmed note) {
+        if (probe != null && probe.nonce() == note.nonce() && member.isIdle()) {
+            host.count(Event.REJOINS);
+            confirm(note.entry().term(), note.entry());
+        }
+    }
+
+    private void onVerdict(RecoveryProbe.Verdict verdict) {
+        probe = null;
+        nextProbeAt = host.now() + DOUBT_AFTER_TICKS;
+        if (member.isIdle()) {
+            host.count(Event.COLD_STARTS);
+            confirm(member.fencing().leaveBehind(verdict.passedOver(), verdict.term()), verdict.floor());
+        } else if (verdict.floor().isBelow(log.hardState().floor())) {
+            host.count(Event.FLOORS_LOWERED);
+            log.write(log.hardState().withFloor(verdict.floor()));
+            if (!verdict.passedOver().isEmpty()) {
+                int highest = Math.max(verdict.term(), log.hardState().term());
+                int term = member.fencing().leaveBehind(verdict.passedOver(), highest);
+                if (isLeftBehind()) {
+                    member.suspend();
+                } else {
+                    member.raiseTerm(term);
+                }
+            }
+        }
+    }
+
+    /// A member that was left behind keeps its copy until now, when the group is known to be able to go on
+    /// without it.
+    private void confirm(int term, LogEnd floor) {
+        probe = null;
+        if (holdsAForkedCopy()) {
+            member.setAside();
+        } else if (!isSuperseded()) {
+            log.write(log.hardState().confirmed(host.self(), host.run(), term, floor, hasLostData()));
+            member.startConsensus();
+        }
+    }
+
+    private boolean holdsAForkedCopy() {
+        return isLeftBehind() && (log.index().last() > 0 || member.machine().appliedIndex() > 0);
+    }
+
+    /// The leader has another entry where this member has a committed one. That takes more bad disks than a group
+    /// can survive, and this member may have the only copy of what was lost.
+    void onFork() {
+        LOG.error(
+                "Group {} has gone on without entries that this node knows were committed, so confirmed writes may be"
+                        + " lost. This node will keep its copy in set-aside/.",
+                member.group());
+        host.count(Event.FORKS_FOUND);
+        member.fencing().leaveBehind(host.self(), log.hardState().term() + 1);
+        review();
+    }
+
+    void excuse(Set<Integer> nodes) {
+        excused.addAll(nodes);
+    }
+
+    void endExcuses() {
+        excused.clear();
+    }
+
+    void endProbe() {
+        probe = null;
+    }
+
+    Groups.Blockage blockage() {
+        return probe == null ? Groups.Blockage.NONE : probe.blockage();
+    }
+}

@@ -1,0 +1,261 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.Groups;
+import io.landfall.replication.Groups.Blockage;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/// Asks the other members what this one may have forgotten: the highest term in which it can have voted, and a
+/// log at least as good as any committed one that it can have held.
+///
+/// It asks *every* voter, because a majority might consist of others that have forgotten too, and every learner,
+/// because one may have been promoted by an entry that only it still holds. And it asks twice. An acknowledgement
+/// from before the disk was lost can still commit an entry during the first round, which then shows in the second
+/// even if that leader loses its own disk in between.
+///
+/// It gives no verdict if the answers show that committed entries may be gone: see [#blockage].
+final class RecoveryProbe {
+    /// @param passedOver the members that the operator excused, and that the group must now leave behind
+    record Verdict(int term, LogEnd floor, List<Integer> passedOver) {}
+
+    /// A member's latest answer, and the best log that it has reported.
+    private record Reply(long run, Note.Answer answer, LogEnd bestEnd, long heardAt) {}
+
+    /// An excused member is waited for all the same until it has been silent for this long.
+    private static final int SILENT_TICKS = Ticks.LEADER_TIMEOUT;
+
+    private final Member member;
+    private final Host host;
+    private final Set<Integer> excused;
+    private final long nonce;
+    private final long run;
+    private final boolean leftBehind;
+    private final long begunAt;
+    private final Map<Integer, Reply> replies = new TreeMap<>();
+
+    /// The newest configuration that anyone knows to be committed, and any later ones.
+    private Configuration committed;
+
+    private final Set<Configuration> uncommitted = new LinkedHashSet<>();
+    private Set<Integer> answeredLastRound = Set.of();
+    private int highestTerm;
+    private int round;
+    private int unbornAfterRound = -1;
+    private int pauseTicks = 1;
+    private long askAt;
+    private long askDirectoryAt;
+
+    RecoveryProbe(Member member, Set<Integer> excused) {
+        this.member = member;
+        this.excused = excused;
+        host = member.host();
+        nonce = host.random().nextLong();
+        run = host.run();
+        leftBehind = member.recovery().isLeftBehind();
+        begunAt = host.now();
+        committed = Configuration.founding(member.log().hardState().founders());
+        ask();
+    }
+
+    /// A member that was left behind answers as an empty one, since its log may not be the group's any more.
+    static Note.Answer answer(Member member, Note.Ask ask) {
+        MemberLog log = member.log();
+        boolean hidden = member.recovery().isLeftBehind();
+        Configuration founding = Configuration.founding(log.hardState().founders());
+        return new Note.Answer(
+                ask.nonce(),
+                ask.round(),
+                log.hardState().term(),
+                hidden ? LogEnd.EMPTY : log.index().end(),
+                hidden ? LogEnd.EMPTY : member.machine().applied(),
+                member.recovery().hasLostData(),
+                hidden ? founding : log.committedMembers(),
+                hidden ? founding : log.latestMembers());
+    }
+
+    long nonce() {
+        return nonce;
+    }
+
+    /// Its answers are of no use to another run, or to a member that has been left behind since.
+    boolean wasBegunAs(long presentRun, boolean isLeftBehind) {
+        return run == presentRun && leftBehind == isLeftBehind;
+    }
+
+    Configuration committed() {
+        return committed;
+    }
+
+    void tick() {
+        if (host.now() >= askAt) {
+            pauseTicks = Math.min(pauseTicks + 1, 2 * Ticks.HEARTBEAT);
+            ask();
+        }
+    }
+
+    private void ask() {
+        askAt = host.now() + pauseTicks;
+        HardState state = member.log().hardState();
+        Note.Ask ask = new Note.Ask(nonce, round, !member.isRunning(), state.founders());
+        record(host.self(), run, answer(member, ask));
+        // The configuration that this member knows may be long out of date, so it also asks where the group may
+        // be now.
+        Set<Integer> nodes = nodesOf(Configuration::all);
+        Groups.Placement placement = member.placement();
+        nodes.addAll(
+                placement != null ? placement.members() : state.fences().runs().keySet());
+        nodes.remove(host.self());
+        nodes.forEach(node -> member.send(node, ask));
+    }
+
+    void record(int from, long fromRun, Note.Answer answer) {
+        highestTerm = Math.max(highestTerm, answer.term());
+        if (answer.committed().index() > committed.index()) {
+            committed = answer.committed();
+        }
+        uncommitted.add(answer.latest());
+        uncommitted.removeIf(members -> members.index() <= committed.index());
+        Reply last = replies.get(from);
+        Reply next = last != null && last.answer.round() > answer.round()
+                ? last
+                : new Reply(fromRun, answer, answer.end(), 0);
+        LogEnd bestEnd = last == null ? answer.end() : last.bestEnd.max(answer.end());
+        replies.put(from, new Reply(next.run, next.answer, bestEnd, host.now()));
+    }
+
+    /// The verdict, once all have answered twice and nothing blocks it. Starts the next round when one is
+    /// complete.
+    Optional<Verdict> conclude() {
+        dropOrderThatLeavesNoMajority();
+        if (!members(this::isAwaited).isEmpty()) {
+            return Optional.empty();
+        }
+        List<Integer> answered = members(this::hasAnswered);
+        if (!answeredLastRound.containsAll(answered)) {
+            answeredLastRound = Set.copyOf(answered);
+            round++;
+            ask();
+            return Optional.empty();
+        }
+        if (!blockage().equals(Blockage.NONE) && unbornAfterRound != round) {
+            askWhetherUnborn();
+            return Optional.empty();
+        }
+        return Optional.of(new Verdict(
+                highestTerm,
+                bestLog(),
+                members(node -> !hasAnswered(node) || (isAhead(node) && excused.contains(node)))));
+    }
+
+    /// Why there is no verdict. An operator can accept the loss of what some members held by naming them, but a
+    /// group of which nobody holds anything is never born again.
+    Blockage blockage() {
+        List<Integer> silent = members(this::isAwaited);
+        Groups.Placement placement = member.placement();
+        List<Integer> homes = placement == null ? committed.all() : placement.members();
+        if (bestLog().equals(LogEnd.EMPTY)
+                && (silent.isEmpty() || homes.stream().allMatch(this::hasLostData))) {
+            return new Blockage(Blockage.Cause.ALL_LOST, homes);
+        }
+        if (!silent.isEmpty()) {
+            return new Blockage(Blockage.Cause.SILENT, silent);
+        }
+        Predicate<Integer> lost = node -> hasLostData(node) && !excused.contains(node);
+        if (configurations().anyMatch(members -> isMajority(members, lost))) {
+            return new Blockage(Blockage.Cause.MOST_LOST, members(lost));
+        }
+        List<Integer> ahead = members(node -> isAhead(node) && !excused.contains(node));
+        return ahead.isEmpty() ? Blockage.NONE : new Blockage(Blockage.Cause.ENTRIES_MISSING, ahead);
+    }
+
+    /// A group serves nobody until the directory has recorded its birth. If it has not by now, then nothing that
+    /// the members forgot before they answered was ever confirmed to anyone.
+    private void askWhetherUnborn() {
+        Groups.Placement known = member.placement();
+        if (known != null && !known.birth().recorded() && host.now() >= askDirectoryAt) {
+            askDirectoryAt = host.now() + Ticks.RESEND;
+            int askedInRound = round;
+            host.refreshPlacement(member, fresh -> {
+                if (!fresh.birth().recorded()) {
+                    unbornAfterRound = askedInRound;
+                }
+            });
+        }
+    }
+
+    /// Those that are left behind give up their data, which is for nothing unless the rest can elect a leader.
+    /// The order is dropped for good, or it would take effect when the first of them returned with an empty disk.
+    private void dropOrderThatLeavesNoMajority() {
+        if (host.now() - begunAt > SILENT_TICKS
+                && !isMajority(committed, node -> !excused.contains(node) || hasLostData(node))) {
+            excused.clear();
+        }
+    }
+
+    /// An answer from a run that has been superseded since does not count: the newer run may not have recorded
+    /// this one.
+    private boolean hasAnswered(int node) {
+        Reply reply = replies.get(node);
+        return reply != null
+                && reply.answer.round() == round
+                && reply.run >= member.log().hardState().fences().runOf(node);
+    }
+
+    private boolean isAwaited(int node) {
+        Reply reply = replies.get(node);
+        boolean isSilent = host.now() - (reply == null ? begunAt : reply.heardAt) > SILENT_TICKS;
+        return !hasAnswered(node) && !(excused.contains(node) && isSilent);
+    }
+
+    private boolean hasLostData(int node) {
+        Reply reply = replies.get(node);
+        return reply != null && reply.answer.lostData();
+    }
+
+    /// Whether the member has applied an entry that no voter's log holds.
+    private boolean isAhead(int node) {
+        Reply reply = replies.get(node);
+        return reply != null && bestLog().isBelow(reply.answer.applied());
+    }
+
+    /// A learner's log does not count, because a learner cannot be elected.
+    private LogEnd bestLog() {
+        LogEnd best = LogEnd.EMPTY;
+        for (int voter : nodesOf(Configuration::voters)) {
+            Reply reply = replies.get(voter);
+            if (reply != null && (hasAnswered(voter) || isAwaited(voter))) {
+                best = best.max(reply.bestEnd);
+            }
+        }
+        return best;
+    }
+
+    private static boolean isMajority(Configuration members, Predicate<Integer> which) {
+        return members.voters().stream().filter(which).count()
+                > members.voters().size() / 2;
+    }
+
+    private List<Integer> members(Predicate<Integer> which) {
+        return nodesOf(Configuration::all).stream().filter(which).toList();
+    }
+
+    private Set<Integer> nodesOf(Function<Configuration, List<Integer>> which) {
+        Set<Integer> nodes = new TreeSet<>();
+        configurations().map(which).forEach(nodes::addAll);
+        return nodes;
+    }
+
+    /// Everything committed under older configurations is behind the committed one, so their members do not
+    /// matter.
+    private Stream<Configuration> configurations() {
+        return Stream.concat(Stream.of(committed), uncommitted.stream());
+    }
+}

@@ -1,0 +1,149 @@
+package io.landfall.simulator.groups;
+
+import static io.landfall.replication.Groups.Blockage.Cause.ALL_LOST;
+import static io.landfall.replication.Groups.Blockage.Cause.MOST_LOST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.replication.Groups;
+import io.landfall.replication.RaftSettings;
+import io.landfall.simulator.world.Machine;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/// More disks go bad than a group can survive. It then refuses work, says why, and destroys nothing.
+class LostDisksTest {
+    private static final Duration A_WHILE = Duration.ofSeconds(10);
+    private static final List<Integer> ALL = Cluster.FOUNDERS;
+
+    private final Cluster cluster = new Cluster(1, 1, RaftSettings.defaults());
+
+    @Test
+    void aGroupThatHasLostEveryDiskIsNotBornAgainEvenOnTheOperatorsWord() {
+        settle();
+        ALL.forEach(this::wipe);
+        cluster.bootAll().world.runFor(A_WHILE);
+        assertRefusesBecause(ALL_LOST);
+
+        ALL.forEach(node -> cluster.node(node).proceedWithout(Set.copyOf(ALL)));
+        cluster.world.runFor(A_WHILE);
+        ALL.forEach(node -> cluster.machine(node).crash());
+        cluster.bootAll().world.runFor(A_WHILE);
+        assertRefusesBecause(ALL_LOST);
+    }
+
+    @Test
+    void aGroupThatHasLostEveryDiskGoesOnWhenThreeComeBack() {
+        settle();
+        ALL.forEach(node -> cluster.machine(node).losePower());
+        List<Machine.Image> disks =
+                ALL.stream().map(node -> cluster.machine(node).copyDisk()).toList();
+        ALL.forEach(this::wipe);
+        cluster.bootAll().world.runFor(A_WHILE);
+        for (int node : List.of(0, 1, 2)) {
+            cluster.machine(node).losePower();
+            cluster.machine(node).restoreDisk(disks.get(node));
+            cluster.boot(node);
+        }
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void disksFromBeforeItsBirthDoNotFoundAGroupAgain() {
+        Cluster empty = new Cluster(1, 0, RaftSettings.defaults()).bootAll();
+        empty.world.runFor(A_WHILE);
+        List<Machine.Image> before =
+                ALL.stream().map(node -> empty.machine(node).copyDisk()).toList();
+        Groups.Placement placement = empty.placement(ALL, 0);
+        ALL.forEach(node -> empty.place(node, 0, placement));
+        empty.await("a write", A_WHILE, () -> empty.truth(0).acknowledged() > 0);
+
+        for (int node : ALL) {
+            empty.machine(node).losePower();
+            empty.machine(node).restoreDisk(before.get(node));
+        }
+        empty.bootAll();
+        ALL.forEach(node -> empty.place(node, 0, placement));
+        empty.world.runFor(A_WHILE);
+        assertThat(empty.status(0).getFirst().blockage().cause()).isEqualTo(ALL_LOST);
+    }
+
+    @Test
+    void aGroupWhoseBirthWasNeverRecordedIsBornOnceAllItsFoundersAnswer() {
+        Cluster empty = new Cluster(1, 0, RaftSettings.defaults()).bootAll();
+        var unborn = new Groups.Birth(ALL, Collections.nCopies(5, 0L), false);
+        ALL.forEach(node -> empty.place(node, 0, new Groups.Placement(1, unborn, ALL, 0)));
+        empty.await("a write", A_WHILE, () -> empty.truth(0).acknowledged() > 0);
+    }
+
+    @Test
+    void aRestartDoesNotMakeThreeEmptyDisksLookSound() {
+        settle();
+        List.of(3, 4).forEach(node -> cluster.machine(node).crash());
+        cluster.awaitWrites(A_WHILE);
+        List.of(0, 1, 2).forEach(this::wipe);
+        cluster.bootAll().world.runFor(A_WHILE);
+        for (int node : List.of(0, 1, 2)) {
+            cluster.machine(node).crash();
+            cluster.boot(node);
+        }
+        cluster.world.runFor(A_WHILE);
+        assertRefusesBecause(MOST_LOST);
+    }
+
+    /// The machines keep their memory, so each can tell that its disk has gone back.
+    @Test
+    void threeDisksThatAreOlderThanTheirNotesWaitForTheOperator() {
+        settle();
+        List.of(3, 4).forEach(node -> cluster.machine(node).crash());
+        List<Machine.Image> old =
+                ALL.stream().map(node -> cluster.machine(node).copyDisk()).toList();
+        cluster.awaitWrites(A_WHILE);
+        for (int node : List.of(0, 1, 2)) {
+            cluster.machine(node).crash();
+            cluster.machine(node).restoreDisk(old.get(node));
+        }
+        cluster.bootAll().world.runFor(A_WHILE);
+        assertRefusesBecause(MOST_LOST);
+    }
+
+    /// 2, 3 and 4 hold the latest writes. An order that names all three is void, and stays so when 2 returns
+    /// empty.
+    @Test
+    void anOrderThatLeftNoMajorityDoesNotTakeEffectLater() {
+        settle();
+        List.of(0, 1).forEach(node -> cluster.machine(node).losePower());
+        cluster.awaitWrites(A_WHILE);
+        List.of(2, 3, 4).forEach(node -> cluster.machine(node).losePower());
+        List.of(0, 1).forEach(cluster::boot);
+        List.of(0, 1).forEach(node -> cluster.node(node).proceedWithout(Set.of(2, 3, 4)));
+        cluster.world.runFor(A_WHILE);
+        wipe(2);
+        cluster.boot(2);
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(0).getFirst().waitingFor()).containsExactly(3, 4);
+
+        List.of(3, 4).forEach(cluster::boot);
+        cluster.awaitConvergence();
+        assertThat(cluster.setAside).isEmpty();
+    }
+
+    private void settle() {
+        cluster.bootAll().await("the cluster has formed", A_WHILE, cluster::isSettled);
+        cluster.awaitWrites(A_WHILE);
+    }
+
+    private void wipe(int node) {
+        cluster.machine(node).losePower();
+        cluster.machine(node).wipeDisk();
+    }
+
+    private void assertRefusesBecause(Groups.Blockage.Cause cause) {
+        for (int node : ALL) {
+            assertThat(cluster.status(node).getFirst().leader()).isNegative();
+        }
+        assertThat(cluster.status(0).getFirst().blockage().cause()).isEqualTo(cause);
+    }
+}

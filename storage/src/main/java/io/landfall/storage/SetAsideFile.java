@@ -1,0 +1,65 @@
+package io.landfall.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/// One member's copy of its group, kept for the operator after the group went on without it.
+///
+/// The file holds the log entries that the member had yet to apply, and then its rows as [Pages]. Each of those
+/// has its length before it, and an empty page ends the file.
+public final class SetAsideFile {
+    private SetAsideFile() {}
+
+    /// The file gets its name only once it is whole, and never replaces another.
+    static void write(Path folder, int group, byte[] entries, Pages pages) throws IOException {
+        Path draft = Files.createDirectories(folder).resolve("group-" + group + ".draft");
+        try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(draft)))) {
+            out.writeInt(entries.length);
+            out.write(entries);
+            byte[] page;
+            do {
+                page = pages.next();
+                out.writeInt(page.length);
+                out.write(page);
+            } while (page.length > 0);
+        }
+        sync(draft);
+        int number = 1;
+        while (Files.exists(name(folder, group, number))) {
+            number++;
+        }
+        Files.move(draft, name(folder, group, number), ATOMIC_MOVE);
+        sync(folder);
+        sync(folder.resolve(".."));
+    }
+
+    /// Passes every row to the writer, and returns the log entries.
+    public static byte[] read(Path file, Store.Writer rows) throws IOException {
+        try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            byte[] entries = in.readNBytes(in.readInt());
+            for (int length = in.readInt(); length > 0; length = in.readInt()) {
+                Pages.read(in.readNBytes(length), rows);
+            }
+            return entries;
+        }
+    }
+
+    private static Path name(Path folder, int group, int number) {
+        return folder.resolve("group-" + group + "." + number + ".rows");
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+}
