@@ -78,9 +78,6 @@ public interface Groups {
     /// The present run of this node: a stretch of its life in which it has forgotten nothing.
     long run();
 
-    /// Whether this process found its disk as the last one left it.
-    boolean hasResumedRun();
-
     /// Whether peers are refusing this process because another live process has its node's ID.
     boolean isFenced();
 

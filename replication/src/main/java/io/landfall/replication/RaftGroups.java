@@ -60,7 +60,7 @@ public final class RaftGroups implements Groups {
         if (condition == SharedLog.Condition.DAMAGED) {
             LOG.warn("The log is damaged. This node will recover from the others before it takes part.");
         }
-        NodeRun run = new NodeRun(log, condition, replay.runs(), drawnRun, network, random);
+        NodeRun run = new NodeRun(log, condition, replay.lastRun(), drawnRun, network, random);
         Services services = new Services(self, run, network, log, store, machines, settings, new Counters());
         List<Host> hosts = loops.stream()
                 .map(loop -> new Host(loop, loops.size(), services, new SplittableRandom(random.nextLong())))
@@ -112,11 +112,6 @@ public final class RaftGroups implements Groups {
     @Override
     public long run() {
         return services.run().current();
-    }
-
-    @Override
-    public boolean hasResumedRun() {
-        return services.run().wasResumed();
     }
 
     @Override

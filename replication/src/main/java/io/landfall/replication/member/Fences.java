@@ -12,8 +12,8 @@ import java.util.TreeSet;
 /// @param runs the highest known [NodeRun] of each node. Messages from its lower runs are dropped.
 /// @param leftBehind for each node that the group went on without, the term from which it did. A member whose own
 /// term is below that may hold entries that the group has since replaced.
-/// @param restarted the nodes of which more than one run has been seen
-record Fences(Map<Integer, Long> runs, Map<Integer, Integer> leftBehind, Set<Integer> restarted) {
+/// @param changedDisk the nodes that have been seen to run on more than one disk
+record Fences(Map<Integer, Long> runs, Map<Integer, Integer> leftBehind, Set<Integer> changedDisk) {
     static final Fences NONE = new Fences(Map.of(), Map.of(), Set.of());
 
     long runOf(int node) {
@@ -34,11 +34,12 @@ record Fences(Map<Integer, Long> runs, Map<Integer, Integer> leftBehind, Set<Int
     }
 
     Fences merge(Fences other) {
-        Fences merged = new Fences(new TreeMap<>(runs), new TreeMap<>(leftBehind), new TreeSet<>(restarted));
-        merged.restarted.addAll(other.restarted);
+        Fences merged = new Fences(new TreeMap<>(runs), new TreeMap<>(leftBehind), new TreeSet<>(changedDisk));
+        merged.changedDisk.addAll(other.changedDisk);
         other.runs.keySet().stream()
-                .filter(node -> runs.containsKey(node) && runOf(node) != other.runOf(node))
-                .forEach(merged.restarted::add);
+                .filter(node ->
+                        runs.containsKey(node) && NodeRun.diskOf(runOf(node)) != NodeRun.diskOf(other.runOf(node)))
+                .forEach(merged.changedDisk::add);
         other.runs.forEach((node, run) -> merged.runs.merge(node, run, Math::max));
         other.leftBehind.forEach((node, term) -> merged.leftBehind.merge(node, term, Math::max));
         return merged;
@@ -49,7 +50,7 @@ record Fences(Map<Integer, Long> runs, Map<Integer, Integer> leftBehind, Set<Int
         runs.forEach((node, run) -> Wire.writeInt(out.writeLong(run), node));
         Wire.writeInt(out, leftBehind.size());
         leftBehind.forEach((node, term) -> Wire.writeInt(out.writeInt(term), node));
-        Wire.writeNodes(out, List.copyOf(restarted));
+        Wire.writeNodes(out, List.copyOf(changedDisk));
     }
 
     static Fences read(ByteBuf in) {
@@ -62,7 +63,7 @@ record Fences(Map<Integer, Long> runs, Map<Integer, Integer> leftBehind, Set<Int
             int term = in.readInt();
             fences.leftBehind.put(Wire.readInt(in), term);
         }
-        fences.restarted.addAll(Wire.readNodes(in));
+        fences.changedDisk.addAll(Wire.readNodes(in));
         return fences;
     }
 }

@@ -1,11 +1,13 @@
 package io.landfall.replication.member;
 
+import io.landfall.replication.Groups;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// What a member must remember besides its entries.
 ///
+/// @param birth as it was when the member was first placed; only a placement says whether it is recorded by now
 /// @param vote whom it voted for in its term, or [Peer#NOBODY]
 /// @param confirmedIn the [NodeRun] in which it was last confirmed. It takes part in Raft only during that run.
 /// @param lostData whether it is known to have lost entries, which it has regained once its log reaches the floor
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// that
 /// @param removedBy a committed configuration without this member, once it has retired
 record HardState(
-        List<Integer> founders,
+        Groups.Birth birth,
         int term,
         int vote,
         long confirmedIn,
@@ -23,8 +25,12 @@ record HardState(
         Fences fences) {
 
     /// The state of a member of which the disk has no record. It may have lost anything.
-    static HardState blank(List<Integer> founders) {
-        return new HardState(founders, 0, Peer.NOBODY, NodeRun.NONE, true, LogEnd.UNKNOWN, null, Fences.NONE);
+    static HardState blank(Groups.Birth birth) {
+        return new HardState(birth, 0, Peer.NOBODY, NodeRun.NONE, true, LogEnd.UNKNOWN, null, Fences.NONE);
+    }
+
+    List<Integer> founders() {
+        return birth.founders();
     }
 
     /// Whether the member has never been confirmed on this disk.
@@ -33,35 +39,35 @@ record HardState(
     }
 
     HardState withVote(int newTerm, int newVote) {
-        return new HardState(founders, newTerm, newVote, confirmedIn, lostData, floor, removedBy, fences);
+        return new HardState(birth, newTerm, newVote, confirmedIn, lostData, floor, removedBy, fences);
     }
 
     HardState withFloor(LogEnd newFloor) {
-        return new HardState(founders, term, vote, confirmedIn, lostData, newFloor, removedBy, fences);
+        return new HardState(birth, term, vote, confirmedIn, lostData, newFloor, removedBy, fences);
     }
 
     HardState withFences(Fences newFences) {
-        return new HardState(founders, term, vote, confirmedIn, lostData, floor, removedBy, newFences);
+        return new HardState(birth, term, vote, confirmedIn, lostData, floor, removedBy, newFences);
     }
 
     /// It may have voted in any term up to the one given, so it takes that as spent, on itself.
     HardState confirmed(int self, long run, int highestTerm, LogEnd newFloor, boolean stillLacksData) {
         int spent = Math.max(Math.max(term, highestTerm), fences.firstTermOf(self));
-        return new HardState(founders, spent, self, run, stillLacksData, newFloor, null, fences);
+        return new HardState(birth, spent, self, run, stillLacksData, newFloor, null, fences);
     }
 
     /// The state of a member that is known to have lost some or all of its log, and so has to be confirmed again.
     HardState afterLoss() {
-        return new HardState(founders, term, vote, NodeRun.NONE, true, LogEnd.UNKNOWN, removedBy, fences);
+        return new HardState(birth, term, vote, NodeRun.NONE, true, LogEnd.UNKNOWN, removedBy, fences);
     }
 
     /// @param without null for a retired member that is placed again
     HardState withRemovedBy(@Nullable Configuration without) {
-        return new HardState(founders, term, vote, confirmedIn, lostData, floor, without, fences);
+        return new HardState(birth, term, vote, confirmedIn, lostData, floor, without, fences);
     }
 
     void write(ByteBuf out) {
-        Wire.writeNodes(out, founders);
+        Wire.writeBirth(out, birth);
         Wire.writeInt(out, term);
         Wire.writeInt(out, vote);
         Wire.writeEnd(out.writeLong(confirmedIn).writeBoolean(lostData), floor.term(), floor.index());
@@ -74,7 +80,7 @@ record HardState(
 
     static HardState read(ByteBuf in) {
         return new HardState(
-                Wire.readNodes(in),
+                Wire.readBirth(in),
                 Wire.readInt(in),
                 Wire.readInt(in),
                 in.readLong(),

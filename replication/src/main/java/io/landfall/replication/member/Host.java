@@ -105,12 +105,12 @@ public final class Host {
         } else if (placement.members().contains(self())
                 || placement.birth().founders().contains(self())) {
             // A founder that is no longer wanted starts too: it has a vote until the group's own log removes it.
-            startBlank(group, placement.birth().founders(), placement);
+            startBlank(group, placement.birth(), placement);
         }
     }
 
-    private void startBlank(int group, List<Integer> founders, Groups.@Nullable Placement placement) {
-        add(group, new MemberLog(group, writer, HardState.blank(founders)), placement)
+    private void startBlank(int group, Groups.Birth birth, Groups.@Nullable Placement placement) {
+        add(group, new MemberLog(group, writer, HardState.blank(birth)), placement)
                 .start(List.of());
     }
 
@@ -185,7 +185,7 @@ public final class Host {
                 && sent.note() instanceof Note.Ask ask) {
             // A cold start waits for a member that has lost its disk, even if the directory cannot place it or no
             // longer does.
-            startBlank(group, ask.founders(), null);
+            startBlank(group, ask.birth(), null);
         }
         Member member = byGroup.get(group);
         if (member != null && message instanceof FencedNote note) {

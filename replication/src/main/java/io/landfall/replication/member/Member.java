@@ -82,7 +82,6 @@ final class Member {
             return;
         }
         placement = next;
-        recovery.review();
         if (consensus != null && isHome()) {
             consensus.elections().cameHome();
         }

@@ -54,24 +54,21 @@ final class MemberRecovery {
         return isLeftBehind() || (log.hardState().lostData() && log.isBelowFloor() && !hasOnlyMissedTheBirth());
     }
 
-    /// A founder with no record has lost nothing if this disk served the run that the birth names. If the birth
-    /// names none, it could have taken part only in a run that the others recorded.
+    /// A founder that has never been confirmed has lost nothing if it still has the disk that the birth names. If
+    /// the birth names none, it could have taken part only on a disk that the others recorded.
     private boolean hasOnlyMissedTheBirth() {
         HardState state = log.hardState();
-        if (!state.isBlank() || member.placement() == null || !state.founders().contains(host.self())) {
-            return false;
-        }
-        return runAtBirth() == NodeRun.NONE
-                ? !state.fences().restarted().contains(host.self())
-                : host.nodeRun().wasOnThisDisk(runAtBirth());
+        boolean sameDisk = runAtBirth() == NodeRun.NONE
+                ? !state.fences().changedDisk().contains(host.self())
+                : NodeRun.diskOf(runAtBirth()) == NodeRun.diskOf(host.run());
+        return state.isBlank() && state.founders().contains(host.self()) && sameDisk;
     }
 
     private long runAtBirth() {
-        Groups.Placement placement = member.placement();
-        return placement == null ? NodeRun.NONE : placement.birth().runOf(host.self());
+        return log.hardState().birth().runOf(host.self());
     }
 
-    /// Acts on a change of the run, the fences or the placement.
+    /// Acts on a change of the run or the fences.
     void review() {
         host.nodeRun().heardOf(log.hardState().fences().runOf(host.self()));
         if (member.isRunning() && !isTrusted()) {

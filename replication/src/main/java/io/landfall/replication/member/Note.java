@@ -1,7 +1,7 @@
 package io.landfall.replication.member;
 
+import io.landfall.replication.Groups;
 import io.netty.buffer.ByteBuf;
-import java.util.List;
 
 /// The messages between members that are not Raft's: those of a [RecoveryProbe], of a copy, and of [Fencing].
 sealed interface Note {
@@ -9,8 +9,8 @@ sealed interface Note {
     int FIRST_KIND = 16;
 
     /// @param unconfirmed whether the asker also wants a leader to commit an entry for it
-    /// @param founders lets a node that has no record of the group start a member, which must remember who asked
-    record Ask(long nonce, int round, boolean unconfirmed, List<Integer> founders) implements Note {}
+    /// @param birth lets a node that has no record of the group start a member, which must remember who asked
+    record Ask(long nonce, int round, boolean unconfirmed, Groups.Birth birth) implements Note {}
 
     /// @param applied the last entry in the member's state, which is committed and may be ahead of its log
     /// @param lostData see [MemberRecovery#hasLostData]
@@ -48,7 +48,7 @@ sealed interface Note {
                         .writeLong(ask.nonce)
                         .writeInt(ask.round)
                         .writeBoolean(ask.unconfirmed);
-                Wire.writeNodes(out, ask.founders);
+                Wire.writeBirth(out, ask.birth);
             }
             case Answer answer -> {
                 out.writeByte(FIRST_KIND + 1)
@@ -84,7 +84,7 @@ sealed interface Note {
     static Note read(ByteBuf in) {
         int kind = in.readByte();
         return switch (kind - FIRST_KIND) {
-            case 0 -> new Ask(in.readLong(), in.readInt(), in.readBoolean(), Wire.readNodes(in));
+            case 0 -> new Ask(in.readLong(), in.readInt(), in.readBoolean(), Wire.readBirth(in));
             case 1 ->
                 new Answer(
                         in.readLong(),

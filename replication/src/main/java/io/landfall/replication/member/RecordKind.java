@@ -13,8 +13,8 @@ enum RecordKind {
     BASE,
     /// Like `BASE`, but the point replaces the whole log.
     RESET,
-    /// Of no group: the runs that this disk has served. See [NodeRun].
-    RUNS;
+    /// Of no group: the present [NodeRun].
+    RUN;
 
     private static final List<RecordKind> ALL = List.of(values());
 

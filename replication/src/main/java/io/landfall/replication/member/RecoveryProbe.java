@@ -104,7 +104,7 @@ final class RecoveryProbe {
     private void ask() {
         askAt = host.now() + pauseTicks;
         HardState state = member.log().hardState();
-        Note.Ask ask = new Note.Ask(nonce, round, !member.isRunning(), state.founders());
+        Note.Ask ask = new Note.Ask(nonce, round, !member.isRunning(), state.birth());
         record(host.self(), run, answer(member, ask));
         // The configuration that this member knows may be long out of date, so it also asks where the group may
         // be now.

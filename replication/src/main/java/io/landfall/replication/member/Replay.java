@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// Reads the shared log at start, and sorts its records by group.
 public final class Replay implements SharedLog.BlockReader {
     private final Map<Integer, Found> groups = new TreeMap<>();
-    private List<Long> runs = List.of();
+    private long lastRun = NodeRun.NONE;
 
     /// One group's records. The log is trimmed wherever a file ends, so they can begin with any kind.
     static final class Found {
@@ -80,8 +80,8 @@ public final class Replay implements SharedLog.BlockReader {
         while (in.isReadable()) {
             RecordKind kind = RecordKind.read(in);
             int group = Wire.readInt(in);
-            if (kind == RecordKind.RUNS) {
-                runs = NodeRun.read(in);
+            if (kind == RecordKind.RUN) {
+                lastRun = in.readLong();
                 continue;
             }
             Found found = groups.computeIfAbsent(group, _ -> new Found());
@@ -94,7 +94,7 @@ public final class Replay implements SharedLog.BlockReader {
                 }
                 case HARD_STATE -> found.hardState = HardState.read(in);
                 case BASE, RESET -> found.base(Wire.readPoint(in), kind == RecordKind.RESET, position);
-                case RUNS -> {}
+                case RUN -> {}
             }
         }
     }
@@ -108,8 +108,8 @@ public final class Replay implements SharedLog.BlockReader {
                 .orElse(0);
     }
 
-    public List<Long> runs() {
-        return runs;
+    public long lastRun() {
+        return lastRun;
     }
 
     Map<Integer, Found> groups() {

@@ -1,5 +1,6 @@
 package io.landfall.replication.member;
 
+import io.landfall.replication.Groups;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
@@ -73,6 +74,18 @@ final class Wire {
             nodes.add(readInt(in));
         }
         return List.copyOf(nodes);
+    }
+
+    static void writeBirth(ByteBuf out, Groups.Birth birth) {
+        writeNodes(out, birth.founders());
+        birth.runs().forEach(out::writeLong);
+        out.writeBoolean(birth.recorded());
+    }
+
+    static Groups.Birth readBirth(ByteBuf in) {
+        List<Integer> founders = readNodes(in);
+        return new Groups.Birth(
+                founders, founders.stream().map(_ -> in.readLong()).toList(), in.readBoolean());
     }
 
     static void writeMembers(ByteBuf out, Configuration members) {

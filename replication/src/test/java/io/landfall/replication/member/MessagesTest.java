@@ -2,6 +2,7 @@ package io.landfall.replication.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.landfall.replication.Groups;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.RaftMessage;
 import io.netty.buffer.ByteBuf;
@@ -70,7 +71,8 @@ class MessagesTest {
                 .build();
         return Stream.<Consumer<ByteBuf>>of(
                         out -> Codec.write(out, append),
-                        new Note.Ask(-5, 1, true, MEMBERS.voters())::write,
+                        new Note.Ask(-5, 1, true, new Groups.Birth(List.of(0, 300), List.of(0L, 1L << 50), true))
+                                ::write,
                         new Note.FenceExchange(true)::write,
                         new Note.Answer(
                                         -5,

@@ -3,6 +3,7 @@ package io.landfall.replication.member;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.landfall.replication.Groups;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -58,7 +59,8 @@ class ReplayTest {
     }
 
     private void base(long index) {
-        HardState.blank(FOUNDERS).write(RecordKind.HARD_STATE.begin(records, GROUP));
+        HardState.blank(new Groups.Birth(FOUNDERS, List.of(1L, 1L, 1L), true))
+                .write(RecordKind.HARD_STATE.begin(records, GROUP));
         Wire.writePoint(RecordKind.BASE.begin(records, GROUP), new Point(index, 1, Configuration.founding(FOUNDERS)));
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.directory.EventRows;
 import io.landfall.core.group.Rows;
@@ -17,6 +18,7 @@ import io.landfall.server.NodeInfos;
 import io.landfall.server.Platform;
 import io.landfall.server.member.StoredRows;
 import io.landfall.server.post.Post;
+import io.landfall.storage.Store;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -33,6 +35,7 @@ public final class CatalogCache {
     /// The rows are kept as if they were this group's.
     private static final int ROWS = Integer.MAX_VALUE;
 
+    private static final byte[] ANSWERED_ROW = {'r'};
     private static final long POLL_NANOS = SECONDS.toNanos(5);
     private static final long FRESH_NANOS = 2 * POLL_NANOS;
     private static final long FETCH_NANOS = SECONDS.toNanos(2);
@@ -49,6 +52,9 @@ public final class CatalogCache {
     private volatile Consumer<Catalog.Group> groupMoved = _ -> {};
     private final Set<Integer> arriving = ConcurrentHashMap.newKeySet();
     private boolean unflushed;
+
+    /// The run in which the directory last answered. It is saved after the events that came with that answer.
+    private volatile long answeredRun;
 
     /// Whether the directory has answered this process.
     private volatile boolean answered;
@@ -74,6 +80,8 @@ public final class CatalogCache {
                 self < founders.size() && identity.founders().get(self).getRun() == platform.drawnRun();
         events = platform.store().readNow(ROWS, rows -> EventRows.load(StoredRows.view(rows)));
         catalog = founded.with(events);
+        byte[] run = platform.store().readNow(ROWS, rows -> rows.get(Store.Table.STATE, ANSWERED_ROW));
+        answeredRun = run == null ? 0 : Longs.fromByteArray(run);
         platform.network().inviteIf(this::mayInvite);
         catalog.nodes().forEach(node -> platform.network().locate(node.id(), node.peer()));
     }
@@ -87,9 +95,10 @@ public final class CatalogCache {
                 && (node >= known.nodes().size() || !known.nodes().get(node).retired());
     }
 
-    /// False while the disk may have forgotten that some groups were placed here.
+    /// False while the disk may have forgotten that some groups were placed here. A process that has begun a
+    /// higher run since the directory answered it has forgotten nothing by that.
     public boolean knowsItsGroups() {
-        return answered || (requireNonNull(groups).hasResumedRun() && catalog.version() > 0);
+        return answered || answeredRun == requireNonNull(groups).run();
     }
 
     public Catalog founded() {
@@ -137,20 +146,32 @@ public final class CatalogCache {
 
     /// Calls back on the gateway's loop, with a catalog that is at least as new as the directory's is now.
     public void refresh(Gateway via, long deadlineNanos, Consumer<Catalog> refreshed, Runnable timedOut) {
+        long run = requireNonNull(groups).run();
         via.ask(
                 Catalog.DIRECTORY,
-                new ToDirectory.Fetch(catalog.version(), requireNonNull(groups).run()),
+                new ToDirectory.Fetch(catalog.version(), run),
                 deadlineNanos,
                 answer -> {
                     if (answer instanceof ToGateway.Events news) {
                         Catalog fresh = takeIn(news, via.loop());
                         answered = true;
+                        noteAnswered(run, via.loop());
                         refreshed.accept(fresh);
                     } else {
                         timedOut.run();
                     }
                 },
                 timedOut);
+    }
+
+    private synchronized void noteAnswered(long run, Loop loop) {
+        if (run != answeredRun && run == requireNonNull(groups).run()) {
+            answeredRun = run;
+            var _ = platform.store()
+                    .write(ROWS, rows -> rows.put(Store.Table.STATE, ANSWERED_ROW, Longs.toByteArray(run)));
+            unflushed = true;
+            flushOnceQuiet(loop);
+        }
     }
 
     public void refreshSoon() {

@@ -72,7 +72,7 @@ class OldDiskRuleTest {
         stand();
         elect(group.candidacy());
         acknowledge(1);
-        group.tell(4, new Note.Ask(42, 0, true, FOUNDERS));
+        group.tell(4, new Note.Ask(42, 0, true, ScriptedGroup.UNBORN));
         assertThat(group.sent(Note.Confirmed.class)).isEmpty();
         acknowledge(2);
         assertThat(group.sent(Note.Confirmed.class)).containsExactly(new Note.Confirmed(42, new LogEnd(TERM + 1, 2)));
@@ -81,7 +81,7 @@ class OldDiskRuleTest {
     @Test
     void anOlderRunGetsNoVoteOnceANewerOneHasAskedEvenAfterARestart() {
         confirmWith(BEST);
-        group.tell(1, OTHERS_RUN + 1, new Note.Ask(42, 0, true, FOUNDERS), Fences.NONE);
+        group.tell(1, OTHERS_RUN + 1, new Note.Ask(42, 0, true, ScriptedGroup.UNBORN), Fences.NONE);
         group.restart();
         assertThat(votesFor(TERM + 1, BEST)).isFalse();
     }
@@ -102,7 +102,7 @@ class OldDiskRuleTest {
         stand();
         elect(group.candidacy());
         acknowledge(1);
-        group.tell(4, OTHERS_RUN + 1, new Note.Ask(42, 0, true, FOUNDERS), Fences.NONE);
+        group.tell(4, OTHERS_RUN + 1, new Note.Ask(42, 0, true, ScriptedGroup.UNBORN), Fences.NONE);
         assertThat(group.lastSent(AppendEntriesRequest.class).getLogEntries())
                 .extracting(LogEntry::getOperation)
                 .anyMatch(entry -> entry instanceof Fences fences && fences.runOf(4) == OTHERS_RUN + 1);
@@ -120,7 +120,7 @@ class OldDiskRuleTest {
     @Test
     void aProcessThatHearsOfALaterRunOfItsNodeStopsVotingAndBeginsAHigherOne() {
         confirmWith(BEST);
-        long later = group.run() + (5L << 40);
+        long later = group.run() + (5L << 50);
         group.tell(1, OTHERS_RUN, new Note.FenceExchange(false), Fences.NONE.withRun(0, later));
         assertThat(votesFor(TERM + 1, BEST)).isFalse();
 

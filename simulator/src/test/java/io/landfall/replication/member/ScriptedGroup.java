@@ -32,6 +32,9 @@ final class ScriptedGroup {
     /// The run in which the others speak, unless a test says otherwise.
     static final long OTHERS_RUN = 1;
 
+    /// It does not name the member's run, so the member has to be confirmed.
+    static final Groups.Birth UNBORN = new Groups.Birth(FOUNDERS, Collections.nCopies(5, OTHERS_RUN), false);
+
     private final World world = new World(1);
     private final List<Machine> machines =
             FOUNDERS.stream().map(world::addMachine).toList();
@@ -132,8 +135,8 @@ final class ScriptedGroup {
                         _ -> new Stateless(),
                         RaftSettings.defaults(),
                         process.random()));
-        Groups.Birth unborn = new Groups.Birth(FOUNDERS, Collections.nCopies(5, OTHERS_RUN), false);
-        Groups.Placement placement = new Groups.Placement(0, unborn, FOUNDERS, 0);
+
+        Groups.Placement placement = new Groups.Placement(0, UNBORN, FOUNDERS, 0);
         groups.place(GROUP, placement);
         groups.consult((_, fetched) -> fetched.accept(placement));
         world.runFor(Duration.ofMillis(100));
