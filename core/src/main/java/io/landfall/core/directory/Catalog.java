@@ -31,6 +31,7 @@ public final class Catalog {
                             .integers(group.members)
                             .number(group.home)
                             .number(group.cell);
+                case Run run -> out.number(3).number(run.node).fixed(run.run);
                 case Revocation revocation -> out.number(2).text(revocation.tokenId);
                 case Retained retained -> retained.retention.write(out.number(7));
             }
@@ -41,6 +42,7 @@ public final class Catalog {
                 case 0 -> new Group(in.integer(), in.text(), Birth.read(in), in.integers(), in.integer(), in.integer());
                 case 1 -> Node.readFields(in);
                 case 2 -> new Revocation(in.text());
+                case 3 -> new Run(in.integer(), in.fixed());
                 case 7 -> new Retained(Retention.read(in));
                 default -> throw new Decoder.Malformed("unknown kind of event");
             };
@@ -158,6 +160,9 @@ public final class Catalog {
         }
     }
 
+    /// The node has begun this run. The births of new groups name it.
+    public record Run(int node, long run) implements Event {}
+
     /// The token with this ID is refused from now on.
     public record Revocation(String tokenId) implements Event {}
 
@@ -169,6 +174,7 @@ public final class Catalog {
     private final List<Group> groups;
     private final Map<String, Group> collections;
     private final Set<String> revokedTokens = new HashSet<>();
+    private final Map<Integer, Long> runs = new HashMap<>();
     private Retention retention = Retention.EVERYTHING;
 
     private Catalog(
@@ -186,7 +192,9 @@ public final class Catalog {
     public static Catalog founded(List<Node> founders, IntToLongFunction runOf, int ledgerShards) {
         Catalog empty = new Catalog(ledgerShards, 0, List.of(), List.of(), Map.of());
         Catalog catalog = empty.with(Placer.found(founders, runOf, ledgerShards));
-        return new Catalog(ledgerShards, 0, catalog.nodes, catalog.groups, catalog.collections);
+        Catalog first = new Catalog(ledgerShards, 0, catalog.nodes, catalog.groups, catalog.collections);
+        founders.forEach(node -> first.runs.put(node.id, runOf.applyAsLong(node.id)));
+        return first;
     }
 
     /// The same layout with no run named, so that no node could found its groups.
@@ -202,9 +210,11 @@ public final class Catalog {
                 new ArrayList<>(groups),
                 new HashMap<>(collections));
         next.revokedTokens.addAll(revokedTokens);
+        next.runs.putAll(runs);
         next.retention = retention;
         for (Event event : events) {
             switch (event) {
+                case Run run -> next.runs.put(run.node, run.run);
                 case Retained retained -> next.retention = retained.retention;
                 case Revocation revocation -> next.revokedTokens.add(revocation.tokenId);
                 case Node node -> set(next.nodes, node.id, node);
@@ -269,6 +279,11 @@ public final class Catalog {
     /// The collection with that name, whether or not it has been born.
     public @Nullable Group created(String name) {
         return collections.get(name);
+    }
+
+    /// The latest run that the directory has heard from, or 0.
+    public long runOf(int node) {
+        return runs.getOrDefault(node, 0L);
     }
 
     public Retention retention() {

@@ -48,12 +48,12 @@ final class DirectoryLeader implements Leader {
         steward.advanceTo(host.nanoTime());
         switch (message) {
             case ToDirectory.Fetch(int version, long run) -> {
-                steward.noteRun(from.node(), run);
+                noteRun(from.node(), run);
                 fetch(from, version);
             }
             case ToDirectory.Retain request -> rounds.answer(from, retain(request));
             case ToDirectory.Revoke(String tokenId) -> rounds.answer(from, revoke(tokenId));
-            case ToDirectory.Create(String name) -> create(from, name);
+            case ToDirectory.Create(String name) -> rounds.answer(from, create(name));
             case ToDirectory.RecordBirth(int group) -> rounds.answer(from, recordBirth(group));
             case ToDirectory.Replace request -> rounds.answer(from, roster.replace(request));
             case ToDirectory.Join(Catalog.Node fresh) -> rounds.answer(from, join(fresh));
@@ -83,15 +83,21 @@ final class DirectoryLeader implements Leader {
         return new ToGateway.Done();
     }
 
-    private void create(Address from, String name) {
+    private ToGateway create(String name) {
         Catalog catalog = steward.catalog();
-        if (catalog.created(name) == null && catalog.collections().size() >= MAX_COLLECTIONS) {
-            rounds.answer(
-                    from,
-                    Roster.invalid(
-                            "the cluster already has " + MAX_COLLECTIONS + " collections; use key prefixes instead"));
-        } else if (catalog.created(name) != null || steward.create(name)) {
-            rounds.answer(from, new ToGateway.Done());
+        if (catalog.created(name) == null) {
+            if (catalog.collections().size() >= MAX_COLLECTIONS) {
+                return Roster.invalid(
+                        "the cluster already has " + MAX_COLLECTIONS + " collections; use key prefixes instead");
+            }
+            steward.create(name);
+        }
+        return new ToGateway.Done();
+    }
+
+    private void noteRun(int node, long run) {
+        if (steward.catalog().runOf(node) != run) {
+            steward.decide(List.of(new Catalog.Run(node, run)));
         }
     }
 
@@ -118,11 +124,7 @@ final class DirectoryLeader implements Leader {
     private void log(List<Catalog.Event> decided) {
         rounds.decide().list(decided, Catalog.Event::write);
         events.addAll(decided);
-        if (logged.nodes().size() <= MOST_NODES_TOLD_OF_EVERYTHING) {
-            everyoneIsBehind();
-        } else {
-            decided.forEach(this::concernedAreBehind);
-        }
+        decided.forEach(this::concernedAreBehind);
         logged = steward.catalog();
         nextReminderNanos = host.nanoTime();
     }
@@ -130,14 +132,14 @@ final class DirectoryLeader implements Leader {
     /// Other nodes hear of a group when they next poll, or need it. Telling all would cost each a share of every
     /// change.
     private void concernedAreBehind(Catalog.Event event) {
-        if (event instanceof Catalog.Group group) {
+        if (event instanceof Catalog.Group group && logged.nodes().size() > MOST_NODES_TOLD_OF_EVERYTHING) {
             behind.addAll(group.members());
             Catalog.Group before = logged.group(group.id());
             if (before != null) {
                 behind.addAll(before.members());
             }
             behind.removeIf(node -> steward.catalog().nodes().get(node).retired());
-        } else {
+        } else if (!(event instanceof Catalog.Run)) {
             everyoneIsBehind();
         }
     }

@@ -8,9 +8,7 @@ import io.landfall.core.directory.Catalog.Node;
 import io.landfall.core.group.Mark;
 import io.landfall.core.message.ToDirectory;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /// Keeps the catalog for the directory's leader, and moves groups as nodes come, go and grow busy.
@@ -19,7 +17,7 @@ import java.util.function.Consumer;
 /// with a term, and nothing here bears on what is true: a group's own leader makes each change, through its own log.
 final class Steward {
     private static final long BETWEEN_LOOKS_NANOS = MILLISECONDS.toNanos(400);
-    private static final long AWAIT_RUNS_NANOS = MILLISECONDS.toNanos(500);
+
     private static final List<Layout.Kind> SHARED_OUT = List.of(Layout.Kind.SHARD, Layout.Kind.COLLECTION);
 
     private final Balancing settings;
@@ -28,8 +26,7 @@ final class Steward {
     private final Presence presence;
     private final Sightings sightings;
     private final Restraint restraint;
-    private final Map<Integer, Long> runs = new HashMap<>();
-    private final long startNanos;
+
     private Catalog catalog;
     private Cells cells;
     private long nowNanos;
@@ -44,7 +41,7 @@ final class Steward {
         this.settings = settings;
         this.log = log;
         this.marks = marks;
-        this.startNanos = startNanos;
+
         restraint = new Restraint(settings.leastLoad(), marks);
         cells = new Cells(catalog.nodes());
         presence = new Presence(settings, startNanos);
@@ -64,21 +61,9 @@ final class Steward {
         presence.advanceTo(nanos);
     }
 
-    /// A founder whose run is not named cannot vote until the others confirm it. So early in a term, while nodes
-    /// are still saying which run they are, this may decline, and the caller asks again.
-    boolean create(String name) {
+    void create(String name) {
         Shares shares = new Shares(catalog.nodes(), catalog.collections());
-        Group group = Placer.collection(
-                catalog, cells, shares, presence::isSilent, node -> runs.getOrDefault(node, 0L), name);
-        if (group.birth().runs().contains(0L) && nowNanos - startNanos < AWAIT_RUNS_NANOS) {
-            return false;
-        }
-        decide(List.of(group));
-        return true;
-    }
-
-    void noteRun(int node, long run) {
-        runs.put(node, run);
+        decide(List.of(Placer.collection(catalog, cells, shares, presence::isSilent, catalog::runOf, name)));
     }
 
     /// Changes nodes, and with them the cells.

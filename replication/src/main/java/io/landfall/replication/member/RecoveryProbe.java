@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 ///
 /// It gives no verdict if the answers show that committed entries may be gone: see [#blockage].
 final class RecoveryProbe {
-    /// @param passedOver the members that the operator excused, and that the group must now leave behind
+    /// @param passedOver the members that the group must now leave behind
     record Verdict(int term, LogEnd floor, List<Integer> passedOver) {}
 
     /// A member's latest answer, and the best log that it has reported.
@@ -145,14 +145,13 @@ final class RecoveryProbe {
             ask();
             return Optional.empty();
         }
-        if (!blockage().equals(Blockage.NONE) && unbornAfterRound != round) {
+        List<Integer> passedOver = members(node -> !hasAnswered(node) || (isAhead(node) && excused.contains(node)));
+        boolean mayLoseData = !blockage().equals(Blockage.NONE) || !excused.containsAll(passedOver);
+        if (mayLoseData && unbornAfterRound != round) {
             askWhetherUnborn();
             return Optional.empty();
         }
-        return Optional.of(new Verdict(
-                highestTerm,
-                bestLog(),
-                members(node -> !hasAnswered(node) || (isAhead(node) && excused.contains(node)))));
+        return Optional.of(new Verdict(highestTerm, bestLog(), passedOver));
     }
 
     /// Why there is no verdict. An operator can accept the loss of what some members held by naming them, but a
@@ -179,8 +178,7 @@ final class RecoveryProbe {
     /// A group serves nobody until the directory has recorded its birth. If it has not by now, then nothing that
     /// the members forgot before they answered was ever confirmed to anyone.
     private void askWhetherUnborn() {
-        Groups.Placement known = member.placement();
-        if (known != null && !known.birth().recorded() && host.now() >= askDirectoryAt) {
+        if (seemsUnborn() && host.now() >= askDirectoryAt) {
             askDirectoryAt = host.now() + Ticks.RESEND;
             int askedInRound = round;
             host.refreshPlacement(member, fresh -> {
@@ -189,6 +187,11 @@ final class RecoveryProbe {
                 }
             });
         }
+    }
+
+    private boolean seemsUnborn() {
+        return member.placement() instanceof Groups.Placement known
+                && !known.birth().recorded();
     }
 
     /// Those that are left behind give up their data, which is for nothing unless the rest can elect a leader.
@@ -209,10 +212,16 @@ final class RecoveryProbe {
                 && reply.run >= member.log().hardState().fences().runOf(node);
     }
 
+    /// A group that has yet to be born has nothing to lose, so a majority goes on without the operator's word.
     private boolean isAwaited(int node) {
+        boolean mayGoOnWithout = excused.contains(node)
+                || (seemsUnborn() && isMajority(committed, voter -> replies.containsKey(voter) && !isSilent(voter)));
+        return !hasAnswered(node) && !(mayGoOnWithout && isSilent(node));
+    }
+
+    private boolean isSilent(int node) {
         Reply reply = replies.get(node);
-        boolean isSilent = host.now() - (reply == null ? begunAt : reply.heardAt) > SILENT_TICKS;
-        return !hasAnswered(node) && !(excused.contains(node) && isSilent);
+        return host.now() - (reply == null ? begunAt : reply.heardAt) > SILENT_TICKS;
     }
 
     private boolean hasLostData(int node) {

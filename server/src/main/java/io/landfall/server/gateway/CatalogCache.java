@@ -239,7 +239,7 @@ public final class CatalogCache {
             events.addAll(news);
             for (Catalog.Event event : news) {
                 switch (event) {
-                    case Catalog.Revocation _, Catalog.Retained _ -> {}
+                    case Catalog.Revocation _, Catalog.Run _, Catalog.Retained _ -> {}
                     case Catalog.Node node -> platform.network().locate(node.id(), node.peer());
                     case Catalog.Group group -> changed(group, before);
                 }

@@ -71,10 +71,11 @@ class LostDisksTest {
     }
 
     @Test
-    void aGroupWhoseBirthWasNeverRecordedIsBornOnceAllItsFoundersAnswer() {
+    void aGroupWhoseBirthWasNeverRecordedNeedsOnlyAMajorityOfItsFounders() {
         Cluster empty = new Cluster(1, 0, RaftSettings.defaults()).bootAll();
         var unborn = new Groups.Birth(ALL, Collections.nCopies(5, 0L), false);
-        ALL.forEach(node -> empty.place(node, 0, new Groups.Placement(1, unborn, ALL, 0)));
+        empty.machine(4).losePower();
+        List.of(0, 1, 2, 3).forEach(node -> empty.place(node, 0, new Groups.Placement(1, unborn, ALL, 0)));
         empty.await("a write", A_WHILE, () -> empty.truth(0).acknowledged() > 0);
     }
 
