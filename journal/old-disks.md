@@ -1,5 +1,7 @@
 # Old and empty disks
 
+The two rounds and the floor still stand. The last two sections describe rules that [proved wrong, and were replaced](trust.md).
+
 ## The model
 
 [`spec/old-disks.pml`](../spec/old-disks.pml) has five members, two of which may be rolled back or wiped any number of

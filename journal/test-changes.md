@@ -130,3 +130,13 @@ No fault test was changed after failing. These changed because the promise did, 
 | `HttpTest`, `PartialsTest` and the Node.js tests compare outcomes without `fate` and `replay`. So does `Outcome.equals` in Java, also without the advice | Those depend on who asks, and when | The rest is compared whole, with the time, and `replay` is asserted |
 | The torture's clients also race declines, second deliveries and other fingerprints | To reach the new paths | Each of the five earlier kinds of race still meets 3% of submits |
 | The simulator's clients also decline, and send calls' numbers and fingerprints | To reach the new paths | The seeds and limits are the same, but each seed now draws another run |
+
+## With the new recovery code
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `ProceedWithoutFaultsTest` | Each member may be set aside at most once for an outage, and only on a node that was named. | The original bound is back. It counts members now, since a node is no longer wiped. Seeds, timing and load are the same. |
+| `aNodeThatWasLeftBehindCannotReturnWithItsDisk` | It expects the node's four members to be set aside once each, and no others, where it expected the node to stop. | The node no longer restarts. The test used to wipe it by hand; now the product has to do the work. |
+| `IdentityTest`, on damage | The log stays in use, and a second damaged state does not replace the first. | The old test asserted the defect. |
+| `TwoLeadersTest`, as it came from the review | It lets 6 s pass where it waited for a write, fails if a node halts after healing, and requires the group to converge. | That write needs the defect: three nodes can elect a leader there only if the wiped one is confirmed without the learner. |
+| `Cluster`, `ScriptedGroup` | They name the founders' runs, where they called `vouch`. | That call is gone. |

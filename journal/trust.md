@@ -1,0 +1,97 @@
+# Trust needs evidence
+
+## The problem
+
+An outside review of `5963baa` made stock nodes lose or deny confirmed writes in five ways, and got two leaders into one
+term in a sixth. One case needed a single lost disk, and one needed no bad disk at all. All were in the code that decided
+whether a disk or a member could be trusted, and they shared three causes:
+
+- **A missing record could mean "new".** It did so once the disk had been "vouched for", which was a flag that had to be
+  set after every placement had been handled. The real loop let the flag overtake the placements. Five empty members also
+  looked like a new group.
+- **Evidence lived in one place, or only in memory.** The note in `/dev/shm` belonged to a machine, and nothing cancelled it
+  when the node ran elsewhere. "Most voters have lost everything" did not survive a restart.
+- **The unit of distrust was the node.** One left-behind member, or one bad byte, wiped every group on it, and a second
+  wipe deleted the first copy.
+
+[The design](../docs/design.md#old-and-empty-disks) has the rules that replaced them. This page has the choices. Most
+were settled by a counter-example and not by a measurement.
+
+## How a member knows that it is trusted
+
+The old hard state had a flag, "unconfirmed", which a start had to write before anything else happened. It now holds the
+run in which the member was confirmed. A new run distrusts every member without writing anything, so no order of tasks
+or crashes can skip the step. `vouch`, three sets in `Host`, and the answer for groups with no member all went.
+
+## How a founder knows that it is new
+
+| Option | Outcome |
+| --- | --- |
+| Make the loop first-in first-out | It hides the case that was found. Safety would still hang on an order. |
+| New if the group was created after this run's first answer from the directory | It needs no order, but two live processes of one node would both be new, and could vote for different candidates. |
+| New if the directory says that the group is not yet born | A founder that loses its disk before the birth is recorded could vote twice in a term. |
+| Never new: all five answer a probe | No collection could be created while one node of five is down. |
+| **New if the act of creation names this run** | Chosen. A run forgets nothing, so "no record" is then proof. `init` names runs in the same way. |
+
+Named runs alone would leave a collection stuck for ever if the power failed just after its creation: five blank members
+cannot tell "never served" from "all lost". So the directory also records the birth, and nobody can use a collection
+before that. It costs a creation one more round in the directory.
+
+The simulator then found that this was safe but stalled too often. Each row is a run of the seeds from 0:
+
+| Version | Seeds that stalled | Cause | Change |
+| --- | --- | --- | --- |
+| A founder without a named run counts as having lost data | 2 of the suite's seeds | One node was down at the birth and two others were wiped, which looked like three lost disks. | It counts only if the others have seen it in another run. |
+| Another run means possible loss | 4 of 1,500 | Two reboots, with no bad disk, looked like a loss. | A run carries 16 bits that name its disk. They replaced a list of past runs in the log. |
+| The directory's leader keeps runs in memory, and waits 500 ms for them | 4 of 2,000 | Early in a term, live founders went unnamed. They then waited for a dead one. | Runs are in the directory's log, and the wait is gone. An unborn group goes on with a majority, since it has nothing to lose. |
+
+Our wrong guess was that a missing name "only costs a confirmation". It costs a member, exactly when a group is weakest.
+
+## Fencing an older run
+
+| Option | Outcome |
+| --- | --- |
+| At start, ask peers whether this run is the latest | It stops a stale note, but not a paused process that wakes. |
+| Peers refuse the older run's connections | A candidate that missed the newer run counts the older one's vote. The third voter knows better, but never hears from the older run. |
+| Every message carries a digest of the runs that its sender knows | Safe, but every reboot would drop the messages in flight in all of the node's groups. |
+| A new run is a new Raft member | Three changes of membership for each of 300 groups at each reboot, and a cold start needs another rule anyway. |
+| **The leader's fresh entry names the run** | Chosen. That entry was being committed anyway, and Raft's election rule carries it to every later leader. It costs 8 bytes a message, for the sender's run. |
+
+Fences alone would let two live processes outbid each other for ever. So peers also refuse the lower run's connections
+while they hear from the higher. That decides only who makes progress. "The first process keeps the ID" was simpler, but
+followers do not talk to each other, so each of two processes could hold some peers and block the other. A first version
+also let in any process at the holder's own address, which is wrong when a container is rescheduled under its old name.
+
+## A member that was left behind
+
+It used to restart its whole node as an empty one, as soon as any member said that it had gone on without it. Now only that
+member is concerned, and it keeps its data until the group has confirmed it, which shows that the group can do without.
+
+We considered comparing its log with the leader's, to spare the copy when nothing was lost. The state can be ahead of the
+log, and the leader's entries may be trimmed, so the comparison is often undecided, and a wrong "same" is a silent fork.
+It always writes its copy to a file. A copy kept inside RocksDB would have been free, but no operator could have removed it.
+
+Setting aside happened up to eight times for one outage, because each slow member acted on the order anew, even against a
+node that was back and answering. An order now applies only to a member that has been silent for 1.25 s. An order that
+leaves no majority is dropped for good: left standing, it took effect when one of the named nodes returned empty.
+
+## A damaged store
+
+RocksDB cannot drop a bad block, since every compaction that meets it fails. One database for each group would isolate
+damage, but would give up the shared flush and cache that the node's speed rests on. So the node copies the groups that
+still read into a new store. Damage to a block costs the one or two groups in it. Damage to a file's index, or a missing
+file, costs every group that the file spans, which is usually all of them. The log is kept, so the run goes on.
+
+## The model
+
+[`spec/recovery.pml`](../spec/recovery.pml) adds a change of membership, an older run, a birth and `proceed-without`. It uses
+three voters, because [five with two frail disks](old-disks.md) was already at the limit of what Spin could search.
+
+Its first bounds were too small: four of its planted mistakes went unnoticed, the learner's among them, because the last
+entry was used up before the second leader could be elected. A model that passes proves little until its mistakes fail.
+
+## What cannot be known
+
+Three disks of a group that are rolled back, on machines that are rebooted too, look exactly like a power cut. So does a
+whole retired cluster that is started from old copies. Only a record outside the group could tell, and it would be stale by
+the time that it mattered. [The manual](../docs/operating/failures.md#more-than-two-bad-disks) says so.
