@@ -59,6 +59,10 @@ final class ProceedWithoutCommand implements Callable<Integer> {
     }
 
     private static void requireMissing(Health health, int id) {
+        // A group can wait for a member that is newer than every running node's copy of the catalog.
+        if (health.waitingFor().contains(id) && health.nodes().stream().noneMatch(known -> known.getId() == id)) {
+            return;
+        }
         NodeInfo node = health.nodes().stream()
                 .filter(known -> known.getId() == id)
                 .findFirst()

@@ -29,7 +29,7 @@ public final class Replacement {
                 .filter(known -> known.getId() == dead)
                 .findFirst()
                 .orElseThrow(() -> new ClusterException("the cluster has no node " + dead + "; status lists them"));
-        if (!node.getRetired() && health.statusOf(node).isPresent()) {
+        if (!isLeaving(node) && health.statusOf(node).isPresent()) {
             throw new ClusterException("node " + dead + " is running at " + node.getApi() + "; stop it first");
         }
         return node;
@@ -43,7 +43,7 @@ public final class Replacement {
                         "no node answers at " + replacementApi + "; start one there with an empty data folder"));
         Health health = Health.ask(admins, cluster);
         if (replacement.getState() != NodeStatus.State.EMPTY) {
-            if (old.getRetired() && health.cluster().equals(Optional.of(replacement.getCluster()))) {
+            if (isLeaving(old) && health.cluster().equals(Optional.of(replacement.getCluster()))) {
                 return;
             }
             throw new ClusterException("the node at " + replacementApi
@@ -58,7 +58,7 @@ public final class Replacement {
                 .orElseThrow(Resizing::noDirectory);
     }
 
-    /// Returns the new node's ID once no group is moving.
+    /// Returns the new node's ID once no group is moving, and the old node is retired.
     public int await(String replacementApi, Duration limit, IntConsumer groupsLeft) {
         boolean done = Poll.until(limit, () -> {
             Health health = Health.ask(admins, cluster);
@@ -74,7 +74,8 @@ public final class Replacement {
                     .filter(group -> group.voters().contains(dead))
                     .count();
             groupsLeft.accept(Math.max(moving, counting));
-            return moving + counting == 0 && serving(replacementApi).isPresent();
+            boolean retired = health.nodes().stream().anyMatch(node -> node.getId() == dead && node.getRetired());
+            return retired && moving + counting == 0 && serving(replacementApi).isPresent();
         });
         if (!done) {
             throw new ClusterException(
@@ -84,6 +85,10 @@ public final class Replacement {
                 .status(StatusRequest.getDefaultInstance())
                 .getSelf()
                 .getId();
+    }
+
+    private static boolean isLeaving(NodeInfo node) {
+        return node.getRetired() || node.getDraining();
     }
 
     private Optional<NodeStatus> serving(String address) {

@@ -40,9 +40,10 @@ final class Placer {
         return group(catalog.groups().size(), name, catalog.nodes(), cells, shares, silent, runOf);
     }
 
-    /// Retires a node, and gives its cell and all its groups to a new one.
+    /// Gives a node's cell and all its groups to a new one. The old one is only draining, because it may hold the
+    /// last copy of a group until that group's own log has removed it.
     static List<Event> replace(Catalog catalog, Node dead, Node fresh) {
-        List<Event> events = new ArrayList<>(List.of(dead.as(Node.State.RETIRED), fresh.inCell(dead.cell())));
+        List<Event> events = new ArrayList<>(List.of(dead.as(Node.State.DRAINING), fresh.inCell(dead.cell())));
         for (Group group : catalog.groups()) {
             if (group.members().contains(dead.id())) {
                 events.add(group.swap(dead.id(), fresh.id()));

@@ -59,7 +59,8 @@ final class Roster {
 
     private ToGateway cancelDrain(Node node) {
         if (node.retired()) {
-            return invalid("node " + node.id() + " is retired for good; empty its data folder, and join it anew");
+            return invalid(
+                    "node " + node.id() + " is retired for good; join its machine anew, with another data folder");
         }
         if (node.state() == Node.State.DRAINING) {
             steward.change(List.of(node.as(Node.State.ACTIVE)));
@@ -73,9 +74,12 @@ final class Roster {
         }
         Node dead = nodes().get(request.dead());
         Optional<Node> known = usingAnAddressOf(request.fresh());
-        if (dead.retired()) {
-            boolean repeated = known.filter(node -> node.id() > dead.id()).isPresent();
-            return repeated ? DONE : invalid("node " + dead.id() + " has already been replaced");
+        boolean isLeaving = dead.retired() || dead.state() == Node.State.DRAINING;
+        if (isLeaving && known.filter(node -> node.id() > dead.id()).isPresent()) {
+            return DONE;
+        }
+        if (isLeaving) {
+            return invalid("node " + dead.id() + " has already been replaced or drained; join the new node instead");
         }
         if (known.isPresent()) {
             return invalid("that address belongs to node " + known.get().id()

@@ -31,6 +31,7 @@ final class Fleet {
     private Balancing settings = Balancing.defaults();
     private Steward steward;
     private long nanos;
+    private int replacement = -1;
 
     Fleet(Catalog catalog) {
         steward = new Steward(catalog, settings, nanos, _ -> {}, _ -> {});
@@ -52,6 +53,15 @@ final class Fleet {
 
     void join(String zone, String machine) {
         var _ = new Roster(steward).join(PlacementTest.node(catalog().nodes().size(), zone, machine));
+    }
+
+    void replace(int dead) {
+        Catalog.Node old = catalog().nodes().get(dead);
+        var _ = new Roster(steward)
+                .replace(new ToDirectory.Replace(
+                        dead, PlacementTest.node(catalog().nodes().size(), old.zone(), "new")));
+        // A replacement is given all of its groups at once, which the limit on moves does not cover.
+        replacement = catalog().nodes().size() - 1;
     }
 
     ToGateway drain(int node) {
@@ -109,7 +119,8 @@ final class Fleet {
             if (!added.isEmpty() && !silent.contains(added.getFirst())) {
                 assertThat(Set.copyOf(group.members())).hasSize(5).contains(group.home());
                 assertThat(arrivals.merge(added.getFirst(), 1, Integer::sum))
-                        .isLessThanOrEqualTo(settings.movesPerNode());
+                        .isLessThanOrEqualTo(
+                                added.getFirst() == replacement ? Integer.MAX_VALUE : settings.movesPerNode());
                 voters.put(group.id(), group.members());
                 swaps++;
             }

@@ -105,6 +105,22 @@ class StewardTest {
     }
 
     @Test
+    void aReplacedNodeIsNotRetiredWhileAGroupWithoutAMajorityCountsOnIt() {
+        Fleet fleet = fleet(10, 20);
+        List<Integer> members = fleet.catalog().groups().getLast().members();
+        fleet.runMinutes(1);
+        fleet.silent.addAll(members.subList(0, 3));
+        fleet.runMinutes(1);
+        fleet.replace(members.getFirst());
+        fleet.runMinutes(5);
+        assertThat(fleet.stateOf(members.getFirst())).isEqualTo(State.DRAINING);
+
+        fleet.silent.removeAll(members.subList(1, 3));
+        fleet.runMinutes(5);
+        assertThat(fleet.stateOf(members.getFirst())).isEqualTo(State.RETIRED);
+    }
+
+    @Test
     void aDrainDoesNotEndWhileAGroupWithoutAMajorityCountsOnTheNode() {
         Fleet fleet = fleet(10, 20);
         List<Integer> members = fleet.catalog().groups().getLast().members();

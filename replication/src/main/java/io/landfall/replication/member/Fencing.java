@@ -1,70 +1,75 @@
 package io.landfall.replication.member;
 
-import java.util.List;
+import io.netty.buffer.ByteBuf;
 
 /// Drops the messages that a member's [Fences] bar, and spreads the fences.
 ///
 /// **An older run** of a node may still be alive, or may be started again, after a newer run has been confirmed.
-/// A run is confirmed only once a majority of the others have recorded it: all of them during a [RecoveryProbe],
-/// or a majority in the log entry that a leader commits for it. Every later leader holds that entry, so no leader
-/// and no successful candidate counts the older run.
+/// A run is confirmed only once a majority of the others have recorded it: all of them at the group's birth or
+/// during a [RecoveryProbe], or a majority in the log entry that a leader commits for it. Every later leader
+/// holds that entry, so no leader and no successful candidate counts the older run.
 ///
-/// **A member that was left behind** by `proceed-without` may hold entries that the group has since replaced.
-/// Whoever goes on without it raises the term by [#LEAP]. A member takes no Raft message from beyond such a leap
-/// until the sender has shown its fences, so the one left behind finds out before it can vote or acknowledge.
+/// **A member that was left behind** by `proceed-without` may hold entries that the group has since replaced. Two
+/// members take each other's Raft messages only while they agree on who was left behind. So that member finds
+/// out, and stops, before it can vote or acknowledge for any member that knows.
 final class Fencing {
-    /// Far more terms than a missing member can be ahead of the others.
-    static final int LEAP = 1 << 17;
+    /// What every message between members begins with.
+    ///
+    /// @param leftBehind see [Fences#digestOfLeftBehind]
+    record Header(long run, long leftBehind) {
+        ByteBuf write(ByteBuf out) {
+            Wire.writeLong(out.writeLong(run), leftBehind);
+            return out;
+        }
+
+        static Header read(ByteBuf in) {
+            return new Header(in.readLong(), Wire.readLong(in));
+        }
+    }
 
     private final Member member;
+    private final Host host;
     private final MemberLog log;
-
-    /// A peer that was in this term has shown its fences.
-    private int toldThroughTerm;
 
     Fencing(Member member) {
         this.member = member;
+        host = member.host();
         log = member.log();
     }
 
-    /// Whether a Raft message may be acted on. If not, the one of the two members that knows less is told.
-    boolean admits(int from, long run, int term) {
-        Fences fences = log.hardState().fences();
-        boolean beyondLeap = (long) term - Math.max(log.hardState().term(), toldThroughTerm) > LEAP / 2;
-        if (beyondLeap || run < fences.runOf(from) || term < fences.firstTermOf(from)) {
-            member.send(from, new Note.FenceExchange(beyondLeap));
-            return false;
-        }
-        return true;
+    Header header() {
+        return new Header(host.run(), fences().digestOfLeftBehind());
     }
 
-    /// Learns the sender's fences, and says whether its note may be acted on. One that was left behind may only
-    /// recover.
-    boolean admits(int from, long run, FencedNote sent) {
-        Fences fences = log.hardState()
-                .fences()
-                .merge(sent.fences())
-                .withRun(member.host().self(), member.host().run());
-        log.write(log.hardState().withFences(sent.note() instanceof Note.Ask ? fences.withRun(from, run) : fences));
-        toldThroughTerm = Math.max(toldThroughTerm, sent.term());
-        boolean admitted = run >= fences.runOf(from)
-                && (sent.term() >= fences.firstTermOf(from)
-                        || sent.note() instanceof Note.Ask
-                        || sent.note() instanceof Note.Answer);
+    /// Whether a Raft message may be acted on. If not, the two members exchange their fences.
+    boolean admits(int from, Header header) {
+        boolean admitted = header.run >= fences().runOf(from) && header.leftBehind == fences().digestOfLeftBehind();
+        if (!admitted) {
+            member.send(from, new Note.FenceExchange(true));
+        }
+        return admitted;
+    }
+
+    /// Learns the sender's fences, and says whether its note may be acted on. A sender that knows less about who
+    /// was left behind may be such a member itself, so it may only take part in a probe.
+    boolean admits(int from, Header header, FencedNote sent) {
+        Fences merged = fences().merge(sent.fences()).withRun(host.self(), host.run());
+        boolean isAsk = sent.note() instanceof Note.Ask;
+        log.write(log.hardState().withFences(isAsk ? merged.withRun(from, header.run) : merged));
+        boolean admitted = header.run >= merged.runOf(from)
+                && (isAsk || sent.note() instanceof Note.Answer || header.leftBehind == merged.digestOfLeftBehind());
         if (sent.note() instanceof Note.FenceExchange(boolean wantsReply) ? wantsReply : !admitted) {
             member.send(from, new Note.FenceExchange(false));
         }
         return admitted;
     }
 
-    /// Records that the group goes on without these members, and returns the term that it must go on from.
-    int leaveBehind(List<Integer> nodes, int highestTerm) {
-        int term = nodes.isEmpty() ? highestTerm : Math.addExact(highestTerm, LEAP);
-        nodes.forEach(node -> leaveBehind(node, term));
-        return term;
+    void leaveBehind(int node) {
+        log.write(log.hardState()
+                .withFences(fences().leavingBehind(node, host.random().nextLong(1, Long.MAX_VALUE))));
     }
 
-    void leaveBehind(int node, int fromTerm) {
-        log.write(log.hardState().withFences(log.hardState().fences().leavingBehind(node, fromTerm)));
+    private Fences fences() {
+        return log.hardState().fences();
     }
 }

@@ -167,11 +167,11 @@ public final class Host {
     }
 
     public void receive(int from, int group, ByteBuf in) {
-        long fromRun;
+        Fencing.Header header;
         Object message;
         long candidacy;
         try {
-            fromRun = in.readLong();
+            header = Fencing.Header.read(in);
             boolean isNote = in.getByte(in.readerIndex()) >= Note.FIRST_KIND;
             message = isNote ? FencedNote.read(in) : Codec.read(in, group, new Peer(from));
             candidacy = message instanceof RaftMessage raft && Codec.namesCandidacy(raft) ? in.readLong() : 0;
@@ -189,9 +189,9 @@ public final class Host {
         }
         Member member = byGroup.get(group);
         if (member != null && message instanceof FencedNote note) {
-            member.receive(from, fromRun, note);
+            member.receive(from, header, note);
         } else if (member != null) {
-            member.receive(fromRun, (RaftMessage) message, candidacy);
+            member.receive(header, (RaftMessage) message, candidacy);
         }
     }
 
@@ -266,7 +266,7 @@ public final class Host {
     }
 
     void send(int to, Network.Channel channel, int group, Consumer<ByteBuf> message) {
-        services.network().send(loop, to, channel, group, out -> message.accept(out.writeLong(run)));
+        services.network().send(loop, to, channel, group, message);
     }
 
     void count(Event event) {

@@ -112,21 +112,21 @@ final class Member {
         receiver.tick();
     }
 
-    void receive(long run, RaftMessage message, long candidacy) {
-        if (consensus != null && fencing.admits(Peer.nodeOf(message.getSender()), run, message.getTerm())) {
+    void receive(Fencing.Header header, RaftMessage message, long candidacy) {
+        if (consensus != null && fencing.admits(Peer.nodeOf(message.getSender()), header)) {
             consensus.deliver(message, candidacy);
         }
     }
 
-    void receive(int from, long run, FencedNote sent) {
-        boolean admitted = fencing.admits(from, run, sent);
+    void receive(int from, Fencing.Header header, FencedNote sent) {
+        boolean admitted = fencing.admits(from, header, sent);
         recovery.review();
         if (!admitted) {
             return;
         }
         switch (sent.note()) {
             case Note.Ask ask -> answer(from, ask);
-            case Note.Answer answer -> recovery.onAnswer(from, run, answer);
+            case Note.Answer answer -> recovery.onAnswer(from, header.run(), answer);
             case Note.Confirmed confirmed -> recovery.onConfirmed(confirmed);
             case Note.CopyOffer offer -> receiver.offered(from, offer);
             case Note.PageRequest request -> sender.requested(from, request);
@@ -167,13 +167,13 @@ final class Member {
 
     void send(int to, Network.Channel channel, @Nullable RaftMessage message) {
         if (message != null) {
-            host.send(to, channel, group, out -> Codec.write(out, message));
+            host.send(to, channel, group, out -> Codec.write(fencing.header().write(out), message));
         }
     }
 
     void send(int to, RaftMessage message, long candidacy) {
         host.send(to, Network.Channel.RAFT, group, out -> {
-            Codec.write(out, message);
+            Codec.write(fencing.header().write(out), message);
             if (Codec.namesCandidacy(message)) {
                 out.writeLong(candidacy);
             }
@@ -181,10 +181,12 @@ final class Member {
     }
 
     void send(int to, Note note) {
-        FencedNote fenced =
-                new FencedNote(note, log.hardState().term(), log.hardState().fences());
+        FencedNote fenced = new FencedNote(note, log.hardState().fences());
         host.send(
-                to, note instanceof Note.Page ? Network.Channel.CATCH_UP : Network.Channel.RAFT, group, fenced::write);
+                to,
+                note instanceof Note.Page ? Network.Channel.CATCH_UP : Network.Channel.RAFT,
+                group,
+                out -> fenced.write(fencing.header().write(out)));
     }
 
     /// This is the only way into Raft, and it is open only to a trusted member.

@@ -46,7 +46,8 @@ final class MemberRecovery {
     }
 
     boolean isLeftBehind() {
-        return log.hardState().term() < log.hardState().fences().firstTermOf(host.self());
+        return log.hardState().fences().timesLeftBehind(host.self())
+                > log.hardState().timesRejoined();
     }
 
     /// Whether the member lacks entries that it may have acknowledged.
@@ -74,7 +75,7 @@ final class MemberRecovery {
         if (member.isRunning() && !isTrusted()) {
             member.suspend();
         }
-        if (probe != null && !probe.wasBegunAs(host.run(), isLeftBehind())) {
+        if (probe != null && !probe.isCurrent()) {
             probe = null;
         }
         if (member.isIdle() && log.hardState().isBlank() && runAtBirth() == host.run()) {
@@ -132,19 +133,17 @@ final class MemberRecovery {
         nextProbeAt = host.now() + DOUBT_AFTER_TICKS;
         if (member.isIdle()) {
             host.count(Event.COLD_STARTS);
-            confirm(member.fencing().leaveBehind(verdict.passedOver(), verdict.term()), verdict.floor());
+            verdict.leftBehind().forEach(member.fencing()::leaveBehind);
+            confirm(verdict.term(), verdict.floor());
         } else if (verdict.floor().isBelow(log.hardState().floor())) {
             host.count(Event.FLOORS_LOWERED);
-            log.write(log.hardState().withFloor(verdict.floor()));
-            if (!verdict.passedOver().isEmpty()) {
-                int highest = Math.max(verdict.term(), log.hardState().term());
-                int term = member.fencing().leaveBehind(verdict.passedOver(), highest);
-                if (isLeftBehind()) {
-                    member.suspend();
-                } else {
-                    member.raiseTerm(term);
-                }
+            verdict.leftBehind().forEach(member.fencing()::leaveBehind);
+            if (!verdict.leftBehind().isEmpty()
+                    && verdict.term() > log.hardState().term()) {
+                member.raiseTerm(verdict.term());
             }
+            log.write(log.hardState().withFloor(verdict.floor()));
+            review();
         }
     }
 
@@ -172,7 +171,7 @@ final class MemberRecovery {
                         + " lost. This node will keep its copy in set-aside/.",
                 member.group());
         host.count(Event.FORKS_FOUND);
-        member.fencing().leaveBehind(host.self(), log.hardState().term() + 1);
+        member.fencing().leaveBehind(host.self());
         review();
     }
 

@@ -23,8 +23,9 @@ import java.util.stream.Stream;
 ///
 /// It gives no verdict if the answers show that committed entries may be gone: see [#blockage].
 final class RecoveryProbe {
-    /// @param passedOver the members that the group must now leave behind
-    record Verdict(int term, LogEnd floor, List<Integer> passedOver) {}
+    /// @param term at least as high as any that a member is in
+    /// @param leftBehind the members that the operator excused, and that the group goes on without
+    record Verdict(int term, LogEnd floor, List<Integer> leftBehind) {}
 
     /// A member's latest answer, and the best log that it has reported.
     private record Reply(long run, Note.Answer answer, LogEnd bestEnd, long heardAt) {}
@@ -32,12 +33,15 @@ final class RecoveryProbe {
     /// An excused member is waited for all the same until it has been silent for this long.
     private static final int SILENT_TICKS = Ticks.LEADER_TIMEOUT;
 
+    /// Far more terms than a member that has not answered can be ahead of the others.
+    private static final int LEAP = 1 << 17;
+
     private final Member member;
     private final Host host;
     private final Set<Integer> excused;
     private final long nonce;
     private final long run;
-    private final boolean leftBehind;
+    private final long leftBehind;
     private final long begunAt;
     private final Map<Integer, Reply> replies = new TreeMap<>();
 
@@ -59,7 +63,7 @@ final class RecoveryProbe {
         host = member.host();
         nonce = host.random().nextLong();
         run = host.run();
-        leftBehind = member.recovery().isLeftBehind();
+        leftBehind = member.log().hardState().fences().digestOfLeftBehind();
         begunAt = host.now();
         committed = Configuration.founding(member.log().hardState().founders());
         ask();
@@ -85,9 +89,10 @@ final class RecoveryProbe {
         return nonce;
     }
 
-    /// Its answers are of no use to another run, or to a member that has been left behind since.
-    boolean wasBegunAs(long presentRun, boolean isLeftBehind) {
-        return run == presentRun && leftBehind == isLeftBehind;
+    /// Its answers are of no use to another run, or once some of those that gave them may have been left behind.
+    boolean isCurrent() {
+        return run == host.run()
+                && leftBehind == member.log().hardState().fences().digestOfLeftBehind();
     }
 
     Configuration committed() {
@@ -151,7 +156,14 @@ final class RecoveryProbe {
             askWhetherUnborn();
             return Optional.empty();
         }
-        return Optional.of(new Verdict(highestTerm, bestLog(), passedOver));
+        // Only the operator has members left behind. Those that an unborn group does not wait for may yet help to
+        // commit its first writes, so they keep their copies. The leap is random, so that two histories never
+        // share a term.
+        int term = passedOver.isEmpty()
+                ? highestTerm
+                : Math.addExact(highestTerm, host.random().nextInt(LEAP, 2 * LEAP));
+        return Optional.of(new Verdict(
+                term, bestLog(), passedOver.stream().filter(excused::contains).toList()));
     }
 
     /// Why there is no verdict. An operator can accept the loss of what some members held by naming them, but a
@@ -198,7 +210,7 @@ final class RecoveryProbe {
     /// The order is dropped for good, or it would take effect when the first of them returned with an empty disk.
     private void dropOrderThatLeavesNoMajority() {
         if (host.now() - begunAt > SILENT_TICKS
-                && !isMajority(committed, node -> !excused.contains(node) || hasLostData(node))) {
+                && !couldElect(node -> !excused.contains(node) || (hasLostData(node) && !isSilent(node)))) {
             excused.clear();
         }
     }
@@ -215,7 +227,7 @@ final class RecoveryProbe {
     /// A group that has yet to be born has nothing to lose, so a majority goes on without the operator's word.
     private boolean isAwaited(int node) {
         boolean mayGoOnWithout = excused.contains(node)
-                || (seemsUnborn() && isMajority(committed, voter -> replies.containsKey(voter) && !isSilent(voter)));
+                || (seemsUnborn() && couldElect(voter -> replies.containsKey(voter) && !isSilent(voter)));
         return !hasAnswered(node) && !(mayGoOnWithout && isSilent(node));
     }
 
@@ -245,6 +257,10 @@ final class RecoveryProbe {
             }
         }
         return best;
+    }
+
+    private boolean couldElect(Predicate<Integer> which) {
+        return configurations().allMatch(members -> isMajority(members, which));
     }
 
     private static boolean isMajority(Configuration members, Predicate<Integer> which) {

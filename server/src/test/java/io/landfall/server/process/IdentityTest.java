@@ -57,7 +57,8 @@ class IdentityTest {
     void anEmptyNodeBelievesTheFirstPeerOfTheExpectedCluster() {
         Membership membership = new Membership(node(2), "tide");
         byte[] stranger = Charter.of(form("other", 5).build()).encode();
-        assertThatThrownBy(() -> membership.invited("other", 1, stranger)).hasMessageContaining("--cluster-id");
+        assertThatThrownBy(() -> membership.invited(Charter.decode(stranger).peerName(), 1, stranger))
+                .hasMessageContaining("--cluster-id");
         membership.invited(CHARTER.peerName(), 2, CHARTER.encode());
         membership.invited(CHARTER.peerName(), 3, CHARTER.encode());
         membership.form(form("tide", 5).build());
@@ -106,6 +107,7 @@ class IdentityTest {
         for (String life : new String[] {"first", "second"}) {
             folder.makeParts();
             Files.createFile(folder.state().resolve(life));
+            Files.createFile(folder.log().resolve(life));
             assertThat(folder.takeDamagedState()).isEmpty();
             folder.markDamaged();
             assertThat(folder.takeDamagedState().orElseThrow().resolve(life)).exists();
@@ -114,7 +116,7 @@ class IdentityTest {
             folder.makeParts();
             assertThat(folder.takeDamagedState().orElseThrow().resolve(life)).exists();
             assertThat(folder.state()).doesNotExist();
-            assertThat(folder.log()).exists();
+            assertThat(folder.log().resolve(life)).exists();
             var _ = folder.setDamagedStateAside();
         }
         assertThat(root.resolve("set-aside/1/state/first")).exists();

@@ -72,7 +72,7 @@ class OldDiskRuleTest {
         stand();
         elect(group.candidacy());
         acknowledge(1);
-        group.tell(4, new Note.Ask(42, 0, true, ScriptedGroup.UNBORN));
+        group.tell(4, new Note.Ask(42, 0, true, ScriptedGroup.BIRTH));
         assertThat(group.sent(Note.Confirmed.class)).isEmpty();
         acknowledge(2);
         assertThat(group.sent(Note.Confirmed.class)).containsExactly(new Note.Confirmed(42, new LogEnd(TERM + 1, 2)));
@@ -81,14 +81,25 @@ class OldDiskRuleTest {
     @Test
     void anOlderRunGetsNoVoteOnceANewerOneHasAskedEvenAfterARestart() {
         confirmWith(BEST);
-        group.tell(1, OTHERS_RUN + 1, new Note.Ask(42, 0, true, ScriptedGroup.UNBORN), Fences.NONE);
+        group.tell(1, OTHERS_RUN + 1, new Note.Ask(42, 0, true, ScriptedGroup.BIRTH), Fences.NONE);
         group.restart();
         assertThat(votesFor(TERM + 1, BEST)).isFalse();
+    }
+
+    /// An empty disk draws a low run. It must learn that it has to outbid the founder's, which never asked
+    /// anybody.
+    @Test
+    void aRunBelowTheOneThatTheBirthNamesIsNeitherAnsweredNorConfirmed() {
+        confirmWith(BEST);
+        group.tell(1, OTHERS_RUN - 1, new Note.Ask(42, 0, true, ScriptedGroup.BIRTH), Fences.NONE);
+        assertThat(group.sent(Note.Answer.class)).isEmpty();
+        assertThat(group.sent(Note.FenceExchange.class)).isNotEmpty();
     }
 
     /// Node 2's new run asked only the leader, so the others can know of it from the log alone.
     @Test
     void aMemberThatHoldsTheEntryForANewRunDoesNotCountTheOlderRunsVote() {
+        group.unborn();
         confirmWith(LogEnd.EMPTY);
         append(TERM, Fences.NONE.withRun(2, OTHERS_RUN + 1));
         group.restart();
@@ -102,7 +113,7 @@ class OldDiskRuleTest {
         stand();
         elect(group.candidacy());
         acknowledge(1);
-        group.tell(4, OTHERS_RUN + 1, new Note.Ask(42, 0, true, ScriptedGroup.UNBORN), Fences.NONE);
+        group.tell(4, OTHERS_RUN + 1, new Note.Ask(42, 0, true, ScriptedGroup.BIRTH), Fences.NONE);
         assertThat(group.lastSent(AppendEntriesRequest.class).getLogEntries())
                 .extracting(LogEntry::getOperation)
                 .anyMatch(entry -> entry instanceof Fences fences && fences.runOf(4) == OTHERS_RUN + 1);
@@ -124,7 +135,7 @@ class OldDiskRuleTest {
         group.tell(1, OTHERS_RUN, new Note.FenceExchange(false), Fences.NONE.withRun(0, later));
         assertThat(votesFor(TERM + 1, BEST)).isFalse();
 
-        group.runFor(Duration.ofSeconds(2));
+        group.runFor(Duration.ofMillis(600));
         assertThat(group.run()).isGreaterThan(later);
         assertThat(votesFor(TERM + 2, BEST)).isFalse();
         confirmWith(BEST);
@@ -145,6 +156,7 @@ class OldDiskRuleTest {
 
     @Test
     void aMemberWhoseCommittedEntryTheLeaderLacksStopsAndKeepsIt() {
+        group.unborn();
         confirmWith(LogEnd.EMPTY);
         append(TERM, Wire.EMPTY);
         append(TERM + 1, Wire.EMPTY);
@@ -203,6 +215,7 @@ class OldDiskRuleTest {
     }
 
     private void stand() {
+        group.unborn();
         confirmWith(LogEnd.EMPTY);
         win(List.of(1, 2));
     }

@@ -30,10 +30,10 @@ final class ScriptedGroup {
     static final List<Integer> OTHERS = FOUNDERS.subList(1, 5);
 
     /// The run in which the others speak, unless a test says otherwise.
-    static final long OTHERS_RUN = 1;
+    static final long OTHERS_RUN = 7;
 
     /// It does not name the member's run, so the member has to be confirmed.
-    static final Groups.Birth UNBORN = new Groups.Birth(FOUNDERS, Collections.nCopies(5, OTHERS_RUN), false);
+    static final Groups.Birth BIRTH = new Groups.Birth(FOUNDERS, Collections.nCopies(5, OTHERS_RUN), true);
 
     private final World world = new World(1);
     private final List<Machine> machines =
@@ -71,6 +71,14 @@ final class ScriptedGroup {
         world.runFor(time);
     }
 
+    /// Has the directory say that the birth is not recorded. Otherwise a cold start on empty logs is refused.
+    void unborn() {
+        Groups.Placement placement =
+                new Groups.Placement(1, new Groups.Birth(FOUNDERS, BIRTH.runs(), false), FOUNDERS, 0);
+        requireNonNull(groups).place(GROUP, placement);
+        groups.consult((_, fetched) -> fetched.accept(placement));
+    }
+
     /// What the member has sent of this kind, to anyone.
     <T> List<T> sent(Class<T> kind) {
         return sent.stream().filter(kind::isInstance).map(kind::cast).toList();
@@ -94,7 +102,7 @@ final class ScriptedGroup {
     }
 
     void tell(int from, long run, Note note, Fences fences) {
-        tell(from, run, new FencedNote(note, 0, fences)::write);
+        tell(from, run, new FencedNote(note, fences)::write);
     }
 
     void tell(int from, RaftMessage message, long namedCandidacy) {
@@ -110,12 +118,17 @@ final class ScriptedGroup {
         SimulatedProcess process = machines.get(from).process();
         var loop = process.loops().getFirst();
         loop.execute(() -> process.network()
-                .send(loop, 0, Network.Channel.RAFT, GROUP, out -> message.accept(out.writeLong(run))));
+                .send(
+                        loop,
+                        0,
+                        Network.Channel.RAFT,
+                        GROUP,
+                        out -> message.accept(new Fencing.Header(run, 0).write(out))));
         world.runFor(Duration.ofMillis(30));
     }
 
     private void record(int from, ByteBuf in) {
-        in.skipBytes(Long.BYTES);
+        var _ = Fencing.Header.read(in);
         boolean isNote = in.getByte(in.readerIndex()) >= Note.FIRST_KIND;
         sent.add(isNote ? Note.read(in) : Codec.read(in, GROUP, new Peer(from)));
         if (sent.getLast() instanceof RaftMessage raft && Codec.namesCandidacy(raft)) {
@@ -136,9 +149,7 @@ final class ScriptedGroup {
                         RaftSettings.defaults(),
                         process.random()));
 
-        Groups.Placement placement = new Groups.Placement(0, UNBORN, FOUNDERS, 0);
-        groups.place(GROUP, placement);
-        groups.consult((_, fetched) -> fetched.accept(placement));
+        groups.place(GROUP, new Groups.Placement(0, BIRTH, FOUNDERS, 0));
         world.runFor(Duration.ofMillis(100));
     }
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /// More disks go bad than a group can survive. It then refuses work, says why, and destroys nothing.
@@ -128,6 +129,77 @@ class LostDisksTest {
 
         List.of(3, 4).forEach(cluster::boot);
         cluster.awaitConvergence();
+        assertThat(cluster.setAside).isEmpty();
+    }
+
+    /// No disk is bad. Node 0 is being replaced by 5, and one of the nodes that return first holds the promotion
+    /// without knowing that it is committed. The three that finished the move are late, and the operator names
+    /// them.
+    @Test
+    void anOrderThatLeavesNoMajorityOfTheLatestVotersDoesNothing() {
+        cluster.bootAll();
+        cluster.await("formed", A_WHILE, cluster::isSettled);
+        cluster.awaitWrites(A_WHILE);
+        cluster.loaded = false;
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.machine(0).losePower();
+        cluster.replace(0, 5);
+        cluster.boot(5);
+        cluster.world.runUntil(() -> cluster.count("membership_changes") == 1, A_WHILE);
+        cluster.world.runFor(Duration.ofMillis(100));
+        int leader = cluster.status(3).getFirst().leader();
+        List<Integer> behind = List.of(1, 2, 3, 4).stream()
+                .filter(node -> node != leader)
+                .toList()
+                .subList(0, 2);
+        int a = behind.get(0);
+        int b = behind.get(1);
+        cluster.machine(a).losePower();
+        cluster.world.runUntil(() -> cluster.count("membership_changes") == 2, A_WHILE);
+        cluster.world.runFor(Duration.ofMillis(40));
+        cluster.machine(b).losePower();
+        cluster.world.runFor(Duration.ofSeconds(2));
+        cluster.loaded = true;
+        List<Integer> late = List.of(1, 2, 3, 4, 5).stream()
+                .filter(node -> node != a && node != b)
+                .toList();
+        cluster.awaitWrites(A_WHILE);
+        late.forEach(node -> cluster.machine(node).losePower());
+
+        List<Integer> early = List.of(0, a, b);
+        early.forEach(cluster::boot);
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(b).getFirst().waitingFor()).as("set-up").isEqualTo(late);
+        early.forEach(node -> cluster.node(node).proceedWithout(Set.copyOf(late)));
+        cluster.world.runFor(A_WHILE);
+        late.forEach(cluster::boot);
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.setAside).isEmpty();
+        cluster.awaitConvergence();
+    }
+
+    /// Each side goes on without the other, which node 2's empty disk makes possible. Neither history may then be
+    /// served.
+    @Test
+    void twoSidesThatLeftEachOtherBehindWaitForTheOperator() {
+        settle();
+        cluster.loaded = false;
+        cluster.world.runFor(A_WHILE);
+        for (List<Integer> side : List.of(List.of(0, 1, 2), List.of(2, 3, 4))) {
+            ALL.forEach(node -> cluster.machine(node).losePower());
+            wipe(2);
+            side.forEach(cluster::boot);
+            cluster.world.runFor(Duration.ofSeconds(1));
+            Set<Integer> others =
+                    ALL.stream().filter(node -> !side.contains(node)).collect(Collectors.toSet());
+            side.forEach(node -> cluster.node(node).proceedWithout(others));
+            cluster.await(
+                    "a leader", A_WHILE, () -> cluster.status(2).getFirst().leader() >= 0);
+            cluster.world.runFor(Duration.ofSeconds(1));
+        }
+        List.of(0, 1).forEach(cluster::boot);
+        cluster.world.runFor(A_WHILE);
+        assertRefusesBecause(MOST_LOST);
         assertThat(cluster.setAside).isEmpty();
     }
 
