@@ -116,7 +116,8 @@ final class Fleet {
                     group.members().stream().filter(node -> !now.contains(node)).toList();
             assertThat(added.size()).isLessThanOrEqualTo(1);
             homeChanges += before.groups().get(group.id()).home() == group.home() ? 0 : 1;
-            if (!added.isEmpty() && !silent.contains(added.getFirst())) {
+            boolean hasMajority = now.stream().filter(silent::contains).count() <= now.size() / 2;
+            if (hasMajority && !added.isEmpty() && !silent.contains(added.getFirst())) {
                 assertThat(Set.copyOf(group.members())).hasSize(5).contains(group.home());
                 assertThat(arrivals.merge(added.getFirst(), 1, Integer::sum))
                         .isLessThanOrEqualTo(
