@@ -6,6 +6,8 @@ copy, and runs the simulator's seeds 0 to 299 and the tests of the part that was
 
 **The first run, at `6fab94f`, missed 10 of the 39, marked †. The second, at `5fe8381`, caught all 39.**
 
+The patches for `serial.pml` came later, and have [their own figures](serializable.md#the-checkers).
+
 No flag was left out. `BUG_VOTES_UNCONFIRMED` is `extra-unconfirmed-member-votes`. Two could only be approximated:
 the log takes no write from an old term, so `commit-give-up-from-an-old-term` acts on the loss without waiting for the
 log; and `ledger-stale-lookup` is stale about the name's open ticket, not about its outcome.

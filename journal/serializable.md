@@ -43,7 +43,25 @@ is placed after the first such time began and before the last ended.
 Neither finds an order that fails only by the bounds of adds, which would take a search. The model and `OvertakingTest` cover it.
 
 The simulator, the torture and the audit now also race rivals with no hold, whose parts only check or blindly write. With
-that the old rule fails 381 of seeds 0 to 999.
+that the old rule fails 381 of seeds 0 to 999. On real processes it failed the first run of `audit/run --short`, and the
+first 20 s of the torture, each time by a cycle.
+
+Each wrong rule of the model is also a patch in `experiments/planted-bugs`, and `OvertakingTest` catches all ten. The
+simulator, in seeds 0 to 299, catches six:
+
+| Patch | Seeds that failed | By |
+| --- | --: | --- |
+| `serial-own-checks-suffice`, the old rule | 117 | `serializable` |
+| `serial-only-writers-overtake` | 9 | `serializable` |
+| `serial-overtaken-is-not-logged` | 3 | `serializable` |
+| `serial-only-keys-conflict` | 2 | `serializable` |
+| `serial-staging-overtakes` | 126 | `true-refusals` |
+| `serial-every-commit-overtakes` | 109 | `true-refusals` |
+| `serial-restage-forgives`, `serial-only-writers-are-overtaken` | 0 | |
+| `serial-adds-always-commute`, `serial-each-add-fits-alone` | 0 | The checker does not look at bounds. |
+
+With the rule as it is, `simulate --from 73000000 --seeds 5000` and `--from=-73001000 --seeds 1000` kept every promise, and
+dropped 52,207 parts as overtaken. So did a full audit, with 36,800 transactions in its graph. Speed was not measured again.
 
 ## The whole hold
 
