@@ -9,6 +9,7 @@ import io.landfall.api.Faults;
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeStatus;
 import io.landfall.client.Landfall;
+import io.landfall.local.Health;
 import io.landfall.local.LocalCluster;
 import io.landfall.local.LocalNode;
 import io.landfall.local.Settings;
@@ -22,8 +23,10 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -39,8 +42,7 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
     private static final Pattern BUG =
             Pattern.compile("^(Caused by: )?java\\.lang\\.\\w+(Exception|Error)|This is a bug|A fatal error");
 
-    private final int size;
-    private final UnaryOperator<Settings> adjust;
+    private final Supplier<Settings> settings;
     private final Map<Integer, Landfall> singleClients = new ConcurrentHashMap<>();
     private LocalCluster nodes;
     private Landfall client;
@@ -51,22 +53,29 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
     }
 
     TestCluster(int size, UnaryOperator<Settings> adjust) {
-        this.size = size;
-        this.adjust = adjust;
+        this(() -> adjust.apply(settings(size)));
+    }
+
+    TestCluster(Supplier<Settings> settings) {
+        this.settings = settings;
     }
 
     /// Small JVMs that start quickly, with two loops so that work still crosses threads.
     static Settings settings(int size) {
+        return settings(size, 2);
+    }
+
+    static Settings settings(int size, int loops) {
         int clustersAtOnce = Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
         return Settings.forTests(size)
                 .withJvms(size * clustersAtOnce)
                 .withJvmOptions("-XX:TieredStopAtLevel=1", "-ea:io.landfall...")
-                .withNodeOptions("--loops", "2");
+                .withNodeOptions("--loops", Integer.toString(loops));
     }
 
     @Override
     public void beforeAll(ExtensionContext context) throws IOException {
-        nodes = LocalCluster.create(Files.createTempDirectory("landfall-test-"), adjust.apply(settings(size)));
+        nodes = LocalCluster.create(Files.createTempDirectory("landfall-test-"), settings.get());
         cleanUp = new Thread(nodes::destroy);
         Runtime.getRuntime().addShutdownHook(cleanUp);
         client = Landfall.connect(nodes.addresses()).withDeadline(Await.LIMIT);
@@ -176,6 +185,20 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
 
     List<Integer> running() {
         return nodes.members().stream().filter(nodes::isRunning).toList();
+    }
+
+    /// Starts these nodes at once, and returns when they answer.
+    void start(List<Integer> some) {
+        some.forEach(nodes::launch);
+        some.forEach(nodes::start);
+    }
+
+    /// The IDs of each group's voters in ascending order, by the group's name.
+    Map<String, List<Integer>> voters() {
+        return nodes.health().groups().stream()
+                .collect(Collectors.toMap(
+                        Health.Group::name,
+                        group -> group.voters().stream().sorted().toList()));
     }
 
     /// Replaces the faults of every running node.
