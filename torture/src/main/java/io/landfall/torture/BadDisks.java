@@ -76,16 +76,21 @@ final class BadDisks {
         }
     }
 
-    /// Groups may be moving meanwhile, and the two may come back in a cold start of their whole group.
     private void spoilTwo() {
+        spoilTwoAfter(() -> Nemesis.letItLast(random));
+    }
+
+    /// The two may come back in a cold start of their whole group.
+    ///
+    /// @param meanwhile runs between the copying of old disks and their use, and must harm no disk
+    void spoilTwoAfter(Runnable meanwhile) {
         placement.awaitFullStrength();
         List<Integer> voters = placement.votersOfAnyGroup(random);
         List<Integer> victims = voters.subList(0, 2);
         List<Runnable> harms = victims.stream()
                 .map(node -> random.nextBoolean() ? emptyDisk(node) : oldDisk(node))
                 .toList();
-        Nemesis.letItLast(random);
-        placement.awaitFullStrength();
+        meanwhile.run();
         if (random.nextInt(3) == 0) {
             nodes.cutPower(voters);
         } else {

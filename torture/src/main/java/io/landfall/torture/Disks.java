@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 
 /// Takes nodes' data folders away and gives them back.
 final class Disks {
@@ -60,6 +62,18 @@ final class Disks {
                 move(kept, note);
             }
         };
+    }
+
+    /// Every file under the path. Unlike a walk, this passes over files that a running node deletes meanwhile.
+    static List<Path> filesIn(Path path) {
+        String[] names = path.toFile().list();
+        if (names == null) {
+            return Files.isRegularFile(path) ? List.of(path) : List.of();
+        }
+        return Stream.of(names)
+                .sorted()
+                .flatMap(name -> filesIn(path.resolve(name)).stream())
+                .toList();
     }
 
     private Path newPlace() {

@@ -42,7 +42,7 @@ final class Lifetime {
         retired = new RetiredMachines(run, nodes.cluster());
         losses = new MajorityLosses(run, placement);
         operator = new Operator(run, nodes, placement, retired, random);
-        outages = new Outages(run, nodes, placement, random);
+        outages = new Outages(run, nodes, placement, operator, random);
         goesOn = run.promise("goes-on", "Every command finishes, and after each fault full strength returns.");
     }
 
@@ -65,14 +65,17 @@ final class Lifetime {
     }
 
     void playByTheManual() {
-        underLoad(clients -> live(Stream.of(
-                        operator.all(),
-                        outages.all(),
-                        new BadDisks(run, nodes, placement, losses, random).all(),
-                        retired.all(random),
-                        List.of(new Fault("collections_created_in_a_crash", () -> createInACrash(clients))))
-                .flatMap(List::stream)
-                .toList()));
+        var badDisks = new BadDisks(run, nodes, placement, losses, random);
+        underLoad(clients -> {
+            List<Fault> overlaps = List.of(
+                    new Fault("bad_disks_while_groups_move", () -> operator.moveGroupsDuring(badDisks::spoilTwoAfter)),
+                    new Fault("outage_while_groups_move", () -> operator.moveGroupsDuring(outages::strikeAfter)),
+                    new Fault("bad_disks_at_a_birth", () -> createDuring(clients, badDisks::spoilTwoAfter)),
+                    new Fault("outage_at_a_birth", () -> createDuring(clients, outages::strikeAfter)));
+            live(Stream.of(operator.all(), outages.all(), badDisks.all(), retired.all(random), overlaps)
+                    .flatMap(List::stream)
+                    .toList());
+        });
     }
 
     void playDisasters() {
@@ -169,14 +172,13 @@ final class Lifetime {
         }
     }
 
-    private void createInACrash(LongLivedClients clients) {
-        int delayMillis = random.nextInt(100);
+    /// Gives the accident a way to begin creating collections, which returns while their groups are being born.
+    private void createDuring(LongLivedClients clients, Consumer<Runnable> accident) {
         try (var crowd = new Crowd()) {
-            crowd.start(() -> {
-                Crowd.sleepMillis(delayMillis);
-                clients.createCollections(3);
+            accident.accept(() -> {
+                crowd.start(() -> clients.createCollections(3));
+                Crowd.sleepMillis(random.nextInt(60));
             });
-            outages.crash();
         }
     }
 }

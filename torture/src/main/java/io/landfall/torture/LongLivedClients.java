@@ -1,11 +1,18 @@
 package io.landfall.torture;
 
+import static io.landfall.torture.Requests.add;
 import static io.landfall.torture.Requests.call;
 import static io.landfall.torture.Requests.lookup;
+import static io.landfall.torture.Requests.part;
 import static io.landfall.torture.Requests.resolve;
+import static io.landfall.torture.Requests.submit;
 
+import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.ChangesResponse;
+import io.landfall.api.Outcome;
+import io.landfall.api.PartialsRequest;
+import io.landfall.api.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,7 +21,7 @@ import java.util.UUID;
 import java.util.random.RandomGenerator;
 
 /// The usual traffic, and what only an older cluster meets: questions about IDs from long ago, names that can expire,
-/// and collections that were created late.
+/// collections that were created late, and the closing of partials.
 final class LongLivedClients implements Traffic.Client, AutoCloseable {
     private final Run run;
     private final Recorder recorder;
@@ -37,7 +44,9 @@ final class LongLivedClients implements Traffic.Client, AutoCloseable {
     @Override
     public void run(long number, RandomGenerator random) {
         int dice = random.nextInt(100);
-        if (dice < 60) {
+        if (dice < 1) {
+            closeAPartial(random);
+        } else if (dice < 60) {
             usual.run(number, random);
         } else if (dice < 80 || names.isEmpty()) {
             String name = random.nextBoolean() ? timedName(random) : run.name() + "-" + number;
@@ -46,6 +55,26 @@ final class LongLivedClients implements Traffic.Client, AutoCloseable {
         } else {
             String name = names.get(random.nextInt(names.size()));
             recorder.ask(random.nextBoolean() ? resolve(name) : lookup(name, Duration.ZERO));
+        }
+    }
+
+    /// Several clients may go for the same one, some with an acknowledgement and some with a repair.
+    private void closeAPartial(RandomGenerator random) {
+        for (Outcome partial : recorder.ask(
+                        call().setPartials(PartialsRequest.newBuilder().setLimit(1)))
+                .partials()) {
+            Crowd.sleepMillis(random.nextInt(1000));
+            if (random.nextBoolean()) {
+                recorder.ask(call().setAcknowledge(AcknowledgeRequest.newBuilder()
+                        .setId(partial.getId())
+                        .setNote("seen by client " + random.nextInt(1000))));
+            } else {
+                String name = partial.getId().replaceFirst("~\\d+$", "");
+                recorder.ask(submit(Transaction.newBuilder()
+                        .setId(name + "~repair")
+                        .addParts(part(partial.getParts(0).getCollection()).addActions(add("repairs", 1)))
+                        .build()));
+            }
         }
     }
 

@@ -4,12 +4,15 @@ import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.local.ClusterException;
 import io.landfall.local.LocalCluster;
+import io.landfall.local.Poll;
 import io.landfall.torture.Nemesis.Fault;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,6 +21,8 @@ import java.util.stream.IntStream;
 final class Operator {
     /// How many nodes join or are drained together while the founders are replaced.
     private static final int BATCH = 5;
+    /// A local cluster has ports for 99 machines. In a long run, retired ones are used again before those run out.
+    private static final int MOST_MACHINES = 70;
 
     private final Run run;
     private final Nodes nodes;
@@ -59,6 +64,36 @@ final class Operator {
         return all;
     }
 
+    /// Gives the accident a way to set groups moving, by a join or by a drain. That returns once some are on their way.
+    void moveGroupsDuring(Consumer<Runnable> accident) {
+        if (random.nextBoolean()) {
+            accident.accept(() -> {
+                join(random.nextInt(1, 3));
+                awaitMoves();
+            });
+        } else {
+            List<Integer> leaver = pickLeavers(1);
+            accident.accept(() -> {
+                beginToDrain(leaver.getFirst());
+                awaitMoves();
+            });
+            drain(leaver);
+        }
+    }
+
+    /// A node that joins or leaves may have no share of so few groups, so this gives up after a while.
+    private void awaitMoves() {
+        var _ = Poll.until(Duration.ofSeconds(10), placement::isAnyGroupMoving);
+        Crowd.sleepMillis(random.nextInt(1500));
+    }
+
+    /// Drains nodes that are down and will not come back.
+    void giveUp(List<Integer> dead) {
+        dead.forEach(nodes::killForGood);
+        join(Lifetime.MIN_NODES - nodes.all().size());
+        drain(dead);
+    }
+
     void replaceEveryFounder() {
         while (!founders.isEmpty()) {
             int count = Math.min(BATCH, founders.size());
@@ -78,7 +113,7 @@ final class Operator {
     }
 
     private void join(int count) {
-        join(IntStream.range(0, count).mapToObj(_ -> cluster.addSpare()).toList());
+        join(IntStream.range(0, count).mapToObj(_ -> emptyMachine()).toList());
     }
 
     private void join(List<Integer> machines) {
@@ -94,6 +129,12 @@ final class Operator {
             enrol(machine, options);
         });
         retired.connectClients();
+    }
+
+    private int emptyMachine() {
+        return cluster.nodes().size() < MOST_MACHINES
+                ? cluster.addSpare()
+                : retired.takeOneEmpty(random).orElseGet(cluster::addSpare);
     }
 
     private void enrol(int machine, List<String> options) {
@@ -145,8 +186,7 @@ final class Operator {
     private void drainADeadNode() {
         List<Integer> dead = pickLeavers(random.nextInt(1, 3));
         placement.awaitFullStrength();
-        dead.forEach(nodes::killForGood);
-        drain(dead);
+        giveUp(dead);
     }
 
     private void replace() {
@@ -155,7 +195,7 @@ final class Operator {
                 .orElseThrow();
         placement.awaitFullStrength();
         nodes.killForGood(dead);
-        int fresh = cluster.addSpare();
+        int fresh = emptyMachine();
         cluster.start(fresh);
         require(commands.repeat("replace", id(dead), cluster.node(fresh).api()));
         enrol(fresh, List.of());
@@ -176,8 +216,7 @@ final class Operator {
         if (random.nextBoolean()) {
             nodes.restart();
         } else {
-            nodes.killForGood(node);
-            drain(List.of(node));
+            giveUp(List.of(node));
         }
     }
 

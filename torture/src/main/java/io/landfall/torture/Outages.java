@@ -1,9 +1,13 @@
 package io.landfall.torture;
 
+import io.landfall.checker.Findings;
 import io.landfall.local.LocalCluster;
 import io.landfall.torture.Nemesis.Fault;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -13,14 +17,19 @@ final class Outages {
     private final Nodes nodes;
     private final LocalCluster cluster;
     private final Placement placement;
+    private final Operator operator;
+    private final Findings setAside;
     private final RandomGenerator random;
 
-    Outages(Run run, Nodes nodes, Placement placement, RandomGenerator random) {
+    Outages(Run run, Nodes nodes, Placement placement, Operator operator, RandomGenerator random) {
         this.run = run;
         this.nodes = nodes;
         this.placement = placement;
         this.random = random;
+        this.operator = operator;
         cluster = nodes.cluster();
+        setAside = run.promise(
+                "set-aside", "After proceed-without only the named nodes set data aside, and they keep all of it.");
     }
 
     List<Fault> all() {
@@ -32,7 +41,20 @@ final class Outages {
                 new Fault("power_cut_with_late_nodes", this::cutPowerAndProceed));
     }
 
-    void crash() {
+    /// A crash or a power cut, whose victims are chosen beforehand so that it follows at once.
+    void strikeAfter(Runnable prelude) {
+        List<Integer> victims = someOfAGroup();
+        prelude.run();
+        if (random.nextBoolean()) {
+            nodes.kill(victims);
+        } else {
+            nodes.cutPower(victims);
+        }
+        Nemesis.letItLast(random);
+        nodes.restart();
+    }
+
+    private void crash() {
         nodes.kill(someOfAGroup());
         Nemesis.letItLast(random);
         nodes.restart();
@@ -62,6 +84,7 @@ final class Outages {
         List<Integer> voters = placement.votersOfAnyGroup(random);
         List<Integer> late = voters.subList(0, random.nextInt(1, 5) == 1 ? random.nextInt(1, 3) : 3);
         List<Integer> first = voters.subList(voters.size() - 2, voters.size());
+        Map<Integer, Set<Path>> before = filesSetAside();
         nodes.cutPower(first);
         Crowd.sleepMillis(random.nextInt(1000, 4000));
         nodes.cutPower(nodes.awake());
@@ -70,6 +93,25 @@ final class Outages {
         String ids = late.stream().map(node -> "" + cluster.node(node).id()).collect(Collectors.joining(","));
         var _ = new Commands(run, nodes).run("proceed-without", ids, "--wait", 5);
         Nemesis.letItLast(random);
+        if (late.size() < 3 && random.nextInt(3) == 0) {
+            operator.giveUp(late);
+        } else {
+            bringBack(late);
+        }
+        placement.awaitFullStrength();
+        filesSetAside().forEach((node, files) -> {
+            Set<Path> earlier = before.getOrDefault(node, Set.of());
+            setAside.require(
+                    late.contains(node) ? files.containsAll(earlier) : files.equals(earlier),
+                    "without %s, node %s went from %s to %s",
+                    late,
+                    node,
+                    earlier,
+                    files);
+        });
+    }
+
+    private void bringBack(List<Integer> late) {
         for (int node : late) {
             nodes.start(List.of(node));
             Crowd.sleepMillis(random.nextInt(5000));
@@ -78,6 +120,13 @@ final class Outages {
             nodes.kill(late.subList(0, random.nextInt(late.size()) + 1));
             nodes.restart();
         }
+    }
+
+    private Map<Integer, Set<Path>> filesSetAside() {
+        return nodes.all().stream()
+                .collect(Collectors.toMap(
+                        node -> node,
+                        node -> Set.copyOf(Disks.filesIn(cluster.data(node).resolve("set-aside")))));
     }
 
     /// From one to all of a group's voters, and sometimes a node from elsewhere.

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /// Flips bits in the stores of several nodes. Each collection holds a marker, a value that appears nowhere else, by
 /// which its rows can be found in a file without knowing the file's format.
@@ -166,7 +165,7 @@ final class StoreRot {
     private boolean isOnADisk(String collection) {
         String rest = marker(collection).substring(1);
         return nodes.all().stream()
-                .flatMap(node -> files(cluster.data(node)).stream())
+                .flatMap(node -> Disks.filesIn(cluster.data(node)).stream())
                 .anyMatch(file -> content(file).contains(rest));
     }
 
@@ -175,20 +174,8 @@ final class StoreRot {
     }
 
     private List<Path> tables(int node) {
-        return files(cluster.data(node).resolve("state")).stream()
+        return Disks.filesIn(cluster.data(node).resolve("state")).stream()
                 .filter(file -> file.toString().endsWith(".sst"))
-                .toList();
-    }
-
-    /// Unlike a walk, this passes over files that a running node deletes meanwhile.
-    private static List<Path> files(Path path) {
-        String[] names = path.toFile().list();
-        if (names == null) {
-            return Files.isRegularFile(path) ? List.of(path) : List.of();
-        }
-        return Stream.of(names)
-                .sorted()
-                .flatMap(name -> files(path.resolve(name)).stream())
                 .toList();
     }
 
