@@ -14,14 +14,22 @@ final class BadDisks {
     private final Nodes nodes;
     private final Placement placement;
     private final MajorityLosses losses;
+    private final LongLivedClients clients;
     private final Disks disks;
     private final RandomGenerator random;
 
-    BadDisks(Run run, Nodes nodes, Placement placement, MajorityLosses losses, RandomGenerator random) {
+    BadDisks(
+            Run run,
+            Nodes nodes,
+            Placement placement,
+            MajorityLosses losses,
+            LongLivedClients clients,
+            RandomGenerator random) {
         this.run = run;
         this.nodes = nodes;
         this.placement = placement;
         this.losses = losses;
+        this.clients = clients;
         this.random = random;
         disks = new Disks(run, nodes.cluster());
     }
@@ -120,10 +128,12 @@ final class BadDisks {
         losses.during(stopped, () -> {
             nodes.start(stale);
             nodes.pause(slow);
-            nodes.start(List.of(victim));
-            Crowd.sleepMillis(random.nextInt(500, 3000));
-            nodes.resume();
-            Crowd.sleepMillis(random.nextInt(4000, 8000));
+            try (var _ = clients.rushAt(nodes.cluster().node(victim).id())) {
+                nodes.start(List.of(victim));
+                Crowd.sleepMillis(random.nextInt(500, 3000));
+                nodes.resume();
+            }
+            Crowd.sleepMillis(random.nextInt(2000, 6000));
         });
         nodes.restart();
     }

@@ -65,8 +65,8 @@ final class Lifetime {
     }
 
     void playByTheManual() {
-        var badDisks = new BadDisks(run, nodes, placement, losses, random);
         underLoad(clients -> {
+            var badDisks = new BadDisks(run, nodes, placement, losses, clients, random);
             List<Fault> overlaps = List.of(
                     new Fault("bad_disks_while_groups_move", () -> operator.moveGroupsDuring(badDisks::spoilTwoAfter)),
                     new Fault("outage_while_groups_move", () -> operator.moveGroupsDuring(outages::strikeAfter)),

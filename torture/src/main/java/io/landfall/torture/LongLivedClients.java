@@ -8,6 +8,7 @@ import static io.landfall.torture.Requests.resolve;
 import static io.landfall.torture.Requests.submit;
 
 import io.landfall.api.AcknowledgeRequest;
+import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.Outcome;
@@ -23,6 +24,8 @@ import java.util.random.RandomGenerator;
 /// The usual traffic, and what only an older cluster meets: questions about IDs from long ago, names that can expire,
 /// collections that were created late, and the closing of partials.
 final class LongLivedClients implements Traffic.Client, AutoCloseable {
+    private static final int RUSH_RATE = 400;
+
     private final Run run;
     private final Recorder recorder;
     private final MixedClients usual;
@@ -53,9 +56,22 @@ final class LongLivedClients implements Traffic.Client, AutoCloseable {
             var _ = new Booker(recorder, List.copyOf(run.collections()), random, name).book();
             names.add(name);
         } else {
-            String name = names.get(random.nextInt(names.size()));
-            recorder.ask(random.nextBoolean() ? resolve(name) : lookup(name, Duration.ZERO));
+            recorder.ask(questionAboutThePast(random));
         }
+    }
+
+    /// Clients that have waited for a node all ask it at once what became of their transactions.
+    Traffic rushAt(int nodeId) {
+        return Traffic.start(RUSH_RATE, run.splitRandom(), (_, random) -> {
+            if (!names.isEmpty()) {
+                recorder.ask(nodeId, questionAboutThePast(random));
+            }
+        });
+    }
+
+    private Call.Builder questionAboutThePast(RandomGenerator random) {
+        String name = names.get(random.nextInt(names.size()));
+        return random.nextBoolean() ? resolve(name) : lookup(name, Duration.ZERO);
     }
 
     /// Several clients may go for the same one, some with an acknowledgement and some with a repair.

@@ -138,6 +138,9 @@ final class Nodes {
     }
 
     void pause(List<Integer> nodes) {
+        if (nodes.isEmpty()) {
+            return;
+        }
         run.note("pause " + nodes);
         paused.addAll(nodes);
         nodes.forEach(cluster::pause);
