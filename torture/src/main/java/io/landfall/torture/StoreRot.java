@@ -94,7 +94,7 @@ final class StoreRot {
         Findings lastCopy =
                 run.promise("last-copy", "What the cluster no longer serves is still in a file on one of its disks.");
         String collection = shuffled(run.collections()).getFirst();
-        List<Integer> victims = shuffled(placement.votersOf(collection)).subList(0, random.nextInt(3, 6));
+        List<Integer> victims = shuffled(placement.votersOf(collection)).subList(0, Math.min(5, random.nextInt(3, 7)));
         List<Operation> submits = recorder.history().build().operations().stream()
                 .filter(operation -> operation.call().hasSubmit() && committed(operation))
                 .toList();
