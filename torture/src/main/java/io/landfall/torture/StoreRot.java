@@ -107,7 +107,7 @@ final class StoreRot {
                     if (round == 0) {
                         rot(node, collection);
                     } else {
-                        rotAnyTable(node);
+                        rotEveryFile(node);
                     }
                 }
                 // A node may stop over this, so nobody waits for its answer.
@@ -145,15 +145,11 @@ final class StoreRot {
         run.count("rotten_tables", flips);
     }
 
-    private void rotAnyTable(int node) {
-        shuffled(tables(node)).stream()
-                .filter(table -> table.toFile().length() > 0)
-                .findFirst()
-                .ifPresent(table -> {
-                    run.note("rot in " + table.getFileName() + " on " + node);
-                    flipBit(table, table.toFile().length() / 2);
-                    run.count("rotten_tables", 1);
-                });
+    private void rotEveryFile(int node) {
+        run.note("rot in every file of the store on " + node);
+        Disks.filesIn(cluster.data(node).resolve("state")).stream()
+                .filter(file -> file.toFile().length() > 0)
+                .forEach(file -> flipBit(file, file.toFile().length() / 2));
     }
 
     private boolean isServed(String collection) {
