@@ -324,6 +324,17 @@ class CheckerTest {
     }
 
     @Test
+    void ofTwoContentsWhoseOutcomeExpiredUnheardTheOneThatLandedOwnsTheId() {
+        Story story = new Story().raceForTheStock().expire("stock", "final stock");
+        assertThat(Checker.check(story.history()).broken()).isEmpty();
+
+        Story neither = story.change("stock", "int:2", "int:3");
+        assertThat(Checker.check(neither.history()).broken())
+                .extracting(Verdict::promise)
+                .contains("applied-once");
+    }
+
+    @Test
     void silenceMayLeaveOtherContentPending() {
         assertThat(Checker.check(new Story().reuseWhilePending("UNKNOWN").history())
                         .broken())

@@ -141,6 +141,13 @@ final class Story {
         return this;
     }
 
+    /// Sends other content under the stock's ID first, to another collection. Neither submit is answered.
+    Story raceForTheStock() {
+        String call = "{submit:{id:'stock', parts:[{collection:'b', actions:[{put:{key:'seats', int:2}}]}]}}";
+        steps.add(indexOf("stock"), new Step("racer", 0, call, null));
+        return answer("stock", null);
+    }
+
     /// Has the partial give back its add with an upper bound. The racer's is 9.
     Story giveBack(int max) {
         String given = "key:'seats', actions:[{add:{";

@@ -140,8 +140,15 @@ public final class Facts {
                 }
             }
         }
-        dossiers()
-                .forEach(dossier -> dossier.settle(parts -> parts.stream().allMatch(part -> fits(dossier.id(), part))));
+        dossiers().forEach(dossier -> dossier.settle(parts -> explains(parts, dossier.id())));
+    }
+
+    /// Whether this content accounts for every change that was made under the ID, in whichever collection.
+    private boolean explains(List<Part> content, String id) {
+        List<String> named = content.stream().map(Part::getCollection).toList();
+        return content.stream().allMatch(part -> fits(id, part))
+                && collections().stream()
+                        .allMatch(each -> named.contains(each) || order(each).revisionOf(id) == 0);
     }
 
     /// The outcomes in an answer, other than that of the ID which was asked about.
