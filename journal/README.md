@@ -22,6 +22,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [Checking a benchmark](benchmark-check.md) | How every answer of a load run is verified |
 | [The launcher and the local cluster](local-cluster.md) | When to build, whose pid, and tests on real processes |
 | [The checker and the torture](torture.md) | Judging what clients were told, and the figures of the fault runs |
+| [Torturing a cluster's whole life](whole-life-torture.md) | Why the torture missed five ways to lose a write, how disasters are judged, and what it finds on the old code |
 | [On separate machines](separate-machines.md) | Power loss, partitions, and the cost of three regions 80 ms apart |
 | [Simulating whole nodes](simulation.md) | 100,300 seeds: what failed, and which rare paths were reached |
 | [Planted bugs](planted-bugs.md) | 39 mistakes put into the real code, which check caught each, and the ten that none did at first |

@@ -140,3 +140,11 @@ No fault test was changed after failing. These changed because the promise did, 
 | `IdentityTest`, on damage | The log stays in use, and a second damaged state does not replace the first. | The old test asserted the defect. |
 | `TwoLeadersTest`, as it came from the review | It lets 6 s pass where it waited for a write, fails if a node halts after healing, and requires the group to converge. | That write needs the defect: three nodes can elect a leader there only if the wiped one is confirmed without the learner. |
 | `Cluster`, `ScriptedGroup` | They name the founders' runs, where they called `vouch`. | That call is gone. |
+
+## With the torture of a whole life
+
+These await a second reader.
+
+| Test and change | Was it wrong? | As strict now? |
+| --- | --- | --- |
+| `applied-once`: of two contents that were sent under one ID, the checker prefers one that names every collection in which the ID landed | Yes. In `lifetime --seed 21 --nodes 5`, neither content of two IDs was answered, and the IDs expired before the final state was read. The later content had landed, exactly once. The checker took the earlier, since a content that landed nowhere contradicted nothing. | Yes. The chosen content must still account for every change. `CheckerTest` has the honest history, and one in which neither content does. |
