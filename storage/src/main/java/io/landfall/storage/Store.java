@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Any thread may call. The work, and the functions passed in, run on the store's threads unless a method says
 /// otherwise. Corruption or a failed write stops the node.
+///
+/// A call may take effect at any moment before its future completes, so a read may see a write that has not yet
+/// been reported, even one that was asked for after it. A future may be complete before it is returned. What is
+/// then chained to it runs on the caller's thread, and may overtake what was chained to earlier ones. Only the
+/// writes of one group take effect in order. `StoreContractTest` holds the real store and the simulated one to
+/// this.
 public interface Store extends AutoCloseable {
     /// How many calls of [#read] can run at once.
     int READ_THREADS = 4;
@@ -28,6 +34,7 @@ public interface Store extends AutoCloseable {
         HISTORY
     }
 
+    /// Nothing that it is given can be read until the whole write takes effect. It may keep the arrays until then.
     interface Writer {
         void put(Table table, byte[] key, byte[] value);
 
@@ -41,7 +48,8 @@ public interface Store extends AutoCloseable {
     interface View {
         byte @Nullable [] get(Table table, byte[] key);
 
-        /// Visits rows in the unsigned order of their keys, from `start` inclusive, until the visitor returns false.
+        /// Visits rows in the unsigned order of their keys, from `start` inclusive, until the visitor returns
+        /// false.
         void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor);
     }
 
@@ -116,7 +124,8 @@ public interface Store extends AutoCloseable {
         /// Pages must come in order, one call at a time.
         CompletableFuture<Void> add(byte[] page);
 
-        /// Replaces the group's rows with the copy, atomically and durably.
+        /// Replaces the group's rows with the copy, atomically, and then makes that durable. Reads may see the copy
+        /// before a crash could no longer undo it.
         CompletableFuture<Void> finish();
 
         void abandon();

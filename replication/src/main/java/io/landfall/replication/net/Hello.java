@@ -13,14 +13,14 @@ import io.netty.handler.codec.CorruptedFrameException;
 /// @param loop the sender's loop
 /// @param introduction what an empty node needs in order to become node `to`; empty until it has said that it is
 /// empty
-record Hello(String cluster, int from, long run, String address, int to, int loop, byte[] introduction) {
+public record Hello(String cluster, int from, long run, String address, int to, int loop, byte[] introduction) {
     static final int MAX_BYTES = 1 << 20;
     static final int WIRE_VERSION = 3;
 
     private static final int MAGIC = 0x4c4e4446; // "LNDF"
 
     /// The single bytes that travel back. `WELCOME` is repeated now and then, as a sign of life.
-    enum Reply {
+    public enum Reply {
         WELCOME("it is listening"),
         NO_IDENTITY("it belongs to no cluster yet"),
         OTHER_VERSION("it speaks another wire version. Run compatible releases on all nodes"),

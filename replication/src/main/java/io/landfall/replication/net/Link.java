@@ -33,8 +33,8 @@ final class Link implements Batcher.Route {
     private static final int MAX_UNANSWERED_PINGS = 3;
     private static final int MAX_IDLE_PERIODS = 120;
 
-    /// A ping is due once this many frames, or any frame for this many periods, have had no sign of life. So an unused
-    /// connection costs nothing, and a node's pings follow its traffic and not the number of its peers.
+    /// A ping is due once this many frames, or any frame for this many periods, have had no sign of life. So an
+    /// unused connection costs nothing, and a node's pings follow its traffic and not the number of its peers.
     static final int FRAMES_PER_PING = 8;
 
     private static final int PERIODS_PER_PING = 8;
@@ -121,7 +121,7 @@ final class Link implements Batcher.Route {
     private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         private @Nullable Channel socket;
         private @Nullable Channel welcomed;
-        private NettyNetwork.Pairing pairing = network.pairWith(peer, "");
+        private Handshakes.Pairing pairing = network.handshakes().pairWith(peer, "");
         private int unansweredPings;
         private int idlePeriods;
         private int framesInDoubt;
@@ -129,12 +129,12 @@ final class Link implements Batcher.Route {
         private boolean ended;
 
         void resolve() {
-            String address = network.addressOf(peer, failedAttempts);
+            String address = network.handshakes().addressOf(peer, failedAttempts);
             if (address == null) {
                 end();
                 return;
             }
-            pairing = network.pairWith(peer, address);
+            pairing = network.handshakes().pairWith(peer, address);
             var _ = Addresses.resolve(address)
                     .whenComplete((resolved, failure) -> loop.execute(() -> {
                         if (failure == null) {
@@ -181,7 +181,7 @@ final class Link implements Batcher.Route {
             if (ended
                     || (due && ++unansweredPings > MAX_UNANSWERED_PINGS)
                     || ++idlePeriods > MAX_IDLE_PERIODS
-                    || network.isOutdated(peer, pairing)) {
+                    || network.handshakes().isOutdated(peer, pairing)) {
                 end();
                 return;
             }

@@ -3,6 +3,7 @@ package io.landfall.replication.net;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.loop.NettyLoop;
 import io.landfall.replication.loop.NettyLoops;
+import io.landfall.replication.net.Handshakes.Invitations;
 import io.landfall.replication.net.Hello.Reply;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -18,8 +19,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -29,32 +28,18 @@ import org.jspecify.annotations.Nullable;
 ///
 /// It listens before the node knows who it is, so that an empty node can learn that from its peers.
 public final class NettyNetwork implements Network, AutoCloseable {
-    /// Told of each hello that comes before [#identify]. Runs on a loop, so slow work belongs on another thread.
-    /// The peer keeps trying until it is let in.
-    public interface Invitations {
-        /// @param node who the peer expects this node to be
-        void invited(String cluster, int node, byte[] introduction);
-    }
-
-    private record Self(String cluster, int node, byte[] introduction) {}
-
     private final NettyLoops loops;
     private final @Nullable PeerTls tls;
-    private final Invitations invitations;
+    private final Handshakes handshakes;
     private final Dispatcher dispatcher;
     private final LinkFaults faults = new LinkFaults();
     private final Traffic traffic = new Traffic();
     private final Complaints complaints = new Complaints();
-    private final ProcessRegistry processes = new ProcessRegistry();
-    private final Map<Integer, String> addresses = new ConcurrentHashMap<>();
     /// For each loop, and used only on it.
     private final List<IntObjectMap<Batcher>> batchers = new ArrayList<>();
 
     private final ChannelFuture listening;
     private final String address;
-    private volatile @Nullable Self self;
-    private volatile long run;
-    private volatile IntPredicate mayInvite = _ -> true;
     private volatile boolean closed;
 
     /// Listens at `listenAt`, and tells peers the host of `address`. Port 0 picks a free one.
@@ -79,7 +64,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             throws IOException {
         this.loops = loops;
         this.tls = tls;
-        this.invitations = invitations;
+        this.handshakes = new Handshakes(invitations, loops.get(0)::nanoTime, complaints::log);
         this.dispatcher = new Dispatcher(loops.loops());
         for (int i = 0; i < loops.count(); i++) {
             batchers.add(new IntObjectHashMap<>());
@@ -120,11 +105,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
         return address;
     }
 
-    /// Call once. Until then nothing is sent or received.
-    ///
-    /// @param introduction handed to the [Invitations] of any peer that turns out to be empty
+    /// See [Handshakes#identify].
     public void identify(String cluster, int node, byte[] introduction) {
-        self = new Self(cluster, node, introduction.clone());
+        handshakes.identify(cluster, node, introduction);
+    }
+
+    public Handshakes handshakes() {
+        return handshakes;
     }
 
     public Map<String, Long> counters() {
@@ -141,23 +128,23 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     @Override
     public void send(Loop from, int toNode, Channel channel, int key, Consumer<ByteBuf> writer) {
-        Self me = self;
-        if (me == null || closed || toNode < 0 || (toNode != me.node && faults.isCut(toNode))) {
+        int self = handshakes.self();
+        if (self == Handshakes.NOBODY || closed || toNode < 0 || (toNode != self && faults.isCut(toNode))) {
             return;
         }
-        batcher(me, from, toNode, channel).add(channel, key, writer);
+        batcher(self, from, toNode, channel).add(channel, key, writer);
     }
 
     @Override
     public boolean isAnswering(Loop from, int node) {
-        Self me = self;
-        return me != null
+        int self = handshakes.self();
+        return self != Handshakes.NOBODY
                 && !closed
                 && !faults.isCut(node)
-                && batcher(me, from, node, Channel.RELAYED).isAnswering();
+                && batcher(self, from, node, Channel.RELAYED).isAnswering();
     }
 
-    private Batcher batcher(Self me, Loop from, int toNode, Channel channel) {
+    private Batcher batcher(int self, Loop from, int toNode, Channel channel) {
         IntObjectMap<Batcher> mine = batchers.get(from.index());
         int slot = 2 * toNode + (channel == Channel.CATCH_UP ? 1 : 0);
         Batcher batcher = mine.get(slot);
@@ -165,7 +152,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             NettyLoop loop = loops.get(from.index());
             batcher = new Batcher(
                     loop,
-                    toNode == me.node
+                    toNode == self
                             ? new ToSelf(loop, toNode, dispatcher)
                             : new Link(this, loop, toNode, loops.socketType()));
             mine.put(slot, batcher);
@@ -180,26 +167,22 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
     @Override
     public void locate(int node, String address) {
-        addresses.put(node, address);
+        handshakes.locate(node, address);
     }
 
     @Override
     public void runAs(long next) {
-        run = next;
+        handshakes.runAs(next);
     }
 
     @Override
     public List<Integer> callers() {
-        return processes.callers(nanoTime());
+        return handshakes.callers();
     }
 
     @Override
     public void inviteIf(IntPredicate test) {
-        mayInvite = test;
-    }
-
-    private long nanoTime() {
-        return loops.get(0).nanoTime();
+        handshakes.inviteIf(test);
     }
 
     /// Stops listening and sending. Open connections end with the loops.
@@ -211,34 +194,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
         }
     }
 
-    /// A node may have moved from where it was located, and may have moved back with an empty disk. So attempts
-    /// to reach a silent one alternate between that address and the one that it last called from.
-    @Nullable
-    String addressOf(int node, int failedAttempts) {
-        String located = addresses.get(node);
-        String called = processes.addressOf(node);
-        return called != null && (located == null || failedAttempts % 2 == 0 || processes.isAlive(node, nanoTime()))
-                ? called
-                : located;
-    }
-
-    /// Which two processes a connection to the node would join if it were opened now. One that was opened under
-    /// another pairing may lead to a process that has been superseded, and makes way for a new one.
-    record Pairing(long ownRun, long peerRun, String peerAddress) {}
-
-    Pairing pairWith(int node, String peerAddress) {
-        return new Pairing(run, processes.runOf(node), peerAddress);
-    }
-
-    boolean isOutdated(int node, Pairing opened) {
-        boolean peerChanged = (opened.peerRun != 0 && opened.peerRun != processes.runOf(node))
-                || !opened.peerAddress.equals(processes.addressOf(node));
-        return opened.ownRun != run || (peerChanged && processes.isAlive(node, nanoTime()));
-    }
-
-    /// A refusal of a run that this process has since left behind says nothing about the present one.
-    void refused(Pairing opened) {
-        if (opened.ownRun == run) {
+    void refused(Handshakes.Pairing opened) {
+        if (handshakes.isOfThisRun(opened)) {
             dispatcher.refused();
         }
     }
@@ -251,15 +208,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     Hello helloFor(int peer, int loop, boolean introduce) {
-        Self me = Objects.requireNonNull(self);
-        return new Hello(
-                me.cluster,
-                me.node,
-                run,
-                address,
-                peer,
-                loop,
-                introduce && mayInvite.test(peer) ? me.introduction : new byte[0]);
+        return handshakes.helloFor(peer, address, loop, introduce);
     }
 
     void disconnected(Loop loop, int peer) {
@@ -290,34 +239,17 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final class Doorway implements Inbound.Host {
         @Override
         public Reply admit(Hello hello) {
-            if (self == null && hello.introduction().length > 0) {
-                invitations.invited(hello.cluster(), hello.to(), hello.introduction());
-            }
-            Self me = self;
-            if (me == null) {
-                return Reply.NO_IDENTITY;
-            }
-            if (!me.cluster.equals(hello.cluster()) || me.node != hello.to() || me.node == hello.from()) {
-                complain("Refused node %d of cluster %s at %s: it wants node %d, and this is node %d of cluster %s"
-                        .formatted(hello.from(), hello.cluster(), hello.address(), hello.to(), me.node, me.cluster));
-                return me.cluster.equals(hello.cluster()) ? Reply.OTHER_NODE : Reply.OTHER_CLUSTER;
-            }
-            if (!holdsItsId(hello, nanoTime())) {
-                complain("Refused a process at %s: node %d is already running at %s"
-                        .formatted(hello.address(), hello.from(), processes.addressOf(hello.from())));
-                return Reply.ID_IN_USE;
-            }
-            return Reply.WELCOME;
+            return handshakes.admit(hello);
         }
 
         @Override
         public void disconnected(Hello hello) {
-            processes.disconnected(hello.from(), hello.run(), nanoTime());
+            handshakes.disconnected(hello);
         }
 
         @Override
         public boolean holdsItsId(Hello hello, long nowNanos) {
-            return processes.admits(hello.from(), hello.run(), hello.address(), nowNanos);
+            return handshakes.holdsItsId(hello, nowNanos);
         }
 
         @Override

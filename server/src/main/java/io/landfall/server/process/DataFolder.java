@@ -1,13 +1,10 @@
 package io.landfall.server.process;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.landfall.server.Identity;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -33,17 +30,24 @@ import org.slf4j.LoggerFactory;
 /// salvaging/   that state, while its intact groups are copied into a new one
 /// set-aside/   whatever was given up and may be a last copy. Only a person deletes it.
 /// ```
-final class DataFolder implements AutoCloseable {
+public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
     static final int FORMAT = 3;
     private static final int HEADER_BYTES = 8;
     private static final int CHECKSUM_BYTES = 4;
 
     private final Path root;
-    private final FileChannel lock;
+    private final FileTree files;
+    private final Closeable lock;
 
-    private DataFolder(Path root, FileChannel lock) {
+    /// A folder that nothing else can reach, and so needs no lock.
+    public DataFolder(Path root, FileTree files) {
+        this(root, files, () -> {});
+    }
+
+    private DataFolder(Path root, FileTree files, Closeable lock) {
         this.root = root;
+        this.files = files;
         this.lock = lock;
     }
 
@@ -64,7 +68,7 @@ final class DataFolder implements AutoCloseable {
             lock.close();
             throw new CannotStart("the data folder %s is in use: stop the other node, or choose another --data", root);
         }
-        return new DataFolder(root, lock);
+        return new DataFolder(root, new FileTree.Local(), lock);
     }
 
     private static boolean acquire(FileChannel lock) throws IOException {
@@ -90,10 +94,10 @@ final class DataFolder implements AutoCloseable {
     /// Empty if there is none, or if it is damaged. Peers will then tell the node who it is.
     Optional<Identity> readIdentity() throws IOException {
         Path file = root.resolve("identity");
-        if (!Files.exists(file)) {
+        if (!files.exists(file)) {
             return Optional.empty();
         }
-        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+        ByteBuffer content = ByteBuffer.wrap(files.read(file));
         int end = content.limit() - CHECKSUM_BYTES;
         if (end < HEADER_BYTES || content.getInt(end) != checksum(content.array(), end)) {
             LOG.warn("{} is damaged. This node starts empty, and waits for its peers.", file);
@@ -112,7 +116,7 @@ final class DataFolder implements AutoCloseable {
     /// Whatever the folder held without an identity could be any node's, so it is set aside first.
     void writeIdentity(Identity identity) throws IOException {
         List<Path> unowned =
-                Stream.of(log(), state(), salvaging()).filter(Files::exists).toList();
+                Stream.of(log(), state(), salvaging()).filter(files::exists).toList();
         if (!unowned.isEmpty()) {
             LOG.warn("This folder held data but no identity. That data is now in {}.", setAside(unowned));
         }
@@ -120,36 +124,38 @@ final class DataFolder implements AutoCloseable {
         ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + charter.length + CHECKSUM_BYTES);
         content.putInt(FORMAT).putInt(identity.node()).put(charter);
         content.putInt(checksum(content.array(), content.position()));
-        Path draft = Files.write(root.resolve("identity.new"), content.array());
-        sync(draft);
-        Files.move(draft, root.resolve("identity"), ATOMIC_MOVE);
-        sync(root);
+        Path draft = root.resolve("identity.new");
+        files.write(draft, content.array());
+        files.sync(draft);
+        files.move(draft, root.resolve("identity"));
+        files.sync(root);
         if (root.getParent() != null && Files.isReadable(root.getParent())) {
-            sync(root.getParent());
+            files.sync(root.getParent());
         }
     }
 
     void markDamaged() throws IOException {
-        Files.write(root.resolve("damaged"), new byte[0]);
-        sync(root);
+        files.write(root.resolve("damaged"), new byte[0]);
+        files.sync(root);
     }
 
     /// The state that was marked as damaged, if its salvage has yet to finish. There is then no other state: one
     /// that was there is an unfinished copy of it.
     Optional<Path> takeDamagedState() throws IOException {
         Path marker = root.resolve("damaged");
-        if (Files.exists(marker) && Files.exists(state()) && !Files.exists(salvaging())) {
-            Files.move(state(), salvaging(), ATOMIC_MOVE);
-            sync(root);
+        if (files.exists(marker) && files.exists(state()) && !files.exists(salvaging())) {
+            files.move(state(), salvaging());
+            files.sync(root);
         }
-        if (Files.deleteIfExists(marker)) {
-            sync(root);
+        if (files.exists(marker)) {
+            files.delete(marker);
+            files.sync(root);
         }
-        if (!Files.exists(salvaging())) {
+        if (!files.exists(salvaging())) {
             return Optional.empty();
         }
-        if (Files.exists(state())) {
-            MoreFiles.deleteRecursively(state(), RecursiveDeleteOption.ALLOW_INSECURE);
+        if (files.exists(state())) {
+            files.delete(state());
         }
         return Optional.of(salvaging());
     }
@@ -165,28 +171,30 @@ final class DataFolder implements AutoCloseable {
 
     /// Moves the parts into a folder that is new, so that nothing that was set aside before is lost.
     private Path setAside(List<Path> parts) throws IOException {
-        Path all = Files.createDirectories(root.resolve("set-aside"));
+        Path all = root.resolve("set-aside");
+        files.makeFolder(all);
         int number = 1;
-        while (Files.exists(all.resolve(String.valueOf(number)))) {
+        while (files.exists(all.resolve(String.valueOf(number)))) {
             number++;
         }
-        Path aside = Files.createDirectory(all.resolve(String.valueOf(number)));
-        sync(all);
-        sync(root);
+        Path aside = all.resolve(String.valueOf(number));
+        files.makeFolder(aside);
+        files.sync(all);
+        files.sync(root);
         for (Path part : parts) {
             boolean isTheOnlyState = part.equals(salvaging()) && !parts.contains(state());
-            Files.move(part, aside.resolve((isTheOnlyState ? state() : part).getFileName()), ATOMIC_MOVE);
+            files.move(part, aside.resolve((isTheOnlyState ? state() : part).getFileName()));
         }
-        sync(aside);
-        sync(root);
+        files.sync(aside);
+        files.sync(root);
         return aside;
     }
 
     /// Call before the log or the store is opened, so that a power cut cannot drop their folders.
     void makeParts() throws IOException {
-        Files.createDirectories(log());
-        Files.createDirectories(state());
-        sync(root);
+        files.makeFolder(log());
+        files.makeFolder(state());
+        files.sync(root);
     }
 
     @Override
@@ -198,11 +206,5 @@ final class DataFolder implements AutoCloseable {
         CRC32C crc = new CRC32C();
         crc.update(bytes, 0, length);
         return (int) crc.getValue();
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, READ)) {
-            channel.force(true);
-        }
     }
 }

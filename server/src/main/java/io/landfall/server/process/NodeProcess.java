@@ -8,10 +8,12 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.replication.log.FileSharedLog;
+import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.log.UnknownFormat;
 import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.NettyLoops;
 import io.landfall.replication.member.NodeRun;
+import io.landfall.replication.net.Handshakes;
 import io.landfall.replication.net.LinkFaults;
 import io.landfall.replication.net.NettyNetwork;
 import io.landfall.replication.net.PeerTls;
@@ -42,10 +44,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +54,7 @@ import org.slf4j.LoggerFactory;
 /// Gives a [Node] real threads, sockets and a disk, as soon as it is known which node this is.
 ///
 /// Nothing is ever closed: every way of stopping is a crash, so recovery is the path that is always tested.
-final class NodeProcess implements Backend {
+final class NodeProcess implements Backend, NodeStartup.Parts {
     /// @param self the addresses that others use, and the zone
     /// @param listenHost where to bind, if not at those addresses
     record Options(
@@ -77,17 +78,19 @@ final class NodeProcess implements Backend {
     private final Membership membership;
     private final MemoryBudget budget =
             MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
+    private final NodeStartup startup;
     private final NettyLoops loops;
     private final NettyNetwork network;
     private final CompletableFuture<Front> node = new CompletableFuture<>();
     private final long drawnRun = NodeRun.draw(new SecureRandom());
-    private final AtomicBoolean refusedInvitation = new AtomicBoolean();
     private final Coalescer<NodeStatus> statusAlone = new Coalescer<>(() -> gatherStatus(false));
     private final Coalescer<NodeStatus> statusWithGroups = new Coalescer<>(() -> gatherStatus(true));
     private volatile boolean stopping;
     private volatile boolean refusingCalls;
 
-    private NodeProcess(Options options, DataFolder folder, Membership membership) throws IOException {
+    private NodeProcess(Options options, DataFolder folder, Membership membership, NodeStartup startup)
+            throws IOException {
+        this.startup = startup;
         this.options = options;
         this.folder = folder;
         this.membership = membership;
@@ -95,27 +98,26 @@ final class NodeProcess implements Backend {
         String peer = options.self().getPeer();
         NodeKeys keys = options.exposure().keys();
         PeerTls tls = keys == null ? null : new PeerTls(keys.key(), keys.chain(), keys.trustInNodes());
-        this.network = NettyNetwork.bind(loops, peer, bindAddress(peer).toString(), tls, this::invited);
+        this.network = NettyNetwork.bind(loops, peer, bindAddress(peer).toString(), tls, startup::invited);
     }
 
     /// Returns once both ports are open.
     static NodeProcess start(Options options) throws IOException {
         Membership membership = new Membership(options.self(), options.expectedCluster());
         DataFolder folder;
-        Optional<Identity> stored;
+        NodeStartup startup;
         try {
             folder = DataFolder.lock(options.data());
-            stored = folder.readIdentity();
+            startup = new NodeStartup(folder, membership);
         } catch (IOException e) {
             throw new CannotStart("%s", explain(options.data(), e));
         }
-        stored.ifPresent(identity -> membership.resume(identity, folder.root()));
-        NodeProcess process = new NodeProcess(options, folder, membership);
+        NodeProcess process = new NodeProcess(options, folder, membership, startup);
         Halt.unless(process::restartIfDamaged);
         var _ = membership
                 .identity()
                 .thenAcceptAsync(
-                        identity -> process.become(identity, stored.isEmpty()),
+                        process::become,
                         task -> Thread.ofPlatform().name("start").start(task));
         process.serveApi();
         if (!membership.identity().isDone()) {
@@ -147,39 +149,9 @@ final class NodeProcess implements Backend {
         return host == null ? address : HostAndPort.fromParts(host, address.getPort());
     }
 
-    private void invited(String cluster, int id, byte[] introduction) {
+    private void become(Identity identity) {
         try {
-            membership.invited(cluster, id, introduction);
-        } catch (Refusal e) {
-            if (!refusedInvitation.getAndSet(true)) {
-                LOG.warn("Refused a peer's invitation to be node {}: {}", id, e.getMessage());
-            }
-        }
-    }
-
-    private void become(Identity identity, boolean isNew) {
-        try {
-            if (isNew) {
-                folder.writeIdentity(identity);
-            }
-            Store store = openStore();
-            Platform platform = new Platform(
-                    loops.loops(),
-                    network,
-                    FileSharedLog.open(
-                            folder.log(),
-                            identity.cluster(),
-                            identity.node(),
-                            options.settings().raft().keptLogBytes()),
-                    store,
-                    () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                    new SecureRandom(),
-                    drawnRun);
-            Node started = Node.start(identity, platform, options.settings(), budget);
-            // Peers are greeted only now that the run is known.
-            Charter charter = Charter.of(identity);
-            network.identify(charter.peerName(), identity.node(), charter.encode());
-            node.complete(started);
+            node.complete(startup.become(identity, this));
             LOG.info(
                     "This is node {} of cluster {}, at {}.",
                     identity.node(),
@@ -194,31 +166,32 @@ final class NodeProcess implements Backend {
         }
     }
 
-    private Store openStore() throws IOException {
-        try {
-            return openStoreOnce();
-        } catch (StoreFailure e) {
-            if (e.kind() != StoreFailure.Kind.DAMAGED) {
-                throw e;
-            }
-            LOG.warn("Saving what can be read, because {}", e.getMessage());
-            folder.markDamaged();
-            return openStoreOnce();
-        }
+    @Override
+    public Store openStore(Path state) {
+        return RocksStore.open(state, this::stop);
     }
 
-    private Store openStoreOnce() throws IOException {
-        Optional<Path> damaged = folder.takeDamagedState();
-        folder.makeParts();
-        Store store = RocksStore.open(folder.state(), this::stop);
-        if (damaged.isPresent()) {
-            List<Integer> saved = Salvage.copy(damaged.get(), store);
-            LOG.warn(
-                    "The state is damaged. {} groups were intact, and peers will restore any others. The old state is now in {}: keep it until `landfall status` shows every group serving.",
-                    saved.size(),
-                    folder.setDamagedStateAside());
-        }
-        return store;
+    @Override
+    public List<Integer> salvage(Path damaged, Store into) {
+        return Salvage.copy(damaged, into);
+    }
+
+    @Override
+    public SharedLog openLog(Path log, Identity identity) throws IOException {
+        long keptBytes = options.settings().raft().keptLogBytes();
+        return FileSharedLog.open(log, identity.cluster(), identity.node(), keptBytes);
+    }
+
+    @Override
+    public Node startNode(Identity identity, SharedLog log, Store store) {
+        LongSupplier wallMicros = () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        Platform platform = new Platform(loops.loops(), network, log, store, wallMicros, new SecureRandom(), drawnRun);
+        return Node.start(identity, platform, options.settings(), budget);
+    }
+
+    @Override
+    public Handshakes handshakes() {
+        return network.handshakes();
     }
 
     private void stop(StoreFailure failure) {
@@ -229,20 +202,18 @@ final class NodeProcess implements Backend {
     /// Every thread that touches a damaged store fails. The first restarts the node, and the others wait here.
 
     private synchronized void restartIfDamaged(Throwable thrown) {
-        for (Throwable cause : Throwables.getCausalChain(thrown)) {
-            if (cause instanceof StoreFailure failure && failure.kind() == StoreFailure.Kind.DAMAGED) {
-                try {
-                    folder.markDamaged();
-                } catch (IOException e) {
-                    throw Halt.because(cause.getMessage() + ". Check its disk, and start it again", null);
-                }
-                String obstacle = Restart.because(String.valueOf(cause.getMessage()));
-                throw Halt.because(
-                        "%s, and %s. Start it again, and it will save what it can and copy the rest from its peers"
-                                .formatted(cause.getMessage(), obstacle),
-                        null);
+        NodeStartup.damageBehind(thrown).ifPresent(cause -> {
+            try {
+                startup.markDamaged();
+            } catch (IOException e) {
+                throw Halt.because(cause.getMessage() + ". Check its disk, and start it again", null);
             }
-        }
+            String obstacle = Restart.because(String.valueOf(cause.getMessage()));
+            throw Halt.because(
+                    "%s, and %s. Start it again, and it will save what it can and copy the rest from its peers"
+                            .formatted(cause.getMessage(), obstacle),
+                    null);
+        });
     }
 
     private static String explain(Path data, Exception e) {
@@ -255,8 +226,8 @@ final class NodeProcess implements Backend {
                 : "cannot use the data folder " + data + " (" + cause + "): check its disk and permissions";
     }
 
-    /// Makes a planned stop cost clients nothing: hands over what it leads, and answers the submits that it has taken.
-    /// Each step has a limit, since without a majority none of them can finish.
+    /// Makes a planned stop cost clients nothing: hands over what it leads, and answers the submits that it has
+    /// taken. Each step has a limit, since without a majority none of them can finish.
     void prepareToStop() {
         stopping = true;
         LOG.info("Stopping on a signal: SIGTERM, Ctrl-C, or the SIGHUP of a terminal that closed.");

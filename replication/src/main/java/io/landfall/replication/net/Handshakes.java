@@ -1,0 +1,141 @@
+package io.landfall.replication.net;
+
+import io.landfall.replication.net.Hello.Reply;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// Decides where a process calls its peers, what its [Hello] says, and how it answers theirs.
+///
+/// It has no socket or thread, so the real network and the simulated one both use it. Any thread may call.
+public final class Handshakes {
+    public static final int NOBODY = -1;
+
+    /// Told of each hello that comes before [#identify]. Runs on a loop, so slow work belongs on another thread.
+    /// The peer keeps trying until it is let in.
+    public interface Invitations {
+        /// @param node who the peer expects this node to be
+        void invited(String cluster, int node, byte[] introduction);
+    }
+
+    /// Which two processes a connection to a node joined when it was opened. One that was opened under another
+    /// pairing than the present one may lead to a process that has been superseded, and makes way for a new one.
+    public record Pairing(long ownRun, long peerRun, String peerAddress) {}
+
+    private record Self(String cluster, int node, byte[] introduction) {}
+
+    private final Invitations invitations;
+    private final LongSupplier nanoTime;
+    private final Consumer<String> complaints;
+    private final ProcessRegistry processes = new ProcessRegistry();
+    private final Map<Integer, String> addresses = new ConcurrentHashMap<>();
+    private volatile @Nullable Self self;
+    private volatile long run;
+    private volatile IntPredicate mayInvite = _ -> true;
+
+    public Handshakes(Invitations invitations, LongSupplier nanoTime, Consumer<String> complaints) {
+        this.invitations = invitations;
+        this.nanoTime = nanoTime;
+        this.complaints = complaints;
+    }
+
+    /// Call once. Until then nothing is sent or received.
+    ///
+    /// @param introduction handed to the [Invitations] of any peer that turns out to be empty
+    public void identify(String cluster, int node, byte[] introduction) {
+        self = new Self(cluster, node, introduction.clone());
+    }
+
+    /// This process's node, or [#NOBODY] until it is known.
+    public int self() {
+        Self me = self;
+        return me == null ? NOBODY : me.node;
+    }
+
+    public void locate(int node, String address) {
+        addresses.put(node, address);
+    }
+
+    public void runAs(long next) {
+        run = next;
+    }
+
+    public void inviteIf(IntPredicate test) {
+        mayInvite = test;
+    }
+
+    public List<Integer> callers() {
+        return processes.callers(nanoTime.getAsLong());
+    }
+
+    /// A node may have moved from where it was located, and may have moved back with an empty disk. So attempts
+    /// to reach a silent one alternate between that address and the one that it last called from.
+    public @Nullable String addressOf(int node, int failedAttempts) {
+        String located = addresses.get(node);
+        String called = processes.addressOf(node);
+        return called != null && (located == null || failedAttempts % 2 == 0 || isAlive(node)) ? called : located;
+    }
+
+    public Pairing pairWith(int node, String peerAddress) {
+        return new Pairing(run, processes.runOf(node), peerAddress);
+    }
+
+    public boolean isOutdated(int node, Pairing opened) {
+        boolean peerChanged = (opened.peerRun != 0 && opened.peerRun != processes.runOf(node))
+                || !opened.peerAddress.equals(processes.addressOf(node));
+        return opened.ownRun != run || (peerChanged && isAlive(node));
+    }
+
+    /// A refusal of a run that this process has since left behind says nothing about the present one.
+    public boolean isOfThisRun(Pairing opened) {
+        return opened.ownRun == run;
+    }
+
+    /// @param address where this process listens
+    /// @param introduce whether the peer has said that it is empty
+    public Hello helloFor(int peer, String address, int loop, boolean introduce) {
+        Self me = Objects.requireNonNull(self);
+        byte[] introduction = introduce && mayInvite.test(peer) ? me.introduction : new byte[0];
+        return new Hello(me.cluster, me.node, run, address, peer, loop, introduction);
+    }
+
+    public Reply admit(Hello hello) {
+        if (self == null && hello.introduction().length > 0) {
+            invitations.invited(hello.cluster(), hello.to(), hello.introduction());
+        }
+        Self me = self;
+        if (me == null) {
+            return Reply.NO_IDENTITY;
+        }
+        if (!me.cluster.equals(hello.cluster()) || me.node != hello.to() || me.node == hello.from()) {
+            complaints.accept("Refused node %d of cluster %s at %s: it wants node %d, and this is node %d of cluster %s"
+                    .formatted(hello.from(), hello.cluster(), hello.address(), hello.to(), me.node, me.cluster));
+            return me.cluster.equals(hello.cluster()) ? Reply.OTHER_NODE : Reply.OTHER_CLUSTER;
+        }
+        if (!holdsItsId(hello, nanoTime.getAsLong())) {
+            complaints.accept("Refused a process at %s: node %d is already running at %s"
+                    .formatted(hello.address(), hello.from(), processes.addressOf(hello.from())));
+            return Reply.ID_IN_USE;
+        }
+        return Reply.WELCOME;
+    }
+
+    /// Whether the process that sent the hello still speaks for its node. Call for each frame.
+    public boolean holdsItsId(Hello hello, long nowNanos) {
+        return processes.admits(hello.from(), hello.run(), hello.address(), nowNanos);
+    }
+
+    /// The connection that began with this hello has closed.
+    public void disconnected(Hello hello) {
+        processes.disconnected(hello.from(), hello.run(), nanoTime.getAsLong());
+    }
+
+    private boolean isAlive(int node) {
+        return processes.isAlive(node, nanoTime.getAsLong());
+    }
+}
