@@ -25,8 +25,8 @@ import io.landfall.core.wire.Bytes;
 
 /// A collection's side of the protocol.
 ///
-/// Every request looks its part up before anything else, and a part only moves forward. So a request that is repeated,
-/// however late and under whichever leader, finds what it already did and does nothing more.
+/// Every request looks its part up before anything else, and a part only moves forward. So a request that is
+/// repeated, however late and under whichever leader, finds what it already did and does nothing more.
 final class CollectionLeader implements Leader {
     private static final long OVERDUE_NANOS = SECONDS.toNanos(1);
     private static final long OVERDUE_CHECK_NANOS = MILLISECONDS.toNanos(100);
@@ -251,8 +251,9 @@ final class CollectionLeader implements Leader {
         for (LivePart part : parts.live()) {
             if (!part.isNew() && now - part.lastContactNanos >= host.patienceNanos(OVERDUE_NANOS)) {
                 part.lastContactNanos = now;
-                host.doubt(part.ticket.shard());
+                // The doubt makes the next report try another member. This one goes to the best guess.
                 host.send(part.ticket.shard(), new ToLedger.Overdue(part.ticket, host.group(), part.header));
+                host.doubt(part.ticket.shard());
             }
         }
     }

@@ -23,8 +23,9 @@ import org.slf4j.LoggerFactory;
 
 /// The [SharedLog] as a row of [Segment] files.
 ///
-/// One batch at a time is written, synced, noted and reported, while the next gathers. Each of those steps is its own
-/// task, so that a simulation can crash between them. Every run starts a new segment, which cuts off a torn tail.
+/// One batch at a time is written, synced, noted and reported, while the next gathers. The write and the sync are
+/// separate tasks, so that a simulation can crash between them. Every run starts a new segment, which cuts off a
+/// torn tail.
 public final class FileSharedLog implements SharedLog {
     private static final Logger LOG = LoggerFactory.getLogger(FileSharedLog.class);
     private static final int MIN_SEGMENT_BYTES = 32 << 10;
@@ -171,7 +172,7 @@ public final class FileSharedLog implements SharedLog {
             long startNanos = System.nanoTime();
             segment.file().sync();
             syncTimer.accept(System.nanoTime() - startNanos);
-            run(workers.writer(), () -> report(written));
+            report(written);
         });
     }
 

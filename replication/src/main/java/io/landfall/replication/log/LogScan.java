@@ -48,8 +48,10 @@ final class LogScan {
             segment.file().sync();
             damaged = last && !passedNote && tailWasDurable(segment);
         }
-        if (noted != null && passedNote) {
-            damaged = bases.getFirst() > noted.start();
+        if (noted != null && passedNote && bases.getFirst() > noted.start()) {
+            // A later process began a segment and did not keep this note, so it may have trimmed the log elsewhere.
+            damaged = bases.getLast() < noted.end();
+            passedNote = false;
         }
         Condition condition = damaged ? Condition.DAMAGED : passedNote ? Condition.CURRENT : Condition.UNCONFIRMED;
         return new Result(condition, end, history, List.of());

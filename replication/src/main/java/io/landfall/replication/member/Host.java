@@ -40,6 +40,9 @@ public final class Host {
     private final IntObjectMap<Member> byGroup = new IntObjectHashMap<>();
     private final List<Member> members = new ArrayList<>();
 
+    /// The newest of every group, also of one that has no member here: a peer's question may yet start one.
+    private final IntObjectMap<Groups.Placement> placements = new IntObjectHashMap<>();
+
     private final FeedPace feedPace;
 
     private final Slots feedSlots = new Slots(8);
@@ -95,22 +98,30 @@ public final class Host {
         found.entries.clear();
     }
 
+    /// Tasks from different threads run in any order, so this may come before [#start], or after a newer placement.
     public void place(int group, Groups.Placement placement) {
-        Member member = byGroup.get(group);
         if (!started) {
-            // Tasks from different threads run in any order, and the log may yet turn out to hold this group.
+            // The log may yet turn out to hold this group.
             loop.schedule(tickNanos(), () -> place(group, placement));
-        } else if (member != null) {
+            return;
+        }
+        Groups.Placement known = placements.get(group);
+        if (known != null && placement.version() < known.version()) {
+            return;
+        }
+        placements.put(group, placement);
+        Member member = byGroup.get(group);
+        if (member != null) {
             member.place(placement);
         } else if (placement.members().contains(self())
                 || placement.birth().founders().contains(self())) {
             // A founder that is no longer wanted starts too: it has a vote until the group's own log removes it.
-            startBlank(group, placement.birth(), placement);
+            startBlank(group, placement.birth());
         }
     }
 
-    private void startBlank(int group, Groups.Birth birth, Groups.@Nullable Placement placement) {
-        add(group, new MemberLog(group, writer, HardState.blank(birth)), placement)
+    private void startBlank(int group, Groups.Birth birth) {
+        add(group, new MemberLog(group, writer, HardState.blank(birth)), placements.get(group))
                 .start(List.of());
     }
 
@@ -124,7 +135,7 @@ public final class Host {
         directory.fetch(
                 member.group(),
                 placement -> loop.execute(() -> {
-                    member.place(placement);
+                    place(member.group(), placement);
                     refreshed.accept(placement);
                 }));
     }
@@ -185,7 +196,7 @@ public final class Host {
                 && sent.note() instanceof Note.Ask ask) {
             // A cold start waits for a member that has lost its disk, even if the directory cannot place it or no
             // longer does.
-            startBlank(group, ask.birth(), null);
+            startBlank(group, ask.birth());
         }
         Member member = byGroup.get(group);
         if (member != null && message instanceof FencedNote note) {

@@ -78,9 +78,6 @@ final class Member {
     }
 
     void place(Groups.Placement next) {
-        if (placement != null && next.version() < placement.version()) {
-            return;
-        }
         placement = next;
         if (consensus != null && isHome()) {
             consensus.elections().cameHome();
@@ -239,7 +236,8 @@ final class Member {
         });
     }
 
-    /// Drops the log and the state, and keeps only the hard state. If the member is placed again, it is unconfirmed.
+    /// Drops the log and the state, and keeps only the hard state. If the member is placed again, it is
+    /// unconfirmed.
     void retire(Configuration removedBy) {
         host.count(Event.MEMBERS_RETIRED);
         empty(log.hardState().afterLoss().withRemovedBy(removedBy), () -> {});
@@ -307,7 +305,7 @@ final class Member {
                 log.hardState().term(),
                 log.awaitedVoters(placement == null ? log.latestMembers().all() : placement.members()),
                 machine.appliedIndex(),
-                consensus == null || receiver.isActive() || log.isBelowFloor(),
+                consensus == null || receiver.isActive() || log.isCatchingUp(),
                 recovery.blockage());
     }
 

@@ -20,6 +20,8 @@ final class MemberLog {
 
     private int resets;
     private Block lastWrite = Block.durableAt(0);
+    /// The last write of entries that began while the log was below its floor.
+    private Block lastCatchingUp = lastWrite;
 
     /// A member without entries.
     MemberLog(int group, LogWriter writer, HardState hardState) {
@@ -84,6 +86,12 @@ final class MemberLog {
         return index.end().isBelow(hardState.floor());
     }
 
+    /// Whether a crash could still leave the log below its floor. Until then, a member that has lost data is one of
+    /// the bad disks that its group can survive.
+    boolean isCatchingUp() {
+        return isBelowFloor() || !lastCatchingUp.isDurable();
+    }
+
     /// Whether the log leads to this committed point.
     boolean reaches(Point point) {
         return point.index() <= committed
@@ -125,6 +133,9 @@ final class MemberLog {
             }
         }
         lastWrite = writer.begin();
+        if (isBelowFloor()) {
+            lastCatchingUp = lastWrite;
+        }
         ByteBuf out = writer.bytes();
         for (LogEntry entry : entries) {
             Wire.writeLong(RecordKind.ENTRY.begin(out, group), entry.getIndex());
@@ -142,10 +153,14 @@ final class MemberLog {
     /// Replaces the log with a point that the durable state has reached.
     void reset(HardState next, Point point) {
         hardState = next;
+        boolean wasBelowFloor = isBelowFloor();
         index.reset(point);
         committed = point.index();
         resets++;
         writeBase(RecordKind.RESET, point);
+        if (wasBelowFloor) {
+            lastCatchingUp = lastWrite;
+        }
         whenDurable(() -> recorded = point.members());
     }
 
