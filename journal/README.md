@@ -25,6 +25,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [Torturing a cluster's whole life](whole-life-torture.md) | Why the torture missed five ways to lose a write, how disasters are judged, and what it finds on the old code |
 | [On separate machines](separate-machines.md) | Power loss, partitions, and the cost of three regions 80 ms apart |
 | [Simulating whole nodes](simulation.md) | 100,300 seeds: what failed, and which rare paths were reached |
+| [Why 100,000 seeds missed six defects](simulator-gap.md) | A loop that kept too much order, clusters that never aged, and what the seeds find now on the old code and the new |
 | [Planted bugs](planted-bugs.md) | 39 mistakes put into the real code, which check caught each, and the ten that none did at first |
 | [Security and shipping](security.md) | Signed tokens, who may see an outcome, web pages, the tarball, and five full disks |
 | [Tests that were changed](test-changes.md) | Each fault test that was changed after it failed, and a second opinion |

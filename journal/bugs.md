@@ -339,7 +339,7 @@ Each was found by a test, a fuzzer, a model or a simulation.
 - **Cause, by reading:** a busy loop feeds a node a little faster than its leaders write. With no majority they write nothing, and
   retries keep the loop busy, so the feed ran at its slowest just when it was needed.
 - **Fix:** a group is paced only while it commits and has a voter to spare.
-- **Test:** that run of the audit. None in the suite.
+- **Test:** `CatchUpPaceTest`, two of whose three cases fail without the fix.
 
 ## A message that was too large made the next one be dropped
 
@@ -348,3 +348,17 @@ Each was found by a test, a fuzzer, a model or a simulation.
   charged for its capacity, so the link was full until it had connected.
 - **Fix:** the frame gives that room back.
 - **Test:** `aMessageThatIsTooLargeTakesNoRoomFromThoseThatWaitForAConnection`, which failed before the fix.
+
+## Found by the larger simulator in the new recovery code
+
+None gave a wrong answer in a seed. Each left a group waiting, with faults that it should have survived by itself.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A whole folder, moved back to the machine that it had left, counted as a lost disk. | It had been trimmed past the start that the old note names, which looked like missing files. | Such a log is only unconfirmed, if a later process has begun a segment in it. | `aLogThatWasTrimmedOnAnotherMachineIsNotTakenForADamagedOne` |
+| Two intact members set their copies aside, and no operator had named them. | A group that was not yet born went on without two silent founders. They then led it, with members that had not heard, through its birth and its first writes. **That left confirmed writes on one disk.** | Only the operator has members left behind. | the seeds: 2 of 5,000 |
+| An order that named three of five took effect. | One of the three had said that it had lost its data, and so counted as present after it had died. | It counts only while it answers. | the seeds: 2 of 3,000 |
+| A member never retired, and a leader never finished a move. | Placements from two loops swapped, and the newer was dropped because it started no member. A member that a peer's question started had no placement at all. | Each loop keeps the newest placement of every group. | `PlacementOrderTest` |
+| A cold start waited for a replacement that `proceed-without` would not name. | No running node's catalog listed it yet. | The command takes any node that is waited for. | the seeds |
+| Three members had lost data, though each had been seen to catch up before the next disk was spoiled. | `status` said so before the entries were durable, and a crash took them again. | A member is catching up until they are. | `GroupFaultsTest` |
+| A cancel took 4.9 s to go round a broken link, once connections took time to fail. | A part's first overdue report went to a guess, and not to the known leader. | It is sent before the leader is doubted. | `LateCommitTest` |

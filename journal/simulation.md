@@ -11,6 +11,8 @@ being replaced at most one other is unconfirmed, since a cold start would rightl
 
 A seed means something only at one commit: any change to the messages changes all that follows.
 
+This entry describes the first simulator. [A later one](simulator-gap.md) draws larger clusters, older ones and harsher faults.
+
 ## The long run
 
 Seeds 0 to 100,299 at commit `cb97dbc`: 39 minutes on 12 threads of a busy machine. The checker judged 44.7 million

@@ -148,3 +148,14 @@ These await a second reader.
 | Test and change | Was it wrong? | As strict now? |
 | --- | --- | --- |
 | `applied-once`: of two contents that were sent under one ID, the checker prefers one that names every collection in which the ID landed | Yes. In `lifetime --seed 21 --nodes 5`, neither content of two IDs was answered, and the IDs expired before the final state was read. The later content had landed, exactly once. The checker took the earlier, since a content that landed nowhere contradicted nothing. | Yes. The chosen content must still account for every change. `CheckerTest` has the honest history, and one in which neither content does. |
+
+## With the larger simulator
+
+The simulated loop, store, disk and network changed, so every seeded test draws another run. No seed was picked.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `aLeaderCountsADiskThatIsNeverIdle` | Each of the twelve seeds is asserted again, at 200 ms. | Restored, [by a change to the log's writer](simulator-gap.md#two-tests-of-time). About one run in a hundred is still over the limit. |
+| `SlowRoundsTest`, p99 | **Not restored:** it stays at 450 ms. A second test asserts 435 ms while loops never wait for a core. | It is 436 ms. With no pace at all it is 430 to 434 ms, so the test's own delays leave the system no room. |
+| The simulator's limit on faults | It is gone. Any number of nodes may be unconfirmed beside a dead one, and two of them may be bad. | Restored, and more. The cluster may then wait only if a status names the dead node. The operator starts it or proceeds without it, and the whole history is judged as usual. |
+| The simulator's last writes | They are sent only to members. | Its other clients now also call retired machines, which rightly refuse. |

@@ -34,6 +34,18 @@ class SimulationTest {
             "member_swapped",
             "moved_for_load",
             "drained",
+            "drains_cancelled",
+            "several_cells",
+            "outlived_its_founders",
+            "addresses_reused",
+            "moved_back_to_an_old_folder",
+            "runs_superseded",
+            "proceeded_without",
+            "members_set_aside",
+            "waited_for_the_operator",
+            "stopped_damaged",
+            "stopped_while_starting",
+            "disaster_refused",
             "votes_barred_by_floor",
             "membership_changes");
 
@@ -48,6 +60,9 @@ class SimulationTest {
         RARE_PATHS.forEach(path -> assertReached(campaign, path));
         for (Fault fault : Fault.values()) {
             assertReached(campaign, "fault_" + fault.name().toLowerCase(Locale.ROOT));
+        }
+        for (Disaster.Kind kind : Disaster.Kind.values()) {
+            assertReached(campaign, "disaster_" + kind.name().toLowerCase(Locale.ROOT));
         }
     }
 

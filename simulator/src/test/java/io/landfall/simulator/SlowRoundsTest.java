@@ -17,8 +17,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/// Five nodes take 500 uncontended inserts a second, while rounds last longer than the pace. All times are simulated.
+/// Five nodes take 500 uncontended inserts a second, while rounds last longer than the pace. All times are
+/// simulated.
 class SlowRoundsTest {
     private static final int DEPTH = Settings.defaults().depth();
     private static final Duration FAR = Duration.ofMillis(40);
@@ -41,6 +44,14 @@ class SlowRoundsTest {
                 .isLessThan(WORST_PLACEMENT_MILLIS + 2 * FAR.toMillis());
     }
 
+    /// The allowance has no room for loops that wait for a core, which in the test above they do for up to 10 ms
+    /// in one turn of a hundred.
+    @Test
+    void whileLoopsGetTheirCoresTheSlowestInAHundredStaysWithinTheAllowance() {
+        List<Long> millis = insertMillis(1, DEPTH, FAR, cluster -> cluster.fitMachines(each -> each.crowd(1, 0)));
+        assertThat(percentile(99, millis)).isLessThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
+    }
+
     @Test
     void withOneRoundInFlightItCostsMore() {
         assertThat(percentile(50, insertMillis(1, 1, FAR, _ -> {})))
@@ -48,17 +59,13 @@ class SlowRoundsTest {
     }
 
     /// With two nodes down, every commit needs the leader's own disk, and here that always has a write outstanding.
-    /// One run's median is anywhere from 100 to 235 ms, as its few long writes happen to fall, so runs are pooled.
-    @Test
-    void aLeaderCountsADiskThatIsNeverIdle() {
-        List<Long> millis = new ArrayList<>();
-        for (int seed = 1; seed <= 12; seed++) {
-            millis.addAll(insertMillis(seed, DEPTH, Duration.ZERO, cluster -> {
-                cluster.members().subList(3, 5).forEach(host -> host.machine.crash());
-                cluster.members().forEach(host -> host.machine.slowDisk(10));
-            }));
-        }
-        Collections.sort(millis);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void aLeaderCountsADiskThatIsNeverIdle(int seed) {
+        List<Long> millis = insertMillis(seed, DEPTH, Duration.ZERO, cluster -> {
+            cluster.members().subList(3, 5).forEach(host -> host.machine.crash());
+            cluster.members().forEach(host -> host.machine.slowDisk(10));
+        });
         assertThat(percentile(50, millis)).isLessThan(200);
     }
 

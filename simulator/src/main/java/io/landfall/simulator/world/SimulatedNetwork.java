@@ -1,58 +1,118 @@
 package io.landfall.simulator.world;
 
 import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Handshakes;
+import io.landfall.replication.net.Handshakes.Invitations;
+import io.landfall.replication.net.Hello;
 import io.landfall.replication.net.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /// One process's end of the [Wires]. Like the real network, it sends a turn's messages when the turn ends.
-final class SimulatedNetwork implements Network {
-    record Message(Channel channel, int key, byte[] bytes) {}
+///
+/// A process with an address reaches only the nodes that it has located, each over a [Connection] that opens with a
+/// hello. One without, as in the tests of replication alone, finds node N at site N.
+public final class SimulatedNetwork implements Network {
+    record Message(int toNode, int fromLoop, Channel channel, int key, byte[] bytes) {}
 
-    private final Wires wires;
-    private final int self;
+    private final World world;
+    private final SimulatedProcess process;
+    private final int site;
+    private final @Nullable String address;
     private final List<SimulatedLoop> loops;
     private final Map<Channel, Receiver> receivers = new EnumMap<>(Channel.class);
+    private final Handshakes handshakes;
     /// For each loop, this turn's messages by destination.
     private final List<Map<Integer, List<Message>>> unsent = new ArrayList<>();
+    /// For each loop, by peer.
+    private final List<Map<Integer, Connection>> connections = new ArrayList<>();
 
     private final ByteBuf scratch = Unpooled.buffer();
+    private Invitations invitations = (_, _, _) -> {};
     private boolean closed;
 
-    SimulatedNetwork(Wires wires, int self, List<SimulatedLoop> loops) {
-        this.wires = wires;
-        this.self = self;
+    SimulatedNetwork(
+            World world, SimulatedProcess process, int site, @Nullable String address, List<SimulatedLoop> loops) {
+        this.world = world;
+        this.process = process;
+        this.site = site;
+        this.address = address;
         this.loops = loops;
-        loops.forEach(_ -> unsent.add(new LinkedHashMap<>()));
+        handshakes = new Handshakes(
+                (cluster, node, introduction) -> invitations.invited(cluster, node, introduction),
+                process::nanoTime,
+                _ -> {});
+        if (address == null) {
+            handshakes.identify("", site, new byte[0]);
+        }
+        for (int loop = 0; loop < loops.size(); loop++) {
+            unsent.add(new LinkedHashMap<>());
+            connections.add(new HashMap<>());
+        }
+    }
+
+    public void whenInvited(Invitations listener) {
+        invitations = listener;
+    }
+
+    public Handshakes handshakes() {
+        return handshakes;
     }
 
     @Override
     public void send(Loop from, int toNode, Channel channel, int key, Consumer<ByteBuf> writer) {
-        if (closed) {
+        if (closed || self() == Handshakes.NOBODY || toNode < 0) {
             return;
         }
         writer.accept(scratch.clear());
         Map<Integer, List<Message>> frames = unsent.get(from.index());
         if (frames.isEmpty()) {
             loops.get(from.index()).atTurnEnd(() -> {
-                frames.forEach((to, frame) -> wires.carry(self, to, frame));
+                frames.forEach((to, frame) -> carry(from, to, frame));
                 frames.clear();
             });
         }
         frames.computeIfAbsent(toNode, _ -> new ArrayList<>())
-                .add(new Message(channel, key, ByteBufUtil.getBytes(scratch)));
+                .add(new Message(toNode, from.index(), channel, key, ByteBufUtil.getBytes(scratch)));
+    }
+
+    private void carry(Loop from, int toNode, List<Message> frame) {
+        if (toNode == self()) {
+            frame.forEach(message -> loopFor(message).execute(() -> handle(self(), message)));
+        } else if (address != null) {
+            connection(from, toNode).carry(frame);
+        } else {
+            Machine machine = world.wires().at(toNode);
+            if (machine != null) {
+                world.wires().carry(this, null, machine, frame);
+            }
+        }
     }
 
     @Override
     public boolean isAnswering(Loop from, int node) {
-        return wires.join(self, node);
+        if (address != null) {
+            return node == self() || connection(from, node).isAnswering();
+        }
+        Machine machine = world.wires().at(node);
+        return machine != null && machine.isUp() && world.wires().isOpenBothWays(site, node);
+    }
+
+    private Connection connection(Loop from, int peer) {
+        return connections
+                .get(from.index())
+                .computeIfAbsent(peer, _ -> new Connection(world, process, from.index(), peer));
     }
 
     @Override
@@ -61,22 +121,89 @@ final class SimulatedNetwork implements Network {
     }
 
     @Override
-    public void locate(int node, String address) {}
+    public void locate(int node, String address) {
+        handshakes.locate(node, address);
+    }
 
-    void receive(int fromNode, Message message) {
-        Loop loop = loops.get(Math.floorMod(message.key, loops.size()));
-        loop.execute(() -> {
-            Receiver receiver = receivers.get(message.channel);
-            if (receiver != null) {
-                ByteBuf buffer = Unpooled.wrappedBuffer(message.bytes);
-                receiver.receive(loop, fromNode, message.key, buffer);
-                buffer.release(); // so that a receiver that keeps it fails
+    @Override
+    public void runAs(long run) {
+        handshakes.runAs(run);
+    }
+
+    @Override
+    public List<Integer> callers() {
+        return handshakes.callers();
+    }
+
+    @Override
+    public void inviteIf(IntPredicate mayInvite) {
+        handshakes.inviteIf(mayInvite);
+    }
+
+    int self() {
+        return handshakes.self();
+    }
+
+    int site() {
+        return site;
+    }
+
+    Hello helloFor(int peer, int loop, boolean introduce) {
+        return handshakes.helloFor(peer, Objects.requireNonNull(address), loop, introduce);
+    }
+
+    /// The hellos of this process's open connections to that machine.
+    List<Hello> hellosTo(Machine machine) {
+        return connections.stream()
+                .flatMap(ofLoop -> ofLoop.values().stream())
+                .flatMap(connection -> connection.helloTo(machine).stream())
+                .toList();
+    }
+
+    void refused() {
+        Receiver receiver = receivers.get(Channel.RAFT);
+        if (receiver != null) {
+            world.pick(loops).execute(receiver::refused);
+        }
+    }
+
+    /// A connection is read by the loop that matches its sender's, which hands other loops their messages as tasks.
+    void receive(int fromNode, Connection.@Nullable Session session, Message message) {
+        if (message.toNode != self()) {
+            return;
+        }
+        Runnable handler = () -> {
+            if (session == null || handshakes.holdsItsId(session.hello(), process.nanoTime())) {
+                handle(fromNode, message);
+            } else {
+                session.refuse();
             }
-        });
+        };
+        SimulatedLoop loop = loopFor(message);
+        if (loop.index() == message.fromLoop % loops.size()) {
+            loop.readFromSocket(handler);
+        } else {
+            loop.execute(handler);
+        }
+    }
+
+    private SimulatedLoop loopFor(Message message) {
+        return loops.get(Math.floorMod(message.key, loops.size()));
+    }
+
+    private void handle(int fromNode, Message message) {
+        Receiver receiver = receivers.get(message.channel);
+        if (receiver != null) {
+            ByteBuf buffer = Unpooled.wrappedBuffer(message.bytes);
+            receiver.receive(loopFor(message), fromNode, message.key, buffer);
+            buffer.release(); // so that a receiver that keeps it fails
+        }
     }
 
     void disconnected(int node) {
-        loops.getLast().execute(() -> receivers.values().forEach(receiver -> receiver.disconnected(node)));
+        if (!closed) {
+            world.pick(loops).execute(() -> receivers.values().forEach(receiver -> receiver.disconnected(node)));
+        }
     }
 
     void close() {

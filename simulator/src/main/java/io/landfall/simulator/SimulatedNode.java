@@ -1,0 +1,116 @@
+package io.landfall.simulator;
+
+import io.landfall.api.FormRequest;
+import io.landfall.api.NodeInfo;
+import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.loop.Halt;
+import io.landfall.replication.member.NodeRun;
+import io.landfall.replication.net.Handshakes;
+import io.landfall.server.Front;
+import io.landfall.server.Identity;
+import io.landfall.server.Node;
+import io.landfall.server.NodeSettings;
+import io.landfall.server.Platform;
+import io.landfall.server.process.DataFolder;
+import io.landfall.server.process.Membership;
+import io.landfall.server.process.NodeStartup;
+import io.landfall.simulator.world.SimulatedFolder;
+import io.landfall.simulator.world.SimulatedProcess;
+import io.landfall.storage.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// Gives the production [NodeStartup] a simulated process, as `NodeProcess` gives it a real one.
+final class SimulatedNode implements NodeStartup.Parts {
+    private final SimulatedProcess process;
+    private final NodeSettings settings;
+    private final long drawnRun;
+    private final Membership membership;
+    private final NodeStartup startup;
+
+    /// @param started told once the node runs
+    /// @param stopped told, with the reason, if the process ends itself and must be started again
+    SimulatedNode(
+            SimulatedProcess process,
+            NodeInfo self,
+            NodeSettings settings,
+            Consumer<Front> started,
+            Consumer<String> stopped) {
+        this.process = process;
+        this.settings = settings;
+        drawnRun = NodeRun.draw(process.random());
+        membership = new Membership(self, null);
+        try {
+            startup = new NodeStartup(new DataFolder(SimulatedFolder.ROOT, process.folder()), membership);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        process.network().whenInvited(startup::invited);
+        process.stopsOn(thrown -> isOrderlyStop(thrown, stopped));
+        var _ = membership
+                .identity()
+                .thenAccept(identity -> process.after(process.random().nextLong(100_000, 5_000_000), () -> {
+                    try {
+                        started.accept(startup.become(identity, this));
+                    } catch (IOException e) {
+                        throw Halt.because("it cannot use its data folder", e);
+                    }
+                }));
+    }
+
+    /// What the status of the empty node shows.
+    long drawnRun() {
+        return drawnRun;
+    }
+
+    void form(FormRequest request) {
+        membership.form(request);
+    }
+
+    private boolean isOrderlyStop(Throwable thrown, Consumer<String> stopped) {
+        if (NodeStartup.damageBehind(thrown).isPresent()) {
+            try {
+                startup.markDamaged();
+            } catch (IOException _) {
+                // The next start will find the damage again.
+            }
+            stopped.accept("damaged");
+            return true;
+        }
+        if (thrown.getCause() instanceof IOException && process.folder().hasFailed()) {
+            stopped.accept("while_starting");
+            return true;
+        }
+        return false;
+    }
+
+    @Override
+    public Store openStore(Path folder) {
+        return process.store();
+    }
+
+    @Override
+    public List<Integer> salvage(Path damaged, Store into) {
+        return process.salvage(damaged);
+    }
+
+    @Override
+    public SharedLog openLog(Path folder, Identity identity) {
+        return process.log(identity.node());
+    }
+
+    @Override
+    public Node startNode(Identity identity, SharedLog log, Store store) {
+        Platform platform = new Platform(
+                process.loops(), process.network(), log, store, process::wallMicros, process.random(), drawnRun);
+        return Node.start(identity, platform, settings);
+    }
+
+    @Override
+    public Handshakes handshakes() {
+        return process.network().handshakes();
+    }
+}
