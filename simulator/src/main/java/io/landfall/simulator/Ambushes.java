@@ -23,8 +23,8 @@ final class Ambushes {
 
     /// See [Fault#DEPOSE].
     void depose(Host host) {
-        cluster.members().forEach(other -> world.wires().hintDisconnected(other.id(), host.id()));
-        world.wires().isolate(host.id());
+        cluster.members().forEach(other -> world.wires().hintDisconnected(other.site(), host.site()));
+        world.wires().isolate(host.site());
         for (int i = 0; i < 4; i++) {
             after(world.random().nextInt(2500), () -> {
                 workload.burst();

@@ -1,5 +1,6 @@
 package io.landfall.simulator;
 
+import com.google.protobuf.ByteString;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
@@ -14,22 +15,25 @@ import io.landfall.simulator.world.World;
 import io.landfall.storage.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /// Copies every row of history as any member saves it. The checker needs each commit order from its start, and under a
-/// retention no client could be sure of reading it in time.
+/// retention no client could be sure of reading it in time. It also shows a member that has diverged and was later
+/// repaired.
 final class Archive implements World.StoreWatcher {
     private static final byte EVENT_ROW = 'e';
 
     private final Map<Integer, String> names = new HashMap<>();
-    private final Map<Integer, List<byte[]>> rows = new TreeMap<>();
+    private final Map<Integer, Set<ByteString>> rows = new TreeMap<>();
 
     @Override
     public void put(int group, Store.Table table, byte[] key, byte[] value) {
         if (table == Store.Table.HISTORY) {
-            rows.computeIfAbsent(group, _ -> new ArrayList<>()).add(value);
+            rows.computeIfAbsent(group, _ -> new LinkedHashSet<>()).add(ByteString.copyFrom(value));
         } else if (group == Catalog.DIRECTORY
                 && key[0] == EVENT_ROW
                 && Catalog.Event.read(new Decoder(value)) instanceof Catalog.Group placed) {
@@ -42,7 +46,7 @@ final class Archive implements World.StoreWatcher {
         List<Operation> operations = new ArrayList<>();
         rows.forEach((group, saved) -> saved.forEach(row -> {
             List<Change> changes = new ArrayList<>();
-            CollectionReplica.forEachCommit(row, changes::add);
+            CollectionReplica.forEachCommit(row.toByteArray(), changes::add);
             var request = ChangesRequest.newBuilder()
                     .setCollection(names.get(group))
                     .setAfter(changes.getFirst().revision() - 1)

@@ -30,7 +30,7 @@ final class Calls {
 
     /// Asks a running node, if there is one.
     void send(Call.Builder call, Consumer<Operation> done) {
-        List<Host> running = cluster.running();
+        List<Host> running = cluster.answering();
         send(world.pick(running.isEmpty() ? cluster.members() : running), call, done);
     }
 
@@ -70,7 +70,8 @@ final class Calls {
                 return;
             }
             SimulatedProcess process = host.machine.process();
-            process.after(latencyNanos(), () -> host.front().call(List.of(call), this::answered));
+            var front = host.front();
+            process.after(latencyNanos(), () -> front.call(List.of(call), this::answered));
             watch(process);
         }
 

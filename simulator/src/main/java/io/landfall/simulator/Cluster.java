@@ -1,29 +1,36 @@
 package io.landfall.simulator;
 
+import io.landfall.api.FormRequest;
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
-import io.landfall.server.Identity;
 import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// The hosts of one simulated cluster.
-final class Cluster {
+final class Cluster implements Host.Observer {
     private final World world;
     private final Plan plan;
-    private final List<NodeInfo> founders;
-    /// By node ID, the retired too.
-    private final Map<Integer, Host> everyHost = new TreeMap<>();
+    private final Invariants invariants;
+    private final Map<String, Long> counts = new TreeMap<>();
+    /// The host that stands for each node ID, the retired too.
+    private final Map<Integer, Host> byId = new TreeMap<>();
 
+    private final List<Host> everyHost = new ArrayList<>();
     private final List<Host> members = new ArrayList<>();
+    private Consumer<Machine> fitting = _ -> {};
+    private Consumer<Host> whenStarted = _ -> {};
+    private int sites;
     private int addresses;
     /// Nodes that are yet to be added or removed.
     private int changesUnderWay;
@@ -31,28 +38,66 @@ final class Cluster {
     Cluster(World world, Plan plan) {
         this.world = world;
         this.plan = plan;
-        this.founders = IntStream.range(0, plan.nodes()).mapToObj(Host::info).toList();
-        founders.forEach(founder -> add(founder.getId()));
-        addresses = founders.size();
+        invariants = new Invariants(world);
+        FormRequest.Builder init =
+                FormRequest.newBuilder().setCluster("simulated").setLedgerShards(plan.ledgerShards());
+        for (int id = 0; id < plan.nodes(); id++) {
+            init.addNodes(add(newAddresses().toBuilder().setId(id).build()).info());
+        }
+        members.forEach(founder -> founder.found(init.build()));
     }
 
-    /// Adds a host with an empty disk, switched off.
-    Host add(int id) {
-        Machine machine = world.addMachine(id).configure(world.random().nextInt(1, 4), plan.segmentBytes());
-        Host host = new Host(machine, new Identity("simulated", id, founders, plan.ledgerShards()), plan.settings());
-        everyHost.put(id, host);
+    /// Applies to every machine that there is, or will be.
+    void fitMachines(Consumer<Machine> fit) {
+        fitting = fit;
+        everyHost.forEach(host -> fit.accept(host.machine));
+    }
+
+    void whenStarted(Consumer<Host> listener) {
+        whenStarted = listener;
+    }
+
+    /// Adds a member with an empty disk, switched off.
+    Host add(NodeInfo info) {
+        Host host = newHost(info);
+        byId.put(host.id(), host);
         members.add(host);
         return host;
     }
 
-    /// The host is left as it is, and will never start again.
+    /// A host with an empty disk, switched off, that is not a member.
+    Host newHost(NodeInfo info) {
+        Host host = new Host(world, newMachine(sites++), info, plan.settings(), this);
+        everyHost.add(host);
+        return host;
+    }
+
+    Machine newMachine(int site) {
+        Machine machine = world.addMachine(site).configure(world.random().nextInt(1, 4), plan.segmentBytes());
+        fitting.accept(machine);
+        return machine;
+    }
+
+    /// The host is left as it is, and no longer counts.
     void retire(Host host) {
         members.remove(host);
     }
 
+    /// The host counts as its node from now on, in place of any other.
+    void reinstate(Host host) {
+        members.removeIf(member -> member.id() == host.id());
+        members.add(host);
+        byId.put(host.id(), host);
+    }
+
     /// Addresses that no node has had.
     NodeInfo newAddresses() {
-        return Host.info(addresses++);
+        int number = addresses++;
+        return NodeInfo.newBuilder()
+                .setZone("z" + number % 3)
+                .setApi("node" + number + ":1")
+                .setPeer("node" + number + ":2")
+                .build();
     }
 
     /// The cluster is not whole until the result has been run.
@@ -61,8 +106,16 @@ final class Cluster {
         return () -> changesUnderWay--;
     }
 
+    boolean hasHad(int id) {
+        return byId.containsKey(id);
+    }
+
     Host host(int id) {
-        return Objects.requireNonNull(everyHost.get(id));
+        return Objects.requireNonNull(byId.get(id));
+    }
+
+    boolean isMember(Host host) {
+        return members.contains(host);
     }
 
     List<Host> members() {
@@ -73,9 +126,72 @@ final class Cluster {
         return members.stream().filter(Host::isUp).toList();
     }
 
+    /// Every node that a client might reach: also one that is retired, and the older of two with one ID.
+    List<Host> answering() {
+        return everyHost.stream().filter(Host::isUp).toList();
+    }
+
+    List<Host> everyHost() {
+        return List.copyOf(everyHost);
+    }
+
+    /// The members that vote in each group, as its member with the latest term has it.
+    Map<String, List<Host>> voters() {
+        Map<String, GroupStatus> latest = new TreeMap<>();
+        groupsOfMembers()
+                .forEach(group -> latest.merge(
+                        group.getName(), group, (one, other) -> other.getTerm() > one.getTerm() ? other : one));
+        Map<String, List<Host>> voters = new TreeMap<>();
+        latest.forEach((name, group) -> voters.put(
+                name,
+                members.stream()
+                        .filter(host -> group.getVotersList().contains(host.id()))
+                        .toList()));
+        voters.values().removeIf(List::isEmpty);
+        return voters;
+    }
+
+    private Stream<GroupStatus> groupsOfMembers() {
+        return members.stream().flatMap(host -> host.status().getGroupsList().stream());
+    }
+
+    /// Starts the host after a while, unless it is running by then, has left, or is being kept off.
+    void restartLater(Host host) {
+        world.after(world.nanosBetween(Duration.ofMillis(20), Duration.ofSeconds(6)), () -> {
+            if (isMember(host) && !host.keptOff) {
+                host.start();
+            }
+        });
+    }
+
+    @Override
+    public void started(Host host) {
+        whenStarted.accept(host);
+    }
+
+    @Override
+    public void reported(Host host, NodeStatus status) {
+        // A peer that has not heard that an address has changed hands may greet a new node as the retired one.
+        if (status.getSelf().getId() != host.id()) {
+            counts.merge("took_a_retired_id", 1L, Long::sum);
+            host.machine.losePower();
+            host.machine.wipeDisk();
+            restartLater(host);
+        } else {
+            invariants.check(host, status);
+        }
+    }
+
+    @Override
+    public void stopped(Host host, String reason) {
+        counts.merge("stopped_" + reason, 1L, Long::sum);
+        restartLater(host);
+    }
+
     /// Every member serves, has caught up, and has only members as voters.
     boolean isWhole() {
         return changesUnderWay == 0
+                && members.stream().noneMatch(host -> host.machine.hasRottenStore())
                 && members.stream()
                         .map(Host::status)
                         .allMatch(status -> status.getState() == NodeStatus.State.SERVING
@@ -83,17 +199,19 @@ final class Cluster {
                                 && status.getGroupsMoving() == 0
                                 && status.getNodesList().stream().allMatch(this::isMemberOrGivenUp)
                                 && !status.getSelf().getAbsent()
+                                && !status.getSelf().getDraining()
+                                && !status.getSelf().getRetired()
                                 && status.getGroupsList().stream().allMatch(this::hasFiveMembers));
     }
 
     /// A dead node that the directory still counts on may yet be made the founder of a group.
     private boolean isMemberOrGivenUp(NodeInfo node) {
-        return node.getRetired() || node.getAbsent() || members.contains(everyHost.get(node.getId()));
+        return node.getRetired() || node.getAbsent() || members.contains(byId.get(node.getId()));
     }
 
     private boolean hasFiveMembers(GroupStatus group) {
         return group.getVotersCount() == 5
-                && group.getVotersList().stream().map(everyHost::get).allMatch(members::contains);
+                && group.getVotersList().stream().map(byId::get).allMatch(members::contains);
     }
 
     /// No transaction is open, and no part is staged or revoked.
@@ -112,19 +230,23 @@ final class Cluster {
     }
 
     void switchOff() {
-        everyHost.values().forEach(host -> host.machine.losePower());
+        everyHost.forEach(host -> host.machine.losePower());
     }
 
-    void addCountsTo(Map<String, Long> counts) {
-        everyHost.values().forEach(host -> host.addCountsTo(counts));
+    void addCountsTo(Map<String, Long> sums) {
+        everyHost.forEach(host -> host.addCountsTo(sums));
+        counts.forEach((name, count) -> sums.merge(name, count, Long::sum));
     }
 
     @Override
     public String toString() {
-        return members.stream().map(Cluster::describe).collect(Collectors.joining("\n"));
+        return everyHost.stream()
+                .filter(host -> isMember(host) || host.machine.isUp())
+                .map(this::describe)
+                .collect(Collectors.joining("\n", "", "\n  " + changesUnderWay + " changes under way"));
     }
 
-    private static String describe(Host host) {
+    private String describe(Host host) {
         NodeStatus status = host.status();
         String groups = status.getGroupsList().stream()
                 .map(group -> "%n    %-12s term %d, leader %s, applied %d, voters %s%s%s"
@@ -137,7 +259,17 @@ final class Cluster {
                                 group.getCatchingUp() ? ", catching up" : "",
                                 group.getWaitingForCount() > 0 ? ", waiting for " + group.getWaitingForList() : ""))
                 .collect(Collectors.joining());
-        return "  node %d: %s, %d open transactions, %d open parts%s"
-                .formatted(host.id(), status.getState(), status.getOpenTransactions(), status.getOpenParts(), groups);
+        return "  node %d%s: %s%s%s, disk %s, %d groups moving, %d open transactions, %d open parts%s"
+                .formatted(
+                        host.id(),
+                        isMember(host) ? "" : " (no member)",
+                        host.isUp() ? status.getState() : host.machine.isUp() ? "EMPTY" : "OFF",
+                        status.getSelf().getAbsent() ? ", absent" : "",
+                        status.getSelf().getDraining() ? ", draining" : "",
+                        host.trust(),
+                        status.getGroupsMoving(),
+                        status.getOpenTransactions(),
+                        status.getOpenParts(),
+                        groups);
     }
 }

@@ -1,23 +1,28 @@
 package io.landfall.simulator;
 
-import io.landfall.api.GroupStatus;
+import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.server.Front;
-import io.landfall.server.Identity;
-import io.landfall.server.Node;
 import io.landfall.server.NodeSettings;
-import io.landfall.server.Platform;
+import io.landfall.server.process.SimulatedNode;
 import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.SimulatedProcess;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/// A simulated machine that runs a production [Node], and what was last seen of it.
+/// A simulated machine that runs a production node at certain addresses, and what was last seen of it.
+///
+/// The process is told only its addresses. It learns who it is from its disk, from `init` or from its peers.
 final class Host {
     private static final long POLL_NANOS = 250_000_000;
+    /// A node's first moments are looked at more closely, since it may then do wrong and soon be corrected.
+    private static final long FIRST_POLL_NANOS = 10_000_000;
 
     /// How much the disk can be trusted, from worst to best.
     enum Trust {
@@ -28,63 +33,106 @@ final class Host {
         GOOD
     }
 
-    final Machine machine;
-    private final Identity identity;
+    /// Hears what happens to a host.
+    interface Observer {
+        void started(Host host);
+
+        void reported(Host host, NodeStatus status);
+
+        /// The process has ended by its own choice.
+        void stopped(Host host, String reason);
+    }
+
+    /// It changes when the data folder is moved.
+    Machine machine;
+
+    /// Where it ran before its folder was last moved.
+    @Nullable
+    Machine formerMachine;
+
+    /// Whether it must stay off for now, whatever would otherwise start it.
+    boolean keptOff;
+
+    private final World world;
+    private final NodeInfo info;
     private final NodeSettings settings;
+    private final Observer observer;
     private final Map<String, Long> earlierCounts = new TreeMap<>();
 
+    private @Nullable FormRequest unsentInit;
     private @Nullable Front front;
     private NodeStatus status = NodeStatus.getDefaultInstance();
     private boolean everBad;
-    private boolean rotten;
+    private boolean badUntilRestart;
+    private BooleanSupplier staysBad = () -> false;
     private Trust trust = Trust.UNCONFIRMED;
 
-    Host(Machine machine, Identity identity, NodeSettings settings) {
+    /// @param info its addresses, and the ID that the directory has given them
+    Host(World world, Machine machine, NodeInfo info, NodeSettings settings, Observer observer) {
+        this.world = world;
         this.machine = machine;
-        this.identity = identity;
+        this.info = info;
         this.settings = settings;
+        this.observer = observer;
     }
 
-    static NodeInfo info(int id) {
-        return NodeInfo.newBuilder()
-                .setId(id)
-                .setZone("z" + id % 3)
-                .setApi("node" + id + ":1")
-                .setPeer("node" + id + ":2")
-                .build();
+    NodeInfo info() {
+        return info;
     }
 
     int id() {
+        return info.getId();
+    }
+
+    /// Its place on the wires. A founder's is its ID.
+    int site() {
         return machine.node();
     }
 
+    /// Whether a node runs. A process that is still empty does not count.
     boolean isUp() {
-        return machine.isUp();
+        return machine.isUp() && front != null;
     }
 
     Front front() {
         return Objects.requireNonNull(front);
     }
 
-    /// Does nothing if it is up.
+    /// Has `init` reach it once, at its next start.
+    void found(FormRequest request) {
+        unsentInit = request;
+    }
+
+    /// Does nothing if a process runs.
     void start() {
-        if (isUp()) {
+        if (machine.isUp()) {
             return;
         }
         status.getCountersMap().forEach((name, count) -> earlierCounts.merge(name, count, Long::sum));
         status = NodeStatus.getDefaultInstance();
-        front = machine.boot(process -> Node.start(
-                identity,
-                new Platform(
-                        process.loops(),
-                        process.network(),
-                        process.log(),
-                        process.store(),
-                        process::wallMicros,
-                        process.random()),
-                settings));
-        rotten = false;
-        poll(machine.process());
+        front = null;
+        keptOff = false;
+        badUntilRestart = false;
+        SimulatedNode node = machine.launch(
+                info.getPeer(),
+                process -> new SimulatedNode(
+                        process,
+                        info.toBuilder().clearId().build(),
+                        settings,
+                        started -> run(process, started),
+                        reason -> observer.stopped(this, reason)));
+        FormRequest init = unsentInit;
+        unsentInit = null;
+        if (init != null) {
+            long nanos = world.nanosBetween(Duration.ofMillis(1), Duration.ofMillis(100));
+            machine.process().after(nanos, () -> node.form(init));
+        }
+    }
+
+    private void run(SimulatedProcess process, Front started) {
+        front = started;
+        poll(process, started, FIRST_POLL_NANOS);
+        observer.started(this);
     }
 
     void distrust(Trust now) {
@@ -92,10 +140,14 @@ final class Host {
         trust = now.compareTo(trust) < 0 ? now : trust;
     }
 
-    /// The running node does not know, so the disk stays bad at least until its next start.
-    void rot() {
+    /// For harm that the running node does not know of, so the disk stays bad at least until its next start.
+    void distrustUntilRestart() {
         distrust(Trust.BAD);
-        rotten = true;
+        badUntilRestart = true;
+    }
+
+    void distrustWhile(BooleanSupplier condition) {
+        staysBad = condition;
     }
 
     /// Only a bad disk may cost a member its log. Otherwise a crash would use up the failures that a group survives.
@@ -109,7 +161,7 @@ final class Host {
         return trust;
     }
 
-    /// The latest status of the running process, or an empty one.
+    /// The latest status of the running node, or an empty one.
     NodeStatus status() {
         return isUp() ? status : NodeStatus.getDefaultInstance();
     }
@@ -120,20 +172,22 @@ final class Host {
         status.getCountersMap().forEach((name, count) -> counts.merge(name, count, Long::sum));
     }
 
-    private void poll(SimulatedProcess process) {
-        var _ = front().status(true).thenAccept(seen -> {
-            status = seen;
-            for (GroupStatus group : seen.getGroupsList()) {
-                if (group.hasLeader() && group.getVotersCount() < 5) {
-                    throw new AssertionError("node " + id() + " sees fewer than five voters in " + group);
-                }
-            }
-            boolean confirmed =
-                    seen.getState() == NodeStatus.State.SERVING || seen.getState() == NodeStatus.State.WAITING;
-            if (confirmed && !rotten && seen.getGroupsCatchingUp() == 0) {
-                trust = Trust.GOOD;
-            }
-            process.after(POLL_NANOS, () -> poll(process));
-        });
+    private void poll(SimulatedProcess process, Front node, long pauseNanos) {
+        // Judged in an event of its own, because a future would swallow what the observer throws.
+        var _ = node.status(true)
+                .whenComplete((seen, failure) -> process.after(0, () -> {
+                    if (failure != null) {
+                        throw new AssertionError("node " + id() + " failed to give its status", failure);
+                    }
+                    status = seen;
+                    boolean confirmed =
+                            seen.getState() == NodeStatus.State.SERVING || seen.getState() == NodeStatus.State.WAITING;
+                    boolean harmed = badUntilRestart || staysBad.getAsBoolean() || machine.hasRottenStore();
+                    if (confirmed && seen.getGroupsCatchingUp() == 0 && !harmed) {
+                        trust = Trust.GOOD;
+                    }
+                    process.after(pauseNanos, () -> poll(process, node, Math.min(POLL_NANOS, pauseNanos * 5 / 4)));
+                    observer.reported(this, seen);
+                }));
     }
 }

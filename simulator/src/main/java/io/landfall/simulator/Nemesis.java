@@ -1,12 +1,14 @@
 package io.landfall.simulator;
 
 import io.landfall.api.Faults;
+import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.SimulatedProcess;
 import io.landfall.simulator.world.Wires;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 
 /// Injects the plan's faults, each for a while, and many at once. Each comes in the middle of a burst of work.
 final class Nemesis {
@@ -19,34 +21,70 @@ final class Nemesis {
     private final Workload workload;
     private final Diary diary;
     private final Outages outages;
+    private final Operator operator;
     private final Ambushes ambushes;
+    private final GroupAmbushes groupAmbushes;
+    private boolean drawing = true;
     private boolean healed;
 
-    Nemesis(World world, Plan plan, Cluster cluster, Workload workload, Diary diary) {
+    Nemesis(
+            World world,
+            Plan plan,
+            Cluster cluster,
+            Workload workload,
+            Outages outages,
+            Operator operator,
+            Diary diary) {
         this.world = world;
         this.plan = plan;
         this.cluster = cluster;
         this.workload = workload;
         this.diary = diary;
-        this.outages = new Outages(world, cluster, diary);
+        this.outages = outages;
+        this.operator = operator;
         this.ambushes = new Ambushes(world, cluster, workload);
+        this.groupAmbushes = new GroupAmbushes(world, cluster, workload, outages, operator, diary, () -> healed);
         outages.copyDisks();
     }
 
     void start() {
-        if (healed || plan.faults().isEmpty()) {
+        if (!drawing || plan.faults().isEmpty()) {
             return;
         }
         workload.burst();
         world.after(world.random().nextLong(25_000_000), () -> {
-            Fault fault = world.pick(plan.faults());
-            Host host = world.pick(cluster.members());
-            if (!healed && inject(fault, host)) {
-                diary.count("fault_" + fault.name().toLowerCase(Locale.ROOT));
-                diary.note(fault + ", picking node " + host.id());
+            if (drawing) {
+                strike(world.pick(plan.faults()), pickHost());
             }
         });
         world.after(world.random().nextLong(plan.faultGap().toNanos()), this::start);
+    }
+
+    /// In a large cluster many nodes hold nothing, so most faults strike a member of some group.
+    private Host pickHost() {
+        List<Host> voters = world.chance(0.8) ? groupAmbushes.votersOfSomeGroup() : List.of();
+        return world.pick(voters.isEmpty() ? cluster.members() : voters);
+    }
+
+    private void strike(Fault fault, Host host) {
+        if (cluster.isMember(host) && inject(fault, host)) {
+            diary.count("fault_" + fault.name().toLowerCase(Locale.ROOT));
+            diary.note(fault + ", picking node " + host.id());
+        }
+    }
+
+    /// One of the plan's faults for a single node, the same each time that it is used.
+    private Consumer<Host> faultOfOneNode() {
+        List<Fault> planned =
+                plan.faults().stream().filter(Fault.OF_ONE_NODE::contains).toList();
+        Fault fault = world.pick(planned.isEmpty() ? Fault.OF_ONE_NODE : planned);
+        return host -> strike(fault, host);
+    }
+
+    /// Draws no more faults, and lets an ambush that has begun run to its end.
+    void finish() {
+        drawing = false;
+        world.runUntilSeen(() -> !groupAmbushes.isBusy(), Duration.ofSeconds(30));
     }
 
     /// A repair is over too soon for chance to hit it often.
@@ -59,15 +97,21 @@ final class Nemesis {
     /// Ends every fault, except that a dead node stays dead and clocks stay wrong.
     void heal() {
         healed = true;
+        outages.endDuplicates();
         world.wires().heal();
         world.wires().setWeather(Wires.Weather.CALM);
-        for (Host host : cluster.members()) {
+        for (Host host : cluster.everyHost()) {
+            world.wires().plugIn(host.site());
             host.machine.slowDisk(1);
             host.machine.disk().repair();
-            host.start();
-            host.machine.process().resume();
-            host.front().setFaults(Faults.getDefaultInstance());
+            if (cluster.isMember(host)) {
+                host.start();
+            }
+            if (host.machine.isUp()) {
+                host.machine.process().resume();
+            }
         }
+        setFaults(cluster.everyHost(), Faults.getDefaultInstance());
     }
 
     /// Returns false if the fault cannot happen now.
@@ -75,35 +119,59 @@ final class Nemesis {
         switch (fault) {
             case CRASH -> outages.crash(List.of(host));
             case CRASH_ALL -> outages.crash(cluster.members());
+            case STOP -> {
+                if (!host.isUp()) {
+                    return false;
+                }
+                outages.stop(host);
+            }
             case DISK_FAILURE -> outages.failDisk(host);
-            case POWER_LOSS -> {
-                return outages.cutPower(List.of(host));
-            }
-            case POWER_LOSS_ALL -> {
-                return outages.cutPower(cluster.members());
-            }
+            case POWER_LOSS -> outages.cutPower(List.of(host));
+            case POWER_LOSS_ALL -> outages.cutPower(cluster.members());
             case OLD_DISK, EMPTY_DISK, FLIPPED_BIT -> {
                 return outages.spoilDisk(host, fault);
             }
             case ROT -> {
-                return outages.rot(host);
+                return outages.rotLog(host);
+            }
+            case STORE_ROT -> {
+                return outages.rotStore(host);
+            }
+            case MOVE -> outages.move(host);
+            case DUPLICATE -> {
+                if (!outages.duplicate(host)) {
+                    return false;
+                }
+                later("end the duplicate", outages::endDuplicates);
+            }
+            case RETIRED_RETURN -> {
+                return outages.restartRetired(operator.retired());
+            }
+            case LATE_NODES -> {
+                return groupAmbushes.lateNodes();
+            }
+            case BARE_MAJORITY -> {
+                return groupAmbushes.bareMajority(faultOfOneNode());
+            }
+            case SCRAMBLE -> {
+                return groupAmbushes.scramble(faultOfOneNode());
             }
             case REPLACE -> {
-                return outages.replace(host);
+                return operator.replace(host);
             }
             case JOIN -> {
-                return outages.operator().join();
+                return operator.join();
             }
             case DRAIN -> {
-                return outages.operator().drain(host);
+                return operator.drain(host);
             }
             case ABANDON -> {
-                Duration replaceAfter = plan.settings().balancing().replaceAfter();
-                return replaceAfter.compareTo(plan.length()) < 0 && outages.abandon(host, replaceAfter);
+                return operator.abandon(host);
             }
             case SLOW_DISK -> {
-                host.machine.slowDisk(world.pick(List.of(20, 200, 1000)));
-                later("fast disk on node " + host.id(), () -> host.machine.slowDisk(1));
+                Machine machine = host.machine;
+                machine.slowDisk(world.pick(List.of(20, 200, 1000)));
+                later("fast disk on node " + host.id(), () -> machine.slowDisk(1));
             }
             case PAUSE -> {
                 if (!host.isUp()) {
@@ -127,12 +195,12 @@ final class Nemesis {
             case BAD_WEATHER -> spoilWeather();
             case PARTITION, ONE_WAY_CUTS, SLOW_LINKS -> spoilLinks(fault, host);
             case DEPOSE -> ambushes.depose(host);
-            case STRAND -> ambushes.strand(() -> inject(world.pick(plan.faults()), world.pick(cluster.members())));
+            case STRAND -> ambushes.strand(() -> strike(world.pick(plan.faults()), pickHost()));
             case OVERSLEEP -> ambushes.oversleep(host);
             case FALSE_DISCONNECT ->
                 cluster.members().stream()
                         .filter(_ -> world.chance(0.7))
-                        .forEach(told -> world.wires().hintDisconnected(told.id(), host.id()));
+                        .forEach(told -> world.wires().hintDisconnected(told.site(), host.site()));
         }
         return true;
     }
@@ -175,8 +243,8 @@ final class Nemesis {
                 if (side.contains(outside) || !world.chance(share)) {
                     continue;
                 }
-                int from = (outward ? inside : outside).id();
-                int to = (outward ? outside : inside).id();
+                int from = (outward ? inside : outside).site();
+                int to = (outward ? outside : inside).site();
                 switch (fault) {
                     case PARTITION -> world.wires().cutBothWays(from, to);
                     case ONE_WAY_CUTS -> world.wires().cut(from, to);

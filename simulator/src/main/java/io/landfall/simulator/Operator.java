@@ -5,103 +5,280 @@ import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.server.Front;
+import io.landfall.simulator.Host.Trust;
 import io.landfall.simulator.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/// Adds and removes nodes as the commands do: asks any running node, again and again, until it sees the result.
+/// Uses the commands of the manual, at random but never against its rules.
+///
+/// Like the commands, it asks any running node, again and again, until it sees the result in a status.
 final class Operator {
-    private static final int MOST_NODES = 11;
+    private static final int MOST_EXTRA_NODES = 6;
     private static final int FEWEST_NODES = 5;
     private static final long RETRY_NANOS = 500_000_000;
 
     private final World world;
+    private final Plan plan;
     private final Cluster cluster;
+    private final FaultBudget budget;
     private final Diary diary;
-    private final Consumer<Host> startLater;
-    private final List<Host> draining = new ArrayList<>();
+    private final Set<Integer> draining = new TreeSet<>();
+    /// Dead nodes that the directory has not been told of.
+    private final List<Host> abandoned = new ArrayList<>();
+
     private int joining;
 
-    Operator(World world, Cluster cluster, Diary diary, Consumer<Host> startLater) {
+    Operator(World world, Plan plan, Cluster cluster, FaultBudget budget, Diary diary) {
         this.world = world;
+        this.plan = plan;
         this.cluster = cluster;
+        this.budget = budget;
         this.diary = diary;
-        this.startLater = startLater;
     }
 
     boolean join() {
-        if (cluster.members().size() + joining >= MOST_NODES) {
+        if (cluster.members().size() + joining >= plan.nodes() + MOST_EXTRA_NODES) {
             return false;
         }
-        NodeInfo fresh = cluster.newAddresses();
+        NodeInfo fresh = addressesForANewNode();
         add(fresh, front -> front.join(JoinRequest.newBuilder().setNode(fresh).build()));
         return true;
     }
 
-    void replace(Host dead) {
-        NodeInfo fresh = cluster.newAddresses();
+    /// A retired machine is sometimes used again, emptied, as a new node.
+    private NodeInfo addressesForANewNode() {
+        List<Host> retired = retired();
+        if (retired.isEmpty() || !world.chance(0.3)) {
+            return cluster.newAddresses();
+        }
+        Host old = world.pick(retired);
+        old.machine.losePower();
+        old.keptOff = true;
+        diary.count("addresses_reused");
+        return old.info().toBuilder().clearId().build();
+    }
+
+    /// The nodes that have been removed for good, and whose addresses nobody else has.
+    List<Host> retired() {
+        return budget.gone().stream()
+                .filter(host -> !host.keptOff && !abandoned.contains(host) && !draining.contains(host.id()))
+                .toList();
+    }
+
+    boolean replace(Host dead) {
+        if (!budget.mayLoseANode() || draining.contains(dead.id())) {
+            return false;
+        }
+        if (world.chance(0.6)) {
+            dead.machine.losePower();
+        } else if (world.chance(0.5)) {
+            world.wires().isolate(dead.site()); // until the links next heal
+        }
+        budget.lost(dead);
+        NodeInfo fresh = addressesForANewNode();
         add(
                 fresh,
                 front -> front.replace(ReplaceRequest.newBuilder()
                         .setDead(dead.id())
                         .setReplacement(fresh)
                         .build()));
+        return true;
     }
 
-    boolean isDraining(Host host) {
-        return draining.contains(host);
-    }
-
-    boolean canSpare(Host host) {
-        return !isDraining(host) && cluster.members().size() - draining.size() > FEWEST_NODES;
+    /// A node dies, and nobody tells the cluster. Much later it may come back, or be drained.
+    boolean abandon(Host dead) {
+        Duration replaceAfter = plan.settings().balancing().replaceAfter();
+        if (replaceAfter.compareTo(plan.length()) >= 0 || !canSpare(dead) || !budget.mayLoseANode()) {
+            return false;
+        }
+        dead.machine.losePower();
+        dead.distrust(Trust.UNCONFIRMED);
+        budget.lost(dead);
+        abandoned.add(dead);
+        // A node that has just joined is absent too, so being absent shows that it was given up on only after this.
+        Runnable over = cluster.beginChange();
+        world.after(replaceAfter.toNanos() + world.random().nextLong(2 * replaceAfter.toNanos()), () -> {
+            if (abandoned.contains(dead) && world.chance(0.3)) {
+                abandoned.remove(dead);
+                beginDrain(dead.id(), false);
+            } else if (abandoned.contains(dead) && world.chance(0.4)) {
+                revive(dead);
+            }
+            over.run();
+        });
+        return true;
     }
 
     boolean drain(Host host) {
         if (!canSpare(host)) {
             return false;
         }
-        draining.add(host);
-        DrainRequest request =
-                DrainRequest.newBuilder().setNode(host.id()).setForce(true).build();
-        Runnable over = cluster.beginChange();
-        askUntilGranted(front -> front.drain(request), () -> removeOnceSafe(host, over));
+        beginDrain(host.id(), world.chance(0.2));
         return true;
     }
 
-    private void removeOnceSafe(Host host, Runnable over) {
-        boolean retired =
-                find(node -> node.getId() == host.id() && node.getRetired()).isPresent();
-        if (!retired || host.status().getGroupsHeld() > 0) {
-            world.after(RETRY_NANOS / 10, () -> removeOnceSafe(host, over));
+    private boolean canSpare(Host host) {
+        long staying = cluster.members().stream()
+                .filter(member -> !draining.contains(member.id()))
+                .count();
+        return !draining.contains(host.id()) && staying > FEWEST_NODES;
+    }
+
+    private void beginDrain(int id, boolean regretted) {
+        draining.add(id);
+        DrainRequest request =
+                DrainRequest.newBuilder().setNode(id).setForce(true).build();
+        Runnable over = cluster.beginChange();
+        askUntilGranted(front -> front.drain(request), () -> false, () -> {
+            if (regretted) {
+                world.after(world.random().nextLong(3 * RETRY_NANOS), () -> cancelDrain(id, over));
+            } else {
+                removeOnceSafe(id, over);
+            }
+        });
+    }
+
+    /// A copy of the request to drain may still be on its way, so the node is not counted on at once.
+    private void cancelDrain(int id, Runnable over) {
+        DrainRequest request =
+                DrainRequest.newBuilder().setNode(id).setCancel(true).build();
+        diary.note("cancel the drain of node " + id);
+        askUntilGranted(front -> front.drain(request), () -> isRetired(id), () -> {
+            if (isRetired(id)) {
+                removeOnceSafe(id, over);
+                return;
+            }
+            diary.count("drains_cancelled");
+            world.after(6 * RETRY_NANOS, () -> {
+                draining.remove(id);
+                over.run();
+            });
+        });
+    }
+
+    private void removeOnceSafe(int id, Runnable over) {
+        Host host = cluster.host(id);
+        if (!isRetired(id) || host.status().getGroupsHeld() > 0) {
+            world.after(RETRY_NANOS / 10, () -> removeOnceSafe(id, over));
             return;
         }
-        diary.note("remove the drained node " + host.id());
+        diary.note("remove the drained node " + id);
         diary.count("drained");
         host.machine.losePower();
-        cluster.retire(host);
-        draining.remove(host);
+        budget.drained(host);
+        draining.remove(id);
         over.run();
+    }
+
+    private boolean isRetired(int id) {
+        return find(node -> node.getId() == id && node.getRetired()).isPresent();
+    }
+
+    /// Joins new nodes and removes founders, a few at a time, until none is left.
+    void replaceFounders(int atOnce) {
+        List<Host> founders = founders();
+        if (founders.isEmpty()) {
+            diary.count("outlived_its_founders");
+            return;
+        }
+        Host founder = world.pick(founders);
+        if (cluster.members().size() + joining < plan.nodes() + Math.min(atOnce, founders.size())) {
+            join();
+        } else if (!(world.chance(0.1) && replace(founder)) && canSpare(founder)) {
+            beginDrain(founder.id(), false);
+        }
+        world.after(world.random().nextLong(RETRY_NANOS), () -> replaceFounders(atOnce));
+    }
+
+    List<Host> founders() {
+        return cluster.members().stream()
+                .filter(host -> host.id() < plan.nodes())
+                .toList();
+    }
+
+    /// Names the nodes that status says it waits for and that are off, if the manual says that this loses nothing.
+    boolean proceedWithoutTheMissing() {
+        List<Host> missing = missing();
+        if (missing.isEmpty() || !budget.mayProceedWithout(missing)) {
+            return false;
+        }
+        Set<Integer> ids = missing.stream().map(Host::id).collect(Collectors.toCollection(TreeSet::new));
+        diary.note("proceed without " + ids);
+        diary.count("proceeded_without");
+        budget.proceededWithout(missing);
+        for (Host host : cluster.running()) {
+            Front front = host.front();
+            host.machine.process().after(world.random().nextLong(50_000_000), () -> front.proceedWithout(ids));
+        }
+        return true;
+    }
+
+    /// Looks at the status of a cluster whose faults have ended, and does what the manual says for a dead node that
+    /// it waits for. It does nothing unless the faults were such that the cluster may rightly wait.
+    void attend() {
+        for (Host host : cluster.running()) {
+            NodeInfo self = host.status().getSelf();
+            if ((self.getDraining() || self.getRetired()) && !draining.contains(host.id())) {
+                beginDrain(host.id(), false);
+            }
+        }
+        List<Host> dead =
+                missing().stream().filter(host -> !cluster.isMember(host)).toList();
+        if (dead.isEmpty() || !budget.mayWaitForTheDead()) {
+            return;
+        }
+        diary.count("waited_for_the_operator");
+        if (!(dead.equals(missing()) && world.chance(0.7) && proceedWithoutTheMissing())) {
+            dead.forEach(this::revive);
+        }
+    }
+
+    private void revive(Host dead) {
+        diary.note("start node " + dead.id() + ", which was thought dead");
+        if (abandoned.remove(dead)) {
+            budget.cameBack(dead);
+        }
+        dead.start();
+    }
+
+    private List<Host> missing() {
+        return cluster.running().stream()
+                .flatMap(host -> host.status().getWaitingForList().stream())
+                .distinct()
+                .sorted()
+                .filter(cluster::hasHad)
+                .map(cluster::host)
+                .filter(host -> !host.machine.isUp())
+                .toList();
     }
 
     private void add(NodeInfo fresh, Function<Front, CompletableFuture<Void>> request) {
         joining++;
         Runnable over = cluster.beginChange();
-        askUntilGranted(request, () -> startOnceListed(fresh, over));
+        askUntilGranted(request, () -> false, () -> startOnceListed(fresh, over));
     }
 
     private void startOnceListed(NodeInfo fresh, Runnable over) {
-        Optional<NodeInfo> listed = find(node -> node.getPeer().equals(fresh.getPeer()));
+        Optional<NodeInfo> listed =
+                find(node -> node.getPeer().equals(fresh.getPeer()) && !cluster.hasHad(node.getId()));
         if (listed.isEmpty()) {
             world.after(RETRY_NANOS / 10, () -> startOnceListed(fresh, over));
             return;
         }
-        startLater.accept(cluster.add(listed.get().getId()));
+        diary.note("add node " + listed.get().getId() + " at " + fresh.getPeer());
+        cluster.restartLater(
+                cluster.add(fresh.toBuilder().setId(listed.get().getId()).build()));
         joining--;
         over.run();
     }
@@ -113,21 +290,21 @@ final class Operator {
                 .findFirst();
     }
 
-    private void askUntilGranted(Function<Front, CompletableFuture<Void>> request, Runnable granted) {
-        ask(request, new AtomicBoolean(), granted);
-    }
-
-    private void ask(Function<Front, CompletableFuture<Void>> request, AtomicBoolean answered, Runnable granted) {
-        if (answered.get()) {
-            return;
-        }
-        if (!cluster.running().isEmpty()) {
-            var _ = request.apply(world.pick(cluster.running()).front()).thenRun(() -> {
-                if (!answered.getAndSet(true)) {
-                    world.after(0, granted);
-                }
-            });
-        }
-        world.after(RETRY_NANOS, () -> ask(request, answered, granted));
+    private void askUntilGranted(
+            Function<Front, CompletableFuture<Void>> request, BooleanSupplier pointless, Runnable next) {
+        AtomicBoolean over = new AtomicBoolean();
+        Runnable finish = () -> {
+            if (!over.getAndSet(true)) {
+                world.after(0, next);
+            }
+        };
+        world.repeat(RETRY_NANOS, () -> {
+            if (pointless.getAsBoolean()) {
+                finish.run();
+            } else if (!over.get() && !cluster.running().isEmpty()) {
+                var _ = request.apply(world.pick(cluster.running()).front()).thenRun(finish);
+            }
+            return !over.get();
+        });
     }
 }

@@ -2,166 +2,212 @@ package io.landfall.simulator;
 
 import io.landfall.simulator.Host.Trust;
 import io.landfall.simulator.world.Machine;
+import io.landfall.simulator.world.SimulatedProcess;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
-/// Takes nodes down and brings them back, within what the design promises to survive with no operator.
+/// Takes nodes down and brings them back, as far as the [FaultBudget] allows.
 final class Outages {
-    /// The design's *r*.
-    private static final int MAX_BAD_DISKS = 2;
+    private static final long STOP_LIMIT_NANOS = 3_000_000_000L;
 
-    /// While a node is dead for good, a cold start would wait for it, so only one other may be unconfirmed.
-    private static final int MAX_UNCONFIRMED_BESIDE_THE_DEAD = 1;
+    /// A majority of retired nodes with disks from before they were retired are the old cluster, and cannot know
+    /// better.
+    private static final int MOST_RETIRED_ROLLED_BACK = 2;
+
+    /// Two live processes with one node ID.
+    private record Twins(Host older, Host newer, Runnable over) {}
 
     private final World world;
     private final Cluster cluster;
+    private final FaultBudget budget;
     private final Diary diary;
     private final Map<Integer, List<Machine.Image>> oldDisks = new TreeMap<>();
-    private final Operator operator;
-    private boolean replacing;
+    private final List<Twins> twins = new ArrayList<>();
+    private int retiredRolledBack;
 
-    Outages(World world, Cluster cluster, Diary diary) {
+    Outages(World world, Cluster cluster, FaultBudget budget, Diary diary) {
         this.world = world;
         this.cluster = cluster;
+        this.budget = budget;
         this.diary = diary;
-        operator = new Operator(world, cluster, diary, this::restartLater);
-    }
-
-    Operator operator() {
-        return operator;
     }
 
     void crash(List<Host> hosts) {
         for (Host host : hosts) {
             host.machine.crash();
-            restartLater(host);
+            cluster.restartLater(host);
         }
+    }
+
+    /// What SIGTERM does.
+    void stop(Host host) {
+        Machine machine = host.machine;
+        SimulatedProcess process = machine.process();
+        var front = host.front();
+        Runnable exit = () -> {
+            machine.crash();
+            cluster.restartLater(host);
+        };
+        var _ = front.handOver().thenCompose(_ -> front.finishSubmits()).thenRun(() -> process.after(1_000_000, exit));
+        process.after(STOP_LIMIT_NANOS, exit);
     }
 
     void failDisk(Host host) {
         if (host.isUp()) {
             host.machine.disk().failAfter(world.random().nextInt(12));
-            host.machine.process().whenEnded(() -> restartLater(host));
+            host.machine.process().whenEnded(() -> cluster.restartLater(host));
         }
     }
 
-    boolean cutPower(List<Host> hosts) {
-        if (!mayDistrust(hosts)) {
-            return false;
-        }
+    void cutPower(List<Host> hosts) {
         for (Host host : hosts) {
             host.machine.losePower();
-            host.distrust(Trust.UNCONFIRMED);
-            restartLater(host);
+            budget.distrust(host, Trust.UNCONFIRMED);
+            cluster.restartLater(host);
         }
-        return true;
     }
 
     boolean spoilDisk(Host host, Fault fault) {
-        List<Machine.Image> images = oldDisks.computeIfAbsent(host.id(), _ -> new ArrayList<>());
         if (fault == Fault.OLD_DISK) {
             copyDisks();
         }
-        if (!maySpoil(host)) {
+        if (!budget.maySpoil(host)) {
             return false;
         }
+        kill(host);
+        switch (fault) {
+            case OLD_DISK -> host.machine.restoreDisk(oldDisk(host));
+            case EMPTY_DISK -> host.machine.wipeDisk();
+            default -> host.machine.disk().flipBit();
+        }
+        budget.distrust(host, Trust.BAD);
+        cluster.restartLater(host);
+        return true;
+    }
+
+    void kill(Host host) {
         if (world.chance(0.3)) {
             host.machine.losePower();
         } else {
             host.machine.crash();
         }
-        switch (fault) {
-            case OLD_DISK -> host.machine.restoreDisk(world.pick(images));
-            case EMPTY_DISK -> host.machine.wipeDisk();
-            default -> host.machine.disk().flipBit();
-        }
-        host.distrust(Trust.BAD);
-        restartLater(host);
-        return true;
     }
 
-    boolean rot(Host host) {
-        if (!host.isUp() || !maySpoil(host)) {
-            return false;
-        }
-        for (int flips = 0; flips < 8; flips++) {
-            host.machine.disk().flipBit();
-        }
-        host.rot();
-        return true;
+    /// Some earlier copy of the host's disk. Now and then its log and its state are from different moments.
+    Machine.Image oldDisk(Host host) {
+        List<Machine.Image> images =
+                oldDisks.computeIfAbsent(host.id(), _ -> new ArrayList<>(List.of(host.machine.copyDisk())));
+        return world.chance(0.2) ? world.pick(images).withStateOf(world.pick(images)) : world.pick(images);
     }
 
     /// Keeps a copy of each member's disk, to go back to later.
     void copyDisks() {
         for (Host host : cluster.members()) {
-            oldDisks.computeIfAbsent(host.id(), _ -> new ArrayList<>()).add(host.machine.copyDisk());
+            List<Machine.Image> images = oldDisks.computeIfAbsent(host.id(), _ -> new ArrayList<>());
+            images.add(host.machine.copyDisk());
         }
     }
 
-    boolean replace(Host dead) {
-        if (!mayLose(dead)) {
+    boolean rotLog(Host host) {
+        if (!host.isUp() || !budget.maySpoil(host)) {
             return false;
         }
-        replacing = true;
-        if (world.chance(0.6)) {
-            dead.machine.losePower();
-        } else if (world.chance(0.5)) {
-            world.wires().isolate(dead.id()); // until the links next heal
+        for (int flips = 0; flips < 8; flips++) {
+            host.machine.disk().flipBit();
         }
-        cluster.retire(dead);
-        operator.replace(dead);
+        budget.distrust(host, Trust.BAD);
+        host.distrustUntilRestart();
         return true;
     }
 
-    /// A node that has just joined is absent too, and its last report can still make it active. So being absent
-    /// shows that it has been given up on only after that time.
-    boolean abandon(Host dead, Duration replaceAfter) {
-        if (!operator.canSpare(dead) || !mayLose(dead)) {
+    boolean rotStore(Host host) {
+        if (!budget.maySpoil(host) || !host.machine.rotStore()) {
             return false;
         }
-        replacing = true;
-        dead.machine.losePower();
-        cluster.retire(dead);
-        world.after(replaceAfter.toNanos(), cluster.beginChange());
+        budget.distrust(host, Trust.BAD);
         return true;
     }
 
-    private boolean mayLose(Host dead) {
-        return !isReplacing()
-                && !operator.isDraining(dead)
-                && count(other -> other.id() != dead.id() && other.trust() != Trust.GOOD) == 0;
+    /// Runs the node on another machine at the same addresses. The machine that it leaves keeps its power, its note
+    /// and a copy of the folder. So a node that moves back may be started from that copy.
+    void move(Host host) {
+        Machine left = host.machine;
+        left.crash();
+        left.slowDisk(1);
+        Machine former = host.formerMachine;
+        boolean back = former != null && world.chance(0.8);
+        host.formerMachine = left;
+        host.machine = former != null && back ? former : cluster.newMachine(left.node());
+        if (back && world.chance(0.7) && budget.maySpoil(host)) {
+            diary.note("node " + host.id() + " moves back, to the folder that it left there");
+            diary.count("moved_back_to_an_old_folder");
+            budget.distrust(host, Trust.BAD);
+        } else {
+            host.machine.restoreDisk(left.copyDisk());
+            budget.distrust(host, Trust.UNCONFIRMED);
+        }
+        cluster.restartLater(host);
     }
 
-    private boolean isReplacing() {
-        replacing &= !cluster.isWhole();
-        return replacing;
+    /// Starts the node on a second machine, from a copy or empty, while the first goes on. The second takes over the
+    /// addresses, but the first keeps its connections and can open more. Together they count as one bad disk.
+    boolean duplicate(Host older) {
+        if (!older.isUp() || !twins.isEmpty() || !budget.maySpoil(older)) {
+            return false;
+        }
+        Host newer = cluster.newHost(older.info());
+        if (world.chance(0.7)) {
+            newer.machine.restoreDisk(older.machine.copyDisk());
+        }
+        cluster.reinstate(newer);
+        newer.start();
+        budget.distrust(newer, Trust.BAD);
+        newer.distrustWhile(() -> !twins.isEmpty());
+        twins.add(new Twins(older, newer, cluster.beginChange()));
+        return true;
     }
 
-    private boolean maySpoil(Host host) {
-        return count(other -> other.id() != host.id() && other.trust() == Trust.BAD) < MAX_BAD_DISKS
-                && mayDistrust(List.of(host));
-    }
-
-    private boolean mayDistrust(List<Host> hosts) {
-        return !isReplacing()
-                || count(host -> hosts.contains(host) || host.trust() != Trust.GOOD) <= MAX_UNCONFIRMED_BESIDE_THE_DEAD;
-    }
-
-    private long count(Predicate<Host> which) {
-        return cluster.members().stream().filter(which).count();
-    }
-
-    private void restartLater(Host host) {
-        world.after(world.nanosBetween(Duration.ofMillis(20), Duration.ofSeconds(6)), () -> {
-            if (!host.isUp() && cluster.members().contains(host)) {
-                diary.note("start node " + host.id());
-                host.start();
+    /// Stops one of the two for good. If the older is kept, it has forgotten all that the newer did.
+    void endDuplicates() {
+        for (Twins pair : twins) {
+            boolean keepOlder = world.chance(0.3) && cluster.isMember(pair.newer);
+            diary.note("stop the " + (keepOlder ? "newer" : "older") + " process of node " + pair.older.id());
+            kill(keepOlder ? pair.newer : pair.older);
+            if (keepOlder) {
+                cluster.reinstate(pair.older);
+                pair.older.machine.reclaim(pair.older.info().getPeer());
+                pair.older.distrustUntilRestart();
+                cluster.restartLater(pair.older);
             }
-        });
+            pair.over.run();
+        }
+        twins.clear();
+    }
+
+    /// Switches on machines whose nodes are retired, with their own disks, with older copies, or empty.
+    boolean restartRetired(List<Host> retired) {
+        List<Host> hosts = retired.isEmpty() || world.chance(0.6) ? retired : List.of(world.pick(retired));
+        boolean allEmpty = world.chance(0.4);
+        for (Host host : hosts) {
+            kill(host);
+            if (allEmpty || world.chance(0.3)) {
+                host.machine.wipeDisk();
+            } else if (retiredRolledBack < MOST_RETIRED_ROLLED_BACK && world.chance(0.5)) {
+                retiredRolledBack++;
+                host.machine.restoreDisk(oldDisk(host));
+            }
+            host.distrust(Trust.BAD);
+            diary.note("start the retired node " + host.id());
+            world.after(world.nanosBetween(Duration.ofMillis(1), Duration.ofSeconds(1)), () -> {
+                if (!host.keptOff) {
+                    host.start();
+                }
+            });
+        }
+        return !hosts.isEmpty();
     }
 }

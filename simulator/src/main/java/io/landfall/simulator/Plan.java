@@ -34,19 +34,37 @@ record Plan(
     static Plan draw(World world) {
         var random = world.random();
         double share = world.pick(List.of(0.15, 0.4, 1.0));
+        int nodes = drawNodes(world);
+        int moreCells = nodes / 5 - 1;
+        List<Fault> faults = world.chance(0.35)
+                ? Fault.OF_RECOVERY.stream().filter(_ -> world.chance(0.35)).toList()
+                : Arrays.stream(Fault.values()).filter(_ -> world.chance(share)).toList();
         return new Plan(
-                world.chance(0.2) ? world.pick(List.of(6, 7, 7, 10)) : 5,
-                random.nextInt(1, 4),
-                IntStream.range(0, random.nextInt(2, 5)).mapToObj(i -> "c" + i).toList(),
+                nodes,
+                random.nextInt(1, 4) + moreCells / 2,
+                IntStream.range(0, random.nextInt(2, 5) + moreCells)
+                        .mapToObj(i -> "c" + i)
+                        .toList(),
                 random.nextInt(1, 5),
                 random.nextInt(2, 7),
                 world.pick(List.of(0.0, 0.3, 0.8)),
-                Arrays.stream(Fault.values()).filter(_ -> world.chance(share)).toList(),
+                faults,
                 Duration.ofMillis(world.pick(List.of(500, 1500, 4000))),
                 Duration.ofSeconds(world.pick(List.of(5, 8, 8, 20))),
                 world.pick(List.of(2 << 10, 16 << 10)),
                 drawSettings(world),
                 world.chance(0.4));
+    }
+
+    /// Half have five nodes, which is cheapest. A fifth have one larger cell, and the rest two to six cells.
+    private static int drawNodes(World world) {
+        double draw = world.random().nextDouble();
+        if (draw < 0.7) {
+            return draw < 0.5 ? 5 : world.random().nextInt(6, 10);
+        }
+        return draw < 0.95
+                ? world.pick(List.of(10, 10, 10, 11, 12, 15))
+                : world.random().nextInt(13, 31);
     }
 
     /// So little log that even a short run trims it, and members catch up from disk and by copy.

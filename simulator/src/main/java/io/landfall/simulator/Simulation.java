@@ -31,6 +31,7 @@ public final class Simulation {
     /// Longer than any message straggles, or any node goes on with a call.
     private static final Duration AFTERMATH = Duration.ofSeconds(5);
 
+    private static final Duration BETWEEN_VISITS = Duration.ofSeconds(4);
     private static final int REPAIRERS = 2;
 
     /// @param trace equal for two runs only if they did the same things at the same times
@@ -53,6 +54,9 @@ public final class Simulation {
     private final Calls calls;
     private final Workload workload;
     private final Retainer retainer;
+    private final Life life;
+    private final Outages outages;
+    private final Operator operator;
     private final Archive archive = new Archive();
 
     private Simulation(long seed, @Nullable PrintStream narration) {
@@ -65,9 +69,12 @@ public final class Simulation {
         calls = new Calls(world, cluster, diary);
         workload = new Workload(world, plan, calls);
         retainer = new Retainer(world, cluster, diary);
-        if (plan.retention()) {
-            world.watchStores(archive);
-        }
+        life = Life.draw(world, plan);
+        FaultBudget budget = new FaultBudget(cluster);
+        outages = new Outages(world, cluster, budget, diary);
+        operator = new Operator(world, plan, cluster, budget, diary);
+        world.watchStores(archive);
+        cluster.fitMachines(machine -> machine.crowd(world.pick(List.of(0.0, 0.5, 1.0)), life.lateWaking()));
     }
 
     /// @param seed a negative one relays messages, as a large cluster does
@@ -88,37 +95,42 @@ public final class Simulation {
     }
 
     private void play() {
-        diary.note(plan.toString());
+        diary.note(plan + ", " + life);
         cluster.members().forEach(Host::start);
         plan.collections().subList(1, plan.collections().size()).forEach(workload::create);
         await(
                 "the cluster forms",
                 () -> cluster.isWhole() && !workload.collections().isEmpty());
+        cluster.whenStarted(host -> {
+            diary.note("node " + host.id() + " has started");
+            if (world.chance(0.5)) {
+                workload.askAgainAt(host);
+            }
+        });
+        if (cluster.voters().values().stream().flatMap(List::stream).distinct().count() >= 10) {
+            diary.count("several_cells");
+        }
 
-        Nemesis nemesis = new Nemesis(world, plan, cluster, workload, diary);
-        workload.start();
-        nemesis.start();
-        if (plan.retention()) {
-            retainer.start(workload);
-        }
-        for (int i = 0; i < REPAIRERS; i++) {
-            new Repairer(world, calls, workload, nemesis).start();
-        }
         world.after(
                 world.random().nextLong(plan.length().toNanos() / 2),
                 () -> workload.create(plan.collections().getFirst()));
-        world.runFor(plan.length());
-
-        diary.note("heal");
-        workload.stop();
-        nemesis.heal();
-        await("every call ends", calls::allEnded);
-        await(
-                "every collection is made",
-                () -> workload.collections().size() == plan.collections().size());
-        world.runFor(AFTERMATH);
-        // Before the census, whose questions could finish what must finish by itself.
-        await("everything finishes by itself", cluster::isQuiet);
+        if (life.turnover() > 0) {
+            operator.replaceFounders(life.turnover());
+            bookThroughFaults();
+            while (!operator.founders().isEmpty()) {
+                int before = operator.founders().size();
+                awaitWithOperator(
+                        "a founder is removed", () -> operator.founders().size() < before);
+            }
+            awaitQuiet();
+        }
+        bookThroughFaults();
+        awaitQuiet();
+        if (life.disaster() != null) {
+            awaitEndOfMoves();
+            new Disaster(world, cluster, workload, outages, operator, diary).play(life.disaster());
+            awaitQuiet();
+        }
         commitEverywhere();
 
         awaitEndOfMoves();
@@ -126,6 +138,45 @@ public final class Simulation {
         takeCensus();
         archive.asOperations(world.nowNanos()).forEach(diary.history::add);
         judge();
+    }
+
+    private void bookThroughFaults() {
+        Nemesis nemesis = new Nemesis(world, plan, cluster, workload, outages, operator, diary);
+        workload.resume();
+        nemesis.start();
+        if (plan.retention()) {
+            retainer.start(workload);
+        }
+        for (int i = 0; i < REPAIRERS; i++) {
+            new Repairer(world, calls, workload, nemesis).start();
+        }
+        world.runFor(plan.length());
+        nemesis.finish();
+
+        diary.note("heal");
+        workload.stop();
+        nemesis.heal();
+    }
+
+    private void awaitQuiet() {
+        awaitWithOperator(
+                "every collection is made",
+                () -> workload.collections().size() == plan.collections().size());
+        await("every call ends", calls::allEnded);
+        world.runFor(AFTERMATH);
+        // Before the census, whose questions could finish what must finish by itself.
+        awaitWithOperator("everything finishes by itself", cluster::isQuiet);
+    }
+
+    /// The operator looks in now and then, and acts only on a status that names a dead node. See [Operator#attend].
+    private void awaitWithOperator(String what, BooleanSupplier condition) {
+        long deadline = world.nowNanos() + PATIENCE.toNanos();
+        while (!world.runUntilSeen(condition, BETWEEN_VISITS)) {
+            if (world.nowNanos() > deadline) {
+                throw new AssertionError("waited in vain until " + what);
+            }
+            operator.attend();
+        }
     }
 
     /// The census asks each listed member for its copy, so a group must not be about to leave one. The directory
@@ -153,14 +204,14 @@ public final class Simulation {
 
     private void commitAlone(String collection, int attempt, List<String> committed) {
         var read = ReadRequest.newBuilder().setCollection(collection).addKeys("last");
-        calls.send(patiently().setRead(read), seen -> {
+        calls.send(world.pick(cluster.members()), patiently().setRead(read), seen -> {
             Transaction.Builder last = Transaction.newBuilder().setId("last-" + collection + "-" + attempt);
             last.addPartsBuilder()
                     .setCollection(collection)
                     .setRevision(seen.heard().getRead().getRevision())
                     .addActionsBuilder()
                     .setPut(Put.newBuilder().setKey("last").setText(last.getId()));
-            calls.send(patiently().setSubmit(last), result -> {
+            calls.send(world.pick(cluster.members()), patiently().setSubmit(last), result -> {
                 if (result.heard().getOutcome().getOutcome() == Outcome.Kind.COMMITTED) {
                     committed.add(collection);
                 } else if (attempt < 3) { // a leader may just be moving home
@@ -207,12 +258,8 @@ public final class Simulation {
     }
 
     private void await(String what, BooleanSupplier condition) {
-        long deadline = world.nowNanos() + PATIENCE.toNanos();
-        while (!condition.getAsBoolean()) {
-            if (world.nowNanos() > deadline) {
-                throw new AssertionError("waited in vain until " + what);
-            }
-            world.runFor(GLANCE);
+        if (!world.runUntilSeen(condition, PATIENCE)) {
+            throw new AssertionError("waited in vain until " + what);
         }
     }
 }

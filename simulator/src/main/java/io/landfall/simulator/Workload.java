@@ -102,6 +102,11 @@ final class Workload {
         stopped = true;
     }
 
+    void resume() {
+        stopped = false;
+        start();
+    }
+
     boolean hasStopped() {
         return stopped;
     }
@@ -138,6 +143,16 @@ final class Workload {
                 var read = ReadRequest.newBuilder().setCollection(collection).addKeys("order/0");
                 calls.send(host, Call.newBuilder().setRead(read), _ -> {});
             }
+        }
+    }
+
+    /// Does what clients do when a node comes back: asks it for everything at once, and about earlier transactions.
+    void askAgainAt(Host host) {
+        readEverythingAt(host);
+        for (int i = 0; i < 3 && !stopped && !submitted.isEmpty(); i++) {
+            var id = OutcomeRequest.newBuilder().setId(world.pick(submitted).getId());
+            Call.Builder call = Call.newBuilder();
+            calls.send(host, world.chance(0.5) ? call.setLookup(id) : call.setResolve(id), _ -> {});
         }
     }
 

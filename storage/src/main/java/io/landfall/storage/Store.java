@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Any thread may call. The work, and the functions passed in, run on the store's threads unless a method says
 /// otherwise. Corruption or a failed write stops the node.
+///
+/// A call may take effect at any moment before its future completes, so a read may see a write that has not yet been
+/// reported, even one that was asked for after it. A future may be complete before it is returned. What is then chained
+/// to it runs on the caller's thread, and may overtake what was chained to earlier ones. Only the writes of one group
+/// take effect in order. `StoreContractTest` holds the real store and the simulated one to this.
 public interface Store extends AutoCloseable {
     enum Table {
         /// A few small rows for each group, rewritten often.
@@ -25,6 +30,7 @@ public interface Store extends AutoCloseable {
         HISTORY
     }
 
+    /// Nothing that it is given can be read until the whole write takes effect. It may keep the arrays until then.
     interface Writer {
         void put(Table table, byte[] key, byte[] value);
 
@@ -103,7 +109,8 @@ public interface Store extends AutoCloseable {
         /// Pages must come in order, one call at a time.
         CompletableFuture<Void> add(byte[] page);
 
-        /// Replaces the group's rows with the copy, atomically and durably.
+        /// Replaces the group's rows with the copy, atomically, and then makes that durable. Reads may see the copy
+        /// before a crash could no longer undo it.
         CompletableFuture<Void> finish();
 
         void abandon();

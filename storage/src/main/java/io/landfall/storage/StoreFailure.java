@@ -17,7 +17,7 @@ public final class StoreFailure extends RuntimeException {
 
     private final Kind kind;
 
-    StoreFailure(Kind kind, String message, @Nullable Throwable cause) {
+    public StoreFailure(Kind kind, String message, @Nullable Throwable cause) {
         super(message, cause);
         this.kind = kind;
     }

@@ -4,7 +4,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/// One folder of files. Power loss may undo any change that has not been synced. Any thread may call.
+/// One folder of files. Any thread may call.
+///
+/// Power loss may undo any change that has not been synced, and keep a later one: any creation, rename or deletion,
+/// any sector of a write, and any part of a file's growth. A write that fails may have written a part. A file that
+/// has been closed fails every call. `DiskContractTest` holds the real disk and the simulated one to what can be
+/// tested without cutting the power.
 public interface Disk {
     /// In order of name.
     List<String> list() throws IOException;

@@ -5,19 +5,27 @@ import java.util.concurrent.Executor;
 /// One thread shared by many groups. Nothing slow runs on it, and a task that throws stops the node.
 ///
 /// A *turn* runs the tasks that are ready, and then those that asked to run after it. Work is batched by turn.
+///
+/// Only the orders that the methods below promise may be relied on. In particular, a task that the loop gives itself,
+/// a timer, and a message from the network may each run before a task that another thread handed in earlier, even if
+/// that thread's work caused them. A message may also run before any task that is waiting. `LoopContractTest` holds
+/// the real loop and the simulated one to this.
 public interface Loop extends Executor {
     long LONGEST_UNSTRETCHED_BEAT_NANOS = 7_000_000;
 
     /// This loop's position among the node's loops.
     int index();
 
-    /// Runs the task later, in order. The only method that other threads may call.
+    /// Runs the task later, never within this call. The loop's own tasks run in the order of the calls, and so do those
+    /// of all other threads, but the first kind may overtake the second. The only method that other threads may
+    /// call.
     @Override
     void execute(Runnable task);
 
+    /// Runs the task no sooner than that, and any amount later. Timers run in the order of their times.
     void schedule(long delayNanos, Runnable task);
 
-    /// Runs the task once, when this turn's ready tasks are done. It may ask for more of either kind.
+    /// Runs the task once, when this turn's ready tasks are done or its time is up. It may ask for more of either kind.
     void afterTurn(Runnable task);
 
     /// A monotonic clock.

@@ -1,47 +1,63 @@
 package io.landfall.simulator.world;
 
 import io.landfall.replication.log.PositionNote;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/// What outlives a node's process: its disk, the note in its memory, and its wall clock.
+/// What outlives a node's process: its disk, the notes in its memory, and its wall clock.
 public final class Machine {
-    /// A copy of the whole disk. It can be restored any number of times.
+    /// A copy of the whole disk. It can be restored any number of times, on any machine.
     public static final class Image {
+        private final SimulatedDisk folder;
         private final SimulatedDisk disk;
         private final Rows rows;
 
-        private Image(SimulatedDisk disk, Rows rows) {
+        private Image(SimulatedDisk folder, SimulatedDisk disk, Rows rows) {
+            this.folder = folder;
             this.disk = disk;
             this.rows = rows;
+        }
+
+        /// What a copy made file by file from a running node holds: a log and a state from different moments.
+        public Image withStateOf(Image other) {
+            return new Image(folder, disk, other.rows);
         }
     }
 
     final World world;
-    private final int node;
+    private final int site;
+    /// The data folder's own files, such as the identity.
+    SimulatedDisk folder;
+
     SimulatedDisk disk;
     Rows rows = new Rows();
-    PositionNote note = new PositionNote.InMemory();
     int loopCount = 2;
     int segmentBytes = 16 << 10;
     double clockRate = 1;
     long wallSkewMicros;
     int diskSlowness = 1;
+    double strain = 1;
+    double lateWaking = 0.01;
     /// A machine without power is silent instead.
     boolean refusesConnections;
 
+    private final Map<Integer, PositionNote> notes = new HashMap<>();
     private @Nullable SimulatedProcess process;
 
-    Machine(World world, int node) {
+    Machine(World world, int site) {
         this.world = world;
-        this.node = node;
+        this.site = site;
+        this.folder = new SimulatedDisk(world.random());
         this.disk = new SimulatedDisk(world.random());
     }
 
+    /// Its place on the [Wires], and the node that [#boot] makes it.
     public int node() {
-        return node;
+        return site;
     }
 
     /// Takes effect at the next boot.
@@ -51,15 +67,43 @@ public final class Machine {
         return this;
     }
 
-    /// Starts a process, and returns what the program makes of it. Its log is not yet replayed.
+    /// @param strain the share of their time for which its loops say that they want a core
+    /// @param lateWaking the chance that a loop waits for milliseconds before it gets one
+    public Machine crowd(double strain, double lateWaking) {
+        this.strain = strain;
+        this.lateWaking = lateWaking;
+        return this;
+    }
+
+    /// Starts a process that is node [#node] and knows where all others are. Returns what the program makes of it.
     public <T> T boot(Function<SimulatedProcess, T> program) {
+        return start(null, program);
+    }
+
+    /// Starts a process that listens at the address, and must itself say who it is and where its peers are. New
+    /// connections to the address reach this machine from now on.
+    public <T> T launch(String address, Function<SimulatedProcess, T> program) {
+        world.wires().assign(address, this);
+        return start(address, program);
+    }
+
+    /// New connections to the address reach this machine again.
+    public void reclaim(String address) {
+        world.wires().assign(address, this);
+    }
+
+    private <T> T start(@Nullable String address, Function<SimulatedProcess, T> program) {
         requireDown();
         disk.repair();
-        SimulatedProcess started = new SimulatedProcess(this);
+        SimulatedProcess started = new SimulatedProcess(this, address);
         process = started;
         AtomicReference<T> result = new AtomicReference<>();
         world.watchingForHalts(() -> result.set(program.apply(started)));
         return Objects.requireNonNull(result.get());
+    }
+
+    PositionNote note(int node) {
+        return notes.computeIfAbsent(node, _ -> new PositionNote.InMemory());
     }
 
     public boolean isUp() {
@@ -73,9 +117,10 @@ public final class Machine {
     /// Kills the process. Unsynced writes may be lost or torn, and peers may notice the closed connections.
     public void crash() {
         if (process != null) {
+            SimulatedNetwork dead = process.endpoint();
             stop();
             refusesConnections = true;
-            world.wires().announceDeath(node);
+            world.wires().announceDeath(dead);
         }
         if (world.chance(0.7)) {
             disk.loseUnsynced();
@@ -86,27 +131,47 @@ public final class Machine {
     public void losePower() {
         stop();
         refusesConnections = false;
+        folder.loseUnsynced();
         disk.loseUnsynced();
-        note = new PositionNote.InMemory();
+        notes.clear();
     }
 
     /// Also while the process runs. The copy is what a crash would have left.
     public Image copyDisk() {
         Rows copied = rows.copy();
         copied.loseUnflushed(world.random());
-        return new Image(disk.copy(), copied);
+        return new Image(folder.copy(), disk.copy(), copied);
     }
 
     public void restoreDisk(Image image) {
         requireDown();
+        folder = image.folder.copy();
         disk = image.disk.copy();
         rows = image.rows.copy();
     }
 
     public void wipeDisk() {
         requireDown();
+        folder = new SimulatedDisk(world.random());
+        discardLogAndState();
+    }
+
+    void discardLogAndState() {
         disk = new SimulatedDisk(world.random());
         rows = new Rows();
+    }
+
+    /// Damages one row of the store, if it has any. A running node finds that when it reads the row, or by itself soon.
+    public boolean rotStore() {
+        boolean rotted = rows.rot(world.random());
+        if (rotted && process != null) {
+            process.scrubSoon();
+        }
+        return rotted;
+    }
+
+    public boolean hasRottenStore() {
+        return !rows.rottenGroups().isEmpty();
     }
 
     /// The log's folder, for damaging.
@@ -138,7 +203,7 @@ public final class Machine {
 
     private void requireDown() {
         if (process != null) {
-            throw new IllegalStateException("node " + node + " is running");
+            throw new IllegalStateException("node " + site + " is running");
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.landfall.simulator.world;
 
-import io.landfall.storage.Store;
 import io.landfall.storage.Store.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,8 +8,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -18,29 +18,15 @@ import org.jspecify.annotations.Nullable;
 /// What a machine's store holds, and how to undo each write that has not been flushed.
 final class Rows {
     /// One group's rows. Each key starts with a byte for its table.
-    static final class Group implements Store.View {
+    static final class Group {
         final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-
-        @Override
-        public byte @Nullable [] get(Table table, byte[] key) {
-            byte[] value = rows.get(prefixed(table, key));
-            return value == null ? null : value.clone();
-        }
-
-        @Override
-        public void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
-            byte[] nextTable = {(byte) (table.ordinal() + 1)};
-            for (var row : rows.subMap(prefixed(table, start), nextTable).entrySet()) {
-                byte[] key = Arrays.copyOfRange(row.getKey(), 1, row.getKey().length);
-                if (!visitor.test(key, row.getValue().clone())) {
-                    return;
-                }
-            }
-        }
+        /// The keys of the rows whose checksums no longer match.
+        final NavigableSet<byte[]> rotten = new TreeSet<>(Arrays::compareUnsigned);
 
         Group copy() {
             Group copy = new Group();
             copy.rows.putAll(rows);
+            copy.rotten.addAll(rotten);
             return copy;
         }
 
@@ -49,9 +35,10 @@ final class Rows {
         }
     }
 
-    private record Before(byte[] key, byte @Nullable [] value) {}
+    /// @param value null for a row that is absent
+    record Row(byte[] key, byte @Nullable [] value) {}
 
-    private record Undo(long number, int group, List<Before> rows) {}
+    private record Undo(long number, Consumer<Rows> action) {}
 
     private final Map<Integer, Group> groups = new TreeMap<>();
     private final Deque<Undo> unflushed = new ArrayDeque<>();
@@ -61,34 +48,20 @@ final class Rows {
         return groups.computeIfAbsent(group, _ -> new Group());
     }
 
-    void write(int group, Consumer<Store.Writer> changes, World.StoreWatcher watcher) {
+    void write(int group, List<Row> changes) {
         Group rows = group(group);
-        Undo undo = new Undo(++writes, group, new ArrayList<>());
-        changes.accept(new Store.Writer() {
-            @Override
-            public void put(Table table, byte[] key, byte[] value) {
-                watcher.put(group, table, key, value);
-                set(prefixed(table, key), value.clone());
-            }
+        List<Row> before = new ArrayList<>(changes.size());
+        changes.forEach(row -> before.add(new Row(row.key, rows.set(row.key, row.value))));
+        unflushed.add(new Undo(
+                ++writes,
+                all -> before.reversed().forEach(row -> all.group(group).set(row.key, row.value))));
+    }
 
-            @Override
-            public void delete(Table table, byte[] key) {
-                set(prefixed(table, key), null);
-            }
-
-            @Override
-            public void deleteRange(Table table, byte[] start, byte[] end) {
-                List.copyOf(rows.rows
-                                .subMap(prefixed(table, start), prefixed(table, end))
-                                .keySet())
-                        .forEach(key -> set(key, null));
-            }
-
-            private void set(byte[] key, byte @Nullable [] value) {
-                undo.rows.add(new Before(key, rows.set(key, value)));
-            }
-        });
-        unflushed.add(undo);
+    /// Like any write, it is durable only once it has been flushed.
+    void replace(int group, Group rows) {
+        Group before = group(group);
+        groups.put(group, rows);
+        unflushed.add(new Undo(++writes, all -> all.groups.put(group, before.copy())));
     }
 
     long writes() {
@@ -100,20 +73,31 @@ final class Rows {
         unflushed.removeIf(undo -> undo.number <= upToWrite);
     }
 
-    /// Durable at once.
-    void replace(int group, Group rows) {
-        unflushed.removeIf(undo -> undo.group == group);
-        groups.put(group, rows);
-    }
-
     /// Goes back to the last flush, or to some moment since.
     void loseUnflushed(RandomGenerator random) {
         int kept = random.nextBoolean() ? 0 : random.nextInt(unflushed.size() + 1);
         while (unflushed.size() > kept) {
-            Undo undo = unflushed.removeLast();
-            undo.rows.reversed().forEach(before -> group(undo.group).set(before.key, before.value));
+            unflushed.removeLast().action.accept(this);
         }
         unflushed.clear();
+    }
+
+    /// Damages one row of one group, and says whether there was any.
+    boolean rot(RandomGenerator random) {
+        List<Group> filled =
+                groups.values().stream().filter(group -> !group.rows.isEmpty()).toList();
+        if (filled.isEmpty()) {
+            return false;
+        }
+        Group group = filled.get(random.nextInt(filled.size()));
+        group.rotten.add(List.copyOf(group.rows.keySet()).get(random.nextInt(group.rows.size())));
+        return true;
+    }
+
+    List<Integer> rottenGroups() {
+        return groups.keySet().stream()
+                .filter(group -> !group(group).rotten.isEmpty())
+                .toList();
     }
 
     Rows copy() {
@@ -124,7 +108,7 @@ final class Rows {
         return copy;
     }
 
-    private static byte[] prefixed(Table table, byte[] key) {
+    static byte[] prefixed(Table table, byte[] key) {
         byte[] prefixed = new byte[key.length + 1];
         prefixed[0] = (byte) table.ordinal();
         System.arraycopy(key, 0, prefixed, 1, key.length);

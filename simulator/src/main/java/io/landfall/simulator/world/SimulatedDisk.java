@@ -4,12 +4,14 @@ import io.landfall.replication.log.Disk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /// A folder in memory that remembers what has not been synced, so that it can lose it.
@@ -21,8 +23,10 @@ public final class SimulatedDisk implements Disk {
 
     private final RandomGenerator random;
     private SortedMap<String, MemoryFile> files = new TreeMap<>();
-    /// The folder before each change since it was last synced.
-    private final List<SortedMap<String, MemoryFile>> earlierFolders = new ArrayList<>();
+    /// The folder when it was last synced, and each change since.
+    private SortedMap<String, MemoryFile> syncedFiles = new TreeMap<>();
+
+    private final List<Consumer<SortedMap<String, MemoryFile>>> folderChanges = new ArrayList<>();
 
     private long changesUntilFailure = Long.MAX_VALUE;
 
@@ -43,13 +47,11 @@ public final class SimulatedDisk implements Disk {
         changesUntilFailure = Long.MAX_VALUE;
     }
 
-    /// Keeps some of the folder's unsynced changes, in order, and any of the files' unsynced sectors.
+    /// Keeps any of the folder's unsynced changes, and any of the files' unsynced sectors.
     public void loseUnsynced() {
-        int kept = random.nextInt(earlierFolders.size() + 1);
-        if (kept < earlierFolders.size()) {
-            files = earlierFolders.get(kept);
-        }
-        earlierFolders.clear();
+        files = new TreeMap<>(syncedFiles);
+        folderChanges.stream().filter(_ -> random.nextBoolean()).forEach(change -> change.accept(files));
+        settleFolder();
         files.values().forEach(MemoryFile::loseUnsynced);
     }
 
@@ -66,6 +68,7 @@ public final class SimulatedDisk implements Disk {
     public SimulatedDisk copy() {
         SimulatedDisk copy = new SimulatedDisk(random);
         files.forEach((name, file) -> copy.files.put(name, copy.new MemoryFile(Arrays.copyOf(file.bytes, file.size))));
+        copy.settleFolder();
         return copy;
     }
 
@@ -76,35 +79,35 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public File open(String name) throws IOException {
-        MemoryFile file = files.get(name);
-        if (file == null) {
-            changeFolder();
-            file = new MemoryFile(new byte[0]);
-            files.put(name, file);
+        MemoryFile found = files.get(name);
+        MemoryFile file = found == null ? new MemoryFile(new byte[0]) : found;
+        if (found == null) {
+            changeFolder(folder -> folder.put(name, file));
         }
-        return file;
+        return new OpenFile(file);
     }
 
     @Override
     public void rename(String from, String to) throws IOException {
-        changeFolder();
-        MemoryFile file = files.remove(from);
+        MemoryFile file = files.get(from);
         if (file == null) {
             throw new NoSuchFileException(from);
         }
-        files.put(to, file);
+        changeFolder(folder -> {
+            folder.values().remove(file);
+            folder.put(to, file);
+        });
     }
 
     @Override
     public void delete(String name) throws IOException {
-        changeFolder();
-        files.remove(name);
+        changeFolder(folder -> folder.remove(name));
     }
 
     @Override
     public void syncFolder() throws IOException {
         change();
-        earlierFolders.clear();
+        settleFolder();
     }
 
     @Override
@@ -112,9 +115,15 @@ public final class SimulatedDisk implements Disk {
         return "a simulated disk";
     }
 
-    private void changeFolder() throws IOException {
+    private void changeFolder(Consumer<SortedMap<String, MemoryFile>> change) throws IOException {
         change();
-        earlierFolders.add(new TreeMap<>(files));
+        folderChanges.add(change);
+        change.accept(files);
+    }
+
+    private void settleFolder() {
+        syncedFiles = new TreeMap<>(files);
+        folderChanges.clear();
     }
 
     private void change() throws IOException {
@@ -123,7 +132,59 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
-    private final class MemoryFile implements File {
+    private final class OpenFile implements File {
+        private final MemoryFile file;
+        private boolean closed;
+
+        OpenFile(MemoryFile file) {
+            this.file = file;
+        }
+
+        @Override
+        public long size() throws IOException {
+            requireOpen();
+            return file.size;
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer into) throws IOException {
+            if (offset + into.remaining() > size()) {
+                throw new EOFException("the file ends at " + file.size);
+            }
+            into.put(file.bytes, (int) offset, into.remaining());
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer written) throws IOException {
+            requireOpen();
+            if (changesUntilFailure == 0) { // The write that fills the disk gets part of the way.
+                file.write(offset, written, random.nextInt(written.remaining() + 1));
+            }
+            change();
+            file.write(offset, written, written.remaining());
+        }
+
+        @Override
+        public void sync() throws IOException {
+            requireOpen();
+            change();
+            file.unsynced.clear();
+            file.syncedSize = file.size;
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        private void requireOpen() throws IOException {
+            if (closed) {
+                throw new ClosedChannelException();
+            }
+        }
+    }
+
+    private final class MemoryFile {
         private final List<Overwritten> unsynced = new ArrayList<>();
         private byte[] bytes;
         private int size;
@@ -135,41 +196,16 @@ public final class SimulatedDisk implements Disk {
             syncedSize = size;
         }
 
-        @Override
-        public long size() {
-            return size;
-        }
-
-        @Override
-        public void read(long offset, ByteBuffer into) throws IOException {
-            if (offset + into.remaining() > size) {
-                throw new EOFException("the file ends at " + size);
-            }
-            into.put(bytes, (int) offset, into.remaining());
-        }
-
-        @Override
-        public void write(long offset, ByteBuffer written) throws IOException {
-            change();
+        void write(long offset, ByteBuffer written, int length) {
             int start = Math.toIntExact(offset);
-            int end = start + written.remaining();
+            int end = start + length;
             if (end > bytes.length) {
                 bytes = Arrays.copyOf(bytes, 2 * end);
             }
             unsynced.add(new Overwritten(start, Arrays.copyOfRange(bytes, start, end)));
-            written.get(bytes, start, end - start);
+            written.get(bytes, start, length);
             size = Math.max(size, end);
         }
-
-        @Override
-        public void sync() throws IOException {
-            change();
-            unsynced.clear();
-            syncedSize = size;
-        }
-
-        @Override
-        public void close() {}
 
         void loseUnsynced() {
             double lost = random.nextInt(4) / 3.0;

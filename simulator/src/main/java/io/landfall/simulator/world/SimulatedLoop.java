@@ -2,18 +2,35 @@ package io.landfall.simulator.world;
 
 import io.landfall.replication.loop.Loop;
 import java.util.ArrayDeque;
+import java.util.PriorityQueue;
 import java.util.Queue;
 
+/// A [Loop] that takes every freedom of order which that interface allows.
+///
 /// Each turn is one event, a little after its first task arrives, so that work batches as it does on a busy thread.
+/// Whatever calls it outside its own turn counts as another thread.
 final class SimulatedLoop implements Loop {
     private static final int MAX_TASKS_PER_TURN = 1000;
+
+    private record Timer(long dueNanos, long sequence, Runnable task) implements Comparable<Timer> {
+        @Override
+        public int compareTo(Timer other) {
+            return dueNanos != other.dueNanos
+                    ? Long.compare(dueNanos, other.dueNanos)
+                    : Long.compare(sequence, other.sequence);
+        }
+    }
 
     private final World world;
     private final SimulatedProcess process;
     private final int index;
+    private final Queue<Runnable> fromSockets = new ArrayDeque<>();
+    private final Queue<Runnable> fromOtherThreads = new ArrayDeque<>();
+    private final Queue<Timer> timers = new PriorityQueue<>();
     private final Queue<Runnable> ready = new ArrayDeque<>();
     private final Queue<Runnable> after = new ArrayDeque<>();
     private final Queue<Runnable> last = new ArrayDeque<>();
+    private long timersMade;
     private boolean awake;
 
     SimulatedLoop(World world, SimulatedProcess process, int index) {
@@ -29,33 +46,44 @@ final class SimulatedLoop implements Loop {
 
     @Override
     public void execute(Runnable task) {
-        ready.add(task);
+        (process.isOn(this) ? ready : fromOtherThreads).add(task);
+        wake();
+    }
+
+    /// Handles a message from one of this loop's own sockets. They are read between turns, ahead of every waiting task.
+    void readFromSocket(Runnable handler) {
+        fromSockets.add(handler);
         wake();
     }
 
     @Override
     public void schedule(long delayNanos, Runnable task) {
-        executeAt(nanoTime() + Math.min(delayNanos, 1L << 60), task);
+        requireOwnThread();
+        long dueNanos = nanoTime() + Math.min(delayNanos, 1L << 60);
+        timers.add(new Timer(dueNanos, timersMade++, task));
+        wakeAt(dueNanos);
     }
 
     /// Looks at the clock again when the time comes, since its rate may have changed.
-    private void executeAt(long dueNanos, Runnable task) {
+    private void wakeAt(long dueNanos) {
         process.after(process.trueNanos(dueNanos - nanoTime()), () -> {
             if (nanoTime() < dueNanos) {
-                executeAt(dueNanos, task);
-            } else {
-                execute(task);
+                wakeAt(dueNanos);
+            } else if (isTimerDue()) {
+                wake();
             }
         });
     }
 
     @Override
     public void afterTurn(Runnable task) {
+        requireOwnThread();
         after.add(task);
         wake();
     }
 
     void atTurnEnd(Runnable task) {
+        requireOwnThread();
         last.add(task);
         wake();
     }
@@ -65,14 +93,28 @@ final class SimulatedLoop implements Loop {
         return process.nanoTime();
     }
 
+    @Override
+    public long hasteNanos(long mostNanos, double easyStrain, double fullStrain) {
+        return (long) (Math.clamp((fullStrain - process.strain()) / (fullStrain - easyStrain), 0, 1) * mostNanos);
+    }
+
+    private void requireOwnThread() {
+        if (!process.isOn(this)) {
+            throw new IllegalStateException("called from another thread, not from loop " + index);
+        }
+    }
+
     private void wake() {
         if (!awake) {
             awake = true;
-            process.after(world.random().nextLong(5_000, world.chance(0.01) ? 10_000_000 : 200_000), this::turn);
+            process.after(process.wakingNanos(), this::turn);
         }
     }
 
     private void turn() {
+        process.switchTo(this);
+        runPresent(fromSockets);
+        collect();
         // A real turn is cut short when it runs out of time, which can happen after any task.
         int budget = world.chance(0.05) ? world.random().nextInt(1, 8) : MAX_TASKS_PER_TURN;
         do {
@@ -82,10 +124,31 @@ final class SimulatedLoop implements Loop {
             runPresent(after);
         } while (!(ready.isEmpty() && after.isEmpty()) && budget-- > 0);
         runPresent(last);
+        process.switchTo(null);
         awake = false;
-        if (!(ready.isEmpty() && after.isEmpty() && last.isEmpty())) {
+        if (!(ready.isEmpty() && after.isEmpty() && last.isEmpty() && fromOtherThreads.isEmpty()) || isTimerDue()) {
             wake();
         }
+    }
+
+    /// A real turn misses the tasks that other threads hand in just after it has looked, and all that it does then
+    /// overtakes them.
+    private void collect() {
+        int noticed = fromOtherThreads.size();
+        if (noticed > 0 && world.chance(0.1)) {
+            noticed = world.random().nextInt(noticed);
+        }
+        for (; noticed > 0; noticed--) {
+            ready.add(fromOtherThreads.remove());
+        }
+        while (isTimerDue()) {
+            ready.add(timers.remove().task);
+        }
+    }
+
+    private boolean isTimerDue() {
+        Timer first = timers.peek();
+        return first != null && first.dueNanos <= nanoTime();
     }
 
     private static void runPresent(Queue<Runnable> tasks) {

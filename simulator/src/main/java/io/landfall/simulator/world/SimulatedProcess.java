@@ -1,10 +1,11 @@
 package io.landfall.simulator.world;
 
+import io.landfall.replication.log.Disk;
 import io.landfall.replication.log.FileSharedLog;
+import io.landfall.replication.log.PositionNote;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.Loop;
-import io.landfall.replication.net.Network;
 import io.landfall.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,7 +13,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /// One run of a node, from boot to crash. Nothing of it runs while it is paused, or once it has ended.
 public final class SimulatedProcess {
@@ -25,16 +28,21 @@ public final class SimulatedProcess {
     private long clockOriginNanos;
     private final List<SimulatedLoop> loops = new ArrayList<>();
     private final SimulatedNetwork network;
-    private final SharedLog log;
-    private final Store store;
+    private @Nullable SharedLog log;
+    private @Nullable SimulatedStore store;
+    private Predicate<Throwable> isOrderlyStop = _ -> false;
 
     private final Queue<Runnable> heldByPause = new ArrayDeque<>();
     private final List<Runnable> mourners = new ArrayList<>();
+    /// The loop whose turn is running.
+    private @Nullable SimulatedLoop thread;
+
     private long resumedNanos = -1;
+    private long slowUntilNanos = -1;
     private boolean paused;
     private boolean ended;
 
-    SimulatedProcess(Machine machine) {
+    SimulatedProcess(Machine machine, @Nullable String address) {
         this.machine = machine;
         this.world = machine.world;
         this.clockRate = machine.clockRate;
@@ -42,26 +50,48 @@ public final class SimulatedProcess {
         for (int index = 0; index < machine.loopCount; index++) {
             loops.add(new SimulatedLoop(world, this, index));
         }
-        network = new SimulatedNetwork(world.wires(), machine.node(), loops);
-        log = new FileSharedLog(machine.disk, machine.note, new LogWorkers(), random(), machine.segmentBytes);
-        store = new SimulatedStore(world, this, machine.rows);
+        network = new SimulatedNetwork(world, this, machine.node(), address, loops);
     }
 
     public List<Loop> loops() {
         return List.copyOf(loops);
     }
 
-    public Network network() {
+    public SimulatedNetwork network() {
         return network;
     }
 
-    /// The production log, on the simulated disk.
+    /// The data folder's own files.
+    public Disk folder() {
+        return machine.folder;
+    }
+
+    /// The production log, on the simulated disk. The first call opens it, so it must be known by then which node this
+    /// is.
     public SharedLog log() {
+        if (log == null) {
+            PositionNote note = machine.note(network.self());
+            log = new FileSharedLog(machine.disk, note, new LogWorkers(), random(), machine.segmentBytes);
+        }
         return log;
     }
 
+    /// The first call opens it.
     public Store store() {
+        if (store == null) {
+            store = new SimulatedStore(world, this, machine.rows);
+        }
         return store;
+    }
+
+    /// Call before either is opened.
+    public void discardLogAndState() {
+        machine.discardLogAndState();
+    }
+
+    /// Says which failures just end this process, as the manual says that they do. Any other fails the simulation.
+    public void stopsOn(Predicate<Throwable> expected) {
+        isOrderlyStop = expected;
     }
 
     public long wallMicros() {
@@ -81,9 +111,11 @@ public final class SimulatedProcess {
     public void resume() {
         resumedNanos = paused ? world.nowNanos() : resumedNanos;
         paused = false;
-        while (!heldByPause.isEmpty()) {
-            run(heldByPause.remove());
-        }
+        world.watchingForHalts(() -> {
+            while (!heldByPause.isEmpty() && !paused) {
+                run(heldByPause.remove());
+            }
+        });
     }
 
     public boolean isPaused() {
@@ -92,6 +124,11 @@ public final class SimulatedProcess {
 
     public boolean wasPausedSince(long trueNanos) {
         return paused || resumedNanos >= trueNanos;
+    }
+
+    /// Whether it has been paused, or had work on a slowed disk.
+    public boolean wasHeldUpSince(long trueNanos) {
+        return wasPausedSince(trueNanos) || slowUntilNanos >= trueNanos;
     }
 
     public boolean hasEnded() {
@@ -129,13 +166,55 @@ public final class SimulatedProcess {
     /// How long one piece of work on the disk takes: usually little, sometimes a lot.
     long diskNanos() {
         long most = world.chance(0.02) ? 20_000_000 : 600_000;
-        return world.random().nextLong(20_000, most) * machine.diskSlowness;
+        long nanos = world.random().nextLong(20_000, most) * machine.diskSlowness;
+        if (!hasFastDisk()) {
+            slowUntilNanos = Math.max(slowUntilNanos, world.nowNanos() + nanos);
+        }
+        return nanos;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean isOn(SimulatedLoop loop) {
+        return thread == loop;
+    }
+
+    void switchTo(@Nullable SimulatedLoop loop) {
+        thread = loop;
+    }
+
+    /// Runs the task now, as another thread might while the caller's waits for a core.
+    void asAnotherThread(Runnable task) {
+        SimulatedLoop caller = thread;
+        thread = null;
+        task.run();
+        thread = caller;
+    }
+
+    boolean hasFastDisk() {
+        return machine.diskSlowness == 1;
+    }
+
+    /// How long a loop takes to start its next turn.
+    long wakingNanos() {
+        return world.random().nextLong(5_000, world.chance(machine.lateWaking) ? 10_000_000 : 200_000);
+    }
+
+    double strain() {
+        return machine.strain;
+    }
+
+    void scrubSoon() {
+        if (store != null) {
+            store.scrubSoon();
+        }
     }
 
     void end() {
         ended = true;
         heldByPause.clear();
-        log.close();
+        if (log != null) {
+            log.close();
+        }
         network.close();
         mourners.forEach(Runnable::run);
     }
@@ -150,9 +229,10 @@ public final class SimulatedProcess {
         }
         try {
             task.run();
-        } catch (Halt.Halted halted) {
-            if (!machine.disk.hasFailed()) {
-                throw halted;
+            world.throwIfHalted();
+        } catch (RuntimeException | Halt.Halted failure) {
+            if (!(failure instanceof Halt.Halted && machine.disk.hasFailed()) && !isOrderlyStop.test(failure)) {
+                throw failure;
             }
             world.excuseHalt();
             machine.crash();

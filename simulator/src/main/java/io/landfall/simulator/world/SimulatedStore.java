@@ -1,31 +1,40 @@
 package io.landfall.simulator.world;
 
+import io.landfall.replication.loop.Halt;
 import io.landfall.storage.Store;
+import io.landfall.storage.StoreFailure;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// A [Store] in memory. Each call takes effect after a while, and reports after another, so an answer may be stale
-/// by the time that it arrives.
+/// A [Store] in memory that takes every freedom which that interface allows.
+///
+/// Most calls take effect after a while, and report after another, so an answer may be stale by the time that it
+/// arrives. A few are over before they return, as when the caller's thread loses its core.
 final class SimulatedStore implements Store {
     private static final int MAX_PAGE_ROWS = 200;
+    private static final double OVER_AT_ONCE = 0.03;
 
     private final World world;
     private final SimulatedProcess process;
     private final Rows rows;
-    /// When each group's latest write will have been reported.
-    private final Map<Integer, Long> busyUntilNanos = new HashMap<>();
+    /// For each group, the writes that are yet to be reported, in order.
+    private final Map<Integer, Deque<Write>> lanes = new HashMap<>();
 
     private int glimpses;
 
@@ -33,26 +42,43 @@ final class SimulatedStore implements Store {
         this.world = world;
         this.process = process;
         this.rows = rows;
+        if (!rows.rottenGroups().isEmpty()) {
+            scrubSoon();
+        }
+    }
+
+    /// The real store reads every row at its start and then daily, so it finds damage that nobody asks for.
+    void scrubSoon() {
+        process.after(world.nanosBetween(Duration.ofMillis(1), Duration.ofSeconds(3)), () -> {
+            for (int group : rows.rottenGroups()) {
+                throw damaged(group);
+            }
+        });
+    }
+
+    private static Error damaged(int group) {
+        String reason = "the state of group " + group + " is damaged";
+        return Halt.because(reason, new StoreFailure(StoreFailure.Kind.DAMAGED, reason, null));
     }
 
     @Override
     public CompletableFuture<Void> write(int group, Consumer<Writer> writes) {
-        return inOrder(group, () -> rows.write(group, writes, world.storeWatcher));
-    }
-
-    /// Reads a copy, since these rows change with each put and a real store's only with the whole write.
-    @Override
-    public <T> CompletableFuture<T> rewrite(int group, BiFunction<View, Writer, T> writes) {
-        List<T> result = new ArrayList<>();
-        return write(group, writer -> result.add(writes.apply(rows.group(group).copy(), writer)))
-                .thenApply(_ -> result.getFirst());
+        return inOrder(group, () -> {
+            Batch batch = new Batch(group);
+            try {
+                writes.accept(batch);
+            } catch (RuntimeException e) {
+                throw Halt.because("group " + group + " failed to save: " + e, e);
+            }
+            batch.write();
+        });
     }
 
     @Override
     public Glimpse glimpse(int group, byte[] key) {
-        return ++glimpses % 3 == 0
+        return ++glimpses % 3 == 0 || !rows.group(group).rotten.isEmpty()
                 ? Glimpse.UNKNOWN
-                : new Glimpse(true, rows.group(group).get(Table.KEYS, key));
+                : new Glimpse(true, readNow(group, view -> view.get(Table.KEYS, key)));
     }
 
     @Override
@@ -60,7 +86,7 @@ final class SimulatedStore implements Store {
         return later(() -> {
             List<byte @Nullable []> found = new ArrayList<>();
             for (Lookup lookup : lookups) {
-                found.add(rows.group(lookup.group()).get(Table.KEYS, lookup.key()));
+                found.add(new Moment(lookup.group(), rows.group(lookup.group())).get(Table.KEYS, lookup.key()));
             }
             return found;
         });
@@ -73,42 +99,32 @@ final class SimulatedStore implements Store {
 
     @Override
     public <T> T readNow(int group, Function<View, T> reader) {
-        return reader.apply(rows.group(group));
+        Moment moment = new Moment(group, rows.group(group));
+        try {
+            return reader.apply(moment);
+        } finally {
+            moment.closed = true;
+        }
     }
 
     @Override
     public CompletableFuture<Void> flush() {
         long finished = rows.writes();
-        return later(() -> finished).thenAccept(rows::flush);
+        return later(() -> {
+                    rows.flush(finished);
+                    return finished;
+                })
+                .thenRun(() -> {});
     }
 
     @Override
     public CompletableFuture<Export> export(int group) {
-        return later(() -> new Pages(rows.group(group).copy()));
+        return later(() -> new Pages(new Moment(group, rows.group(group).copy())));
     }
 
     @Override
     public Import startImport(int group) {
-        Rows.Group copy = new Rows.Group();
-        return new Import() {
-            @Override
-            public CompletableFuture<Void> add(byte[] page) {
-                return inOrder(group, () -> {
-                    ByteBuf in = Unpooled.wrappedBuffer(page);
-                    while (in.isReadable()) {
-                        copy.rows.put(readBytes(in), readBytes(in));
-                    }
-                });
-            }
-
-            @Override
-            public CompletableFuture<Void> finish() {
-                return inOrder(group, () -> rows.replace(group, copy));
-            }
-
-            @Override
-            public void abandon() {}
-        };
+        return new Copy(group);
     }
 
     @Override
@@ -116,41 +132,172 @@ final class SimulatedStore implements Store {
 
     private <T> CompletableFuture<T> later(Supplier<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        process.after(process.diskNanos(), () -> {
-            T value = work.get();
-            process.after(process.diskNanos(), () -> result.complete(value));
-        });
+        if (isOverAtOnce()) {
+            attempt(work, result).run();
+        } else {
+            process.after(process.diskNanos(), () -> process.after(process.diskNanos(), attempt(work, result)));
+        }
         return result;
     }
 
-    @SuppressWarnings("NullAway") // null is the only Void
-    private CompletableFuture<Void> inOrder(int group, Runnable work) {
+    private CompletableFuture<Void> inOrder(int group, Runnable step) {
+        Deque<Write> lane = lanes.computeIfAbsent(group, _ -> new ArrayDeque<>());
         long now = world.nowNanos();
-        long effect = Math.max(now, busyUntilNanos.getOrDefault(group, now)) + process.diskNanos();
-        long report = effect + process.diskNanos();
-        busyUntilNanos.put(group, report);
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        process.after(effect - now, work);
-        process.after(report - now, () -> result.complete(null));
-        return result;
+        long effectNanos = Math.max(now, lane.isEmpty() ? now : lane.getLast().reportNanos) + process.diskNanos();
+        Write write = new Write(step, effectNanos + process.diskNanos());
+        lane.add(write);
+        if (isOverAtOnce()) {
+            process.asAnotherThread(() -> reportThrough(write, lane));
+        } else {
+            process.after(effectNanos - now, write::takeEffect);
+            process.after(write.reportNanos - now, () -> reportThrough(write, lane));
+        }
+        return write.result;
     }
 
-    private static byte[] readBytes(ByteBuf in) {
-        return ByteBufUtil.getBytes(in.readSlice(in.readInt()));
+    private static void reportThrough(Write last, Deque<Write> lane) {
+        while (lane.contains(last)) {
+            lane.remove().takeEffect().run();
+        }
+    }
+
+    private static final class Write {
+        final CompletableFuture<Void> result = new CompletableFuture<>();
+        final long reportNanos;
+        private final Runnable step;
+        private @Nullable Runnable report;
+
+        Write(Runnable step, long reportNanos) {
+            this.step = step;
+            this.reportNanos = reportNanos;
+        }
+
+        /// Does the step if it is not done, and returns what reports it.
+        @SuppressWarnings("NullAway") // null is the only Void
+        Runnable takeEffect() {
+            if (report == null) {
+                report = attempt(
+                        () -> {
+                            step.run();
+                            return null;
+                        },
+                        result);
+            }
+            return report;
+        }
+    }
+
+    private boolean isOverAtOnce() {
+        return process.hasFastDisk() && world.chance(OVER_AT_ONCE);
+    }
+
+    /// Does the work now, and returns what reports it.
+    private static <T> Runnable attempt(Supplier<T> work, CompletableFuture<T> result) {
+        try {
+            T value = work.get();
+            return () -> result.complete(value);
+        } catch (RuntimeException e) {
+            return () -> result.completeExceptionally(e);
+        }
+    }
+
+    /// Keeps the caller's arrays until the write ends, as the real one does.
+    private final class Batch implements Writer {
+        private record Change(Table table, byte[] key, byte @Nullable [] value) {}
+
+        private final int group;
+        private final List<Change> changes = new ArrayList<>();
+        private final List<Rows.Row> stored = new ArrayList<>();
+
+        Batch(int group) {
+            this.group = group;
+        }
+
+        @Override
+        public void put(Table table, byte[] key, byte[] value) {
+            changes.add(new Change(table, key, value));
+        }
+
+        @Override
+        public void delete(Table table, byte[] key) {
+            changes.add(new Change(table, key, null));
+        }
+
+        @Override
+        public void deleteRange(Table table, byte[] start, byte[] end) {
+            rows.group(group)
+                    .rows
+                    .subMap(Rows.prefixed(table, start), Rows.prefixed(table, end))
+                    .keySet()
+                    .forEach(key -> stored.add(new Rows.Row(key, null)));
+        }
+
+        void write() {
+            for (Change change : changes) {
+                byte[] value = change.value == null ? null : change.value.clone();
+                if (value != null) {
+                    world.storeWatcher.put(group, change.table, change.key, value);
+                }
+                stored.add(new Rows.Row(Rows.prefixed(change.table, change.key), value));
+            }
+            rows.write(group, stored);
+        }
+    }
+
+    private static final class Moment implements View {
+        private final int id;
+        private final Rows.Group group;
+        private boolean closed;
+
+        Moment(int id, Rows.Group group) {
+            this.id = id;
+            this.group = group;
+        }
+
+        @Override
+        public byte @Nullable [] get(Table table, byte[] key) {
+            byte[] stored = Rows.prefixed(table, key);
+            requireReadable(stored);
+            byte[] value = group.rows.get(stored);
+            return value == null ? null : value.clone();
+        }
+
+        @Override
+        public void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
+            byte[] nextTable = {(byte) (table.ordinal() + 1)};
+            requireReadable(nextTable);
+            for (var row :
+                    group.rows.subMap(Rows.prefixed(table, start), nextTable).entrySet()) {
+                requireReadable(row.getKey());
+                byte[] key = Arrays.copyOfRange(row.getKey(), 1, row.getKey().length);
+                if (!visitor.test(key, row.getValue().clone())) {
+                    return;
+                }
+            }
+        }
+
+        void requireReadable(byte[] key) {
+            if (closed) {
+                throw new IllegalStateException("this view of the store is closed");
+            }
+            if (group.rotten.contains(key)) {
+                throw damaged(id);
+            }
+        }
     }
 
     private final class Pages implements Export {
-        private final Rows.Group copy;
+        private final Moment moment;
         private final Iterator<Map.Entry<byte[], byte[]>> unread;
 
-        Pages(Rows.Group copy) {
-            this.copy = copy;
-            this.unread = copy.rows.entrySet().iterator();
+        Pages(Moment moment) {
+            this.moment = moment;
+            this.unread = moment.group.rows.entrySet().iterator();
         }
 
         @Override
         public byte @Nullable [] state(byte[] key) {
-            return copy.get(Table.STATE, key);
+            return moment.get(Table.STATE, key);
         }
 
         @Override
@@ -159,6 +306,7 @@ final class SimulatedStore implements Store {
                 ByteBuf page = Unpooled.buffer();
                 for (int left = world.random().nextInt(1, MAX_PAGE_ROWS); left > 0 && unread.hasNext(); left--) {
                     var row = unread.next();
+                    moment.requireReadable(row.getKey());
                     page.writeInt(row.getKey().length).writeBytes(row.getKey());
                     page.writeInt(row.getValue().length).writeBytes(row.getValue());
                 }
@@ -166,7 +314,61 @@ final class SimulatedStore implements Store {
             });
         }
 
+        /// In the background, where it may overtake a page that has been asked for.
         @Override
-        public void close() {}
+        public void close() {
+            process.after(process.diskNanos(), () -> moment.closed = true);
+        }
+    }
+
+    private final class Copy implements Import {
+        private final int group;
+        private final Rows.Group copy = new Rows.Group();
+        private boolean ended;
+
+        Copy(int group) {
+            this.group = group;
+        }
+
+        @Override
+        public CompletableFuture<Void> add(byte[] page) {
+            return step(() -> {
+                try {
+                    for (ByteBuf in = Unpooled.wrappedBuffer(page); in.isReadable(); ) {
+                        copy.rows.put(readBytes(in), readBytes(in));
+                    }
+                } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+                    ended = true;
+                    throw new IllegalArgumentException("a page of copied state is malformed", e);
+                }
+            });
+        }
+
+        @Override
+        public CompletableFuture<Void> finish() {
+            return step(() -> {
+                        ended = true;
+                        rows.replace(group, copy);
+                    })
+                    .thenCompose(_ -> flush());
+        }
+
+        @Override
+        public void abandon() {
+            var _ = step(() -> ended = true);
+        }
+
+        private CompletableFuture<Void> step(Runnable step) {
+            return inOrder(group, () -> {
+                if (ended) {
+                    throw new IllegalStateException("this import has ended");
+                }
+                step.run();
+            });
+        }
+
+        private static byte[] readBytes(ByteBuf in) {
+            return ByteBufUtil.getBytes(in.readSlice(in.readInt()));
+        }
     }
 }

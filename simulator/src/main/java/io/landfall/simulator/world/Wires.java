@@ -2,13 +2,17 @@ package io.landfall.simulator.world;
 
 import io.landfall.simulator.world.SimulatedNetwork.Message;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/// The network between the machines, and its faults. Without faults it delivers everything, in order.
+/// The network between the machines' sites, and its faults. Without faults it delivers everything, in order.
 public final class Wires {
     /// The chance of each mishap, for each message.
     ///
@@ -28,8 +32,12 @@ public final class Wires {
     }
 
     private final World world;
+    /// The latest at each site.
     private final Map<Integer, Machine> machines = new TreeMap<>();
+    private final List<Machine> everyMachine = new ArrayList<>();
+    private final Map<String, Machine> byAddress = new HashMap<>();
     private final Map<Integer, Link> links = new HashMap<>();
+    private final Set<Integer> unplugged = new HashSet<>();
     private Weather weather = Weather.CALM;
 
     Wires(World world) {
@@ -54,6 +62,15 @@ public final class Wires {
         machines.keySet().forEach(other -> cutBothWays(node, other));
     }
 
+    /// Isolates a site until it is plugged in again. [#heal] does not do that.
+    public void unplug(int site) {
+        unplugged.add(site);
+    }
+
+    public void plugIn(int site) {
+        unplugged.remove(site);
+    }
+
     /// Slows this one way, and keeps its order.
     public void delay(int from, int to, Duration delay) {
         link(from, to).delayNanos = delay.toNanos();
@@ -67,48 +84,73 @@ public final class Wires {
         }
     }
 
-    /// Tells a node that another's connection closed, whether or not that one has gone.
+    /// Tells the node at one site that the connection of the node at another closed, whether or not that one has gone.
     public void hintDisconnected(int told, int gone) {
-        if (told == gone || link(gone, told).cut) {
-            return;
+        Machine toldMachine = machines.get(told);
+        Machine goneMachine = machines.get(gone);
+        if (toldMachine != null && goneMachine != null) {
+            hintDisconnected(
+                    toldMachine,
+                    gone,
+                    goneMachine.isUp() ? goneMachine.process().endpoint().self() : gone);
         }
-        world.after(latencyNanos(), () -> {
-            Machine machine = machines.get(told);
-            if (machine != null && machine.isUp()) {
-                machine.process().endpoint().disconnected(gone);
-            }
-        });
     }
 
-    boolean join(int one, int other) {
-        Machine machine = machines.get(other);
-        return machine != null && machine.isUp() && !link(one, other).cut && !link(other, one).cut;
+    private void hintDisconnected(Machine told, int goneSite, int goneNode) {
+        if (told.node() != goneSite && goneNode >= 0 && !isCut(goneSite, told.node())) {
+            world.after(latencyNanos(), () -> {
+                if (told.isUp()) {
+                    told.process().endpoint().disconnected(goneNode);
+                }
+            });
+        }
+    }
+
+    boolean isOpenBothWays(int one, int other) {
+        return !isCut(one, other) && !isCut(other, one);
     }
 
     void connect(Machine machine) {
         machines.put(machine.node(), machine);
+        everyMachine.add(machine);
     }
 
-    void announceDeath(int node) {
-        machines.keySet().forEach(other -> hintDisconnected(other, node));
+    void assign(String address, Machine machine) {
+        byAddress.put(address, machine);
+        machines.put(machine.node(), machine);
     }
 
-    void carry(int from, int to, List<Message> frame) {
-        frame.forEach(message -> world.record(Arrays.hashCode(message.bytes())));
-        if (from == to) {
-            frame.forEach(message -> deliver(from, to, message));
-            return;
-        }
+    @Nullable
+    Machine at(@Nullable String address) {
+        return byAddress.get(address);
+    }
+
+    @Nullable
+    Machine at(int site) {
+        return machines.get(site);
+    }
+
+    void announceDeath(SimulatedNetwork dead) {
+        everyMachine.stream().filter(Machine::isUp).forEach(told -> hintDisconnected(told, dead.site(), dead.self()));
+    }
+
+    /// How long something that is sent now takes to arrive, behind all that was sent before it.
+    long transitNanos(int from, int to) {
         Link link = link(from, to);
-        if (link.cut) {
-            return;
-        }
         long now = world.nowNanos();
         link.lastArrivalNanos = Math.max(link.lastArrivalNanos, now + link.delayNanos + latencyNanos());
-        world.after(link.lastArrivalNanos - now, () -> frame.forEach(message -> weather(from, to, message)));
+        return link.lastArrivalNanos - now;
     }
 
-    private void weather(int from, int to, Message message) {
+    void carry(SimulatedNetwork from, Machine to, List<Message> frame) {
+        frame.forEach(message -> world.record(Arrays.hashCode(message.bytes())));
+        if (!isCut(from.site(), to.node())) {
+            world.after(
+                    transitNanos(from.site(), to.node()), () -> frame.forEach(message -> weather(from, to, message)));
+        }
+    }
+
+    private void weather(SimulatedNetwork from, Machine to, Message message) {
         if (world.chance(weather.loss)) {
             return;
         }
@@ -122,28 +164,29 @@ public final class Wires {
         }
     }
 
-    private void straggle(int from, int to, Message message) {
+    private void straggle(SimulatedNetwork from, Machine to, Message message) {
         world.after(world.nanosBetween(SHORTEST_STRAGGLE, weather.longestDelay), () -> deliver(from, to, message));
     }
 
-    private void deliver(int from, int to, Message message) {
-        Machine machine = machines.get(to);
-        if (machine == null) {
+    /// A message may outlive the process that sent it, and reach a later run of the node that it was for.
+    private void deliver(SimulatedNetwork from, Machine to, Message message) {
+        if (to.isUp()) {
+            to.process().endpoint().receive(from.self(), message);
             return;
         }
-        if (machine.isUp()) {
-            machine.process().endpoint().receive(from, message);
-            return;
-        }
-        Link link = link(from, to);
-        if (machine.refusesConnections && world.nowNanos() >= link.nextRefusalNanos) {
+        Link link = link(from.site(), to.node());
+        if (to.refusesConnections && world.nowNanos() >= link.nextRefusalNanos && !isCut(to.node(), from.site())) {
             link.nextRefusalNanos = world.nowNanos() + REFUSAL_INTERVAL_NANOS;
-            hintDisconnected(from, to);
+            world.after(latencyNanos(), () -> from.disconnected(message.toNode()));
         }
     }
 
     private long latencyNanos() {
         return world.random().nextLong(50_000, 1_000_000);
+    }
+
+    private boolean isCut(int from, int to) {
+        return link(from, to).cut || (!unplugged.isEmpty() && (unplugged.contains(from) || unplugged.contains(to)));
     }
 
     private Link link(int from, int to) {

@@ -46,9 +46,9 @@ public final class World {
         random = new SplittableRandom(seed);
     }
 
-    /// A machine with an empty disk, switched off, that is node `node` on the network.
-    public Machine addMachine(int node) {
-        Machine machine = new Machine(this, node);
+    /// A machine with an empty disk, switched off, at that site of the [Wires]. Machines may share a site.
+    public Machine addMachine(int site) {
+        Machine machine = new Machine(this, site);
         wires.connect(machine);
         return machine;
     }
@@ -87,6 +87,25 @@ public final class World {
 
     public void after(long delayNanos, Runnable action) {
         events.add(new Event(nowNanos + Math.max(0, delayNanos), eventsMade++, action));
+    }
+
+    /// Runs the step now, and again after each interval for as long as it returns true.
+    public void repeat(long intervalNanos, BooleanSupplier step) {
+        if (step.getAsBoolean()) {
+            after(intervalNanos, () -> repeat(intervalNanos, step));
+        }
+    }
+
+    /// Like [#runUntil], for a condition that is costly or that runs the world itself: tests it ten times a second.
+    public boolean runUntilSeen(BooleanSupplier condition, Duration limit) {
+        long deadline = nowNanos + limit.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (nowNanos > deadline) {
+                return false;
+            }
+            runFor(Duration.ofMillis(100));
+        }
+        return true;
     }
 
     public void runFor(Duration time) {
@@ -133,7 +152,7 @@ public final class World {
         halted = null;
     }
 
-    private void throwIfHalted() {
+    void throwIfHalted() {
         if (halted != null) {
             throw halted;
         }

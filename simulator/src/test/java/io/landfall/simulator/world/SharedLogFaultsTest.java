@@ -128,7 +128,7 @@ class SharedLogFaultsTest {
         Rig rig = new Rig(1);
         rig.appendDurably(15);
         Machine.Image intact = rig.machine.copyDisk();
-        var note = rig.machine.note.read();
+        var note = rig.machine.note(0).read();
         Map<Long, String> written = Map.copyOf(rig.reported);
         Map<String, Long> used = usedBytes(rig.machine.disk().list(), rig.log().end());
         for (String name : rig.machine.disk().list()) {
@@ -136,7 +136,7 @@ class SharedLogFaultsTest {
             for (long offset = rig.machine.disk().open(name).size() - 1; offset >= -1; offset--) {
                 rig.machine.crash();
                 rig.machine.restoreDisk(intact);
-                rig.machine.note.write(note);
+                rig.machine.note(0).write(note);
                 if (offset < 0) {
                     rig.machine.disk().delete(name);
                 } else {

@@ -1,0 +1,112 @@
+package io.landfall.simulator;
+
+import io.landfall.simulator.Host.Trust;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/// Knows the truth about every disk, and from it which faults the design promises to survive.
+///
+/// It limits only what could rightly cost data. Faults that could rightly make a group wait for a dead node are all
+/// allowed, and noted, so that such a wait is accepted after them and after no others.
+final class FaultBudget {
+    /// The design's *r*.
+    private static final int MAX_BAD_DISKS = 2;
+
+    /// A cold start waits for every voter. So beside a dead node, a group finds a leader only if at most this many
+    /// others are unconfirmed.
+    private static final int MAX_UNCONFIRMED_BESIDE_THE_DEAD = 1;
+
+    private final Cluster cluster;
+    /// Dead nodes that a group may still count on.
+    private final List<Host> dead = new ArrayList<>();
+    /// Nodes that have left, and that no group counts on.
+    private final List<Host> gone = new ArrayList<>();
+
+    private boolean wentOnWithoutSome;
+    private boolean mayWaitForTheDead;
+
+    FaultBudget(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /// After `proceed-without`, an entry may be on a single disk until the cluster is whole again.
+    boolean maySpoil(Host host) {
+        review();
+        return !wentOnWithoutSome && otherBadDisks(List.of(host)) < MAX_BAD_DISKS;
+    }
+
+    /// The manual's condition for losing nothing: the disks that remain are the ones that were running.
+    boolean mayProceedWithout(Collection<Host> named) {
+        return otherBadDisks(named) == 0;
+    }
+
+    void proceededWithout(Collection<Host> named) {
+        wentOnWithoutSome = true;
+        named.forEach(host -> distrust(host, Trust.BAD));
+    }
+
+    /// One node at a time dies for good.
+    boolean mayLoseANode() {
+        review();
+        return dead.isEmpty();
+    }
+
+    void lost(Host host) {
+        cluster.retire(host);
+        dead.add(host);
+        mayWaitForTheDead |= untrustedMembers() > 0;
+    }
+
+    void cameBack(Host host) {
+        dead.remove(host);
+        gone.remove(host);
+        cluster.reinstate(host);
+    }
+
+    void drained(Host host) {
+        cluster.retire(host);
+        dead.remove(host);
+        if (!gone.contains(host)) {
+            gone.add(host);
+        }
+    }
+
+    List<Host> gone() {
+        review();
+        return List.copyOf(gone);
+    }
+
+    void distrust(Host host, Trust trust) {
+        review();
+        host.distrust(trust);
+        mayWaitForTheDead |= !dead.isEmpty() && untrustedMembers() > MAX_UNCONFIRMED_BESIDE_THE_DEAD;
+    }
+
+    boolean mayWaitForTheDead() {
+        return mayWaitForTheDead;
+    }
+
+    /// A dead node's bad disk counts too, since it may have to be started again.
+    private long otherBadDisks(Collection<Host> these) {
+        return Stream.concat(cluster.members().stream(), dead.stream())
+                .filter(host -> !these.contains(host) && host.trust() == Trust.BAD)
+                .count();
+    }
+
+    private long untrustedMembers() {
+        return cluster.members().stream()
+                .filter(host -> host.trust() != Trust.GOOD)
+                .count();
+    }
+
+    private void review() {
+        if ((wentOnWithoutSome || !dead.isEmpty()) && cluster.isWhole()) {
+            wentOnWithoutSome = false;
+            mayWaitForTheDead = false;
+            gone.addAll(dead);
+            dead.clear();
+        }
+    }
+}
