@@ -121,7 +121,7 @@ hold. `SerialOrderTest` and `audit/test_serial.py` show that a rival within the 
 
 ## Names and their fates
 
-No fault test was changed after failing. These changed because the promise did, and await a second reader.
+These changed because the promise did, and await a second reader.
 
 | Test and change | Why | As strict now? |
 | --- | --- | --- |
@@ -130,6 +130,11 @@ No fault test was changed after failing. These changed because the promise did, 
 | `HttpTest`, `PartialsTest` and the Node.js tests compare outcomes without `fate` and `replay`. So does `Outcome.equals` in Java, also without the advice | Those depend on who asks, and when | The rest is compared whole, with the time, and `replay` is asserted |
 | The torture's clients also race declines, second deliveries and other fingerprints | To reach the new paths | Each of the five earlier kinds of race still meets 3% of submits |
 | The simulator's clients also decline, and send calls' numbers and fingerprints | To reach the new paths | The seeds and limits are the same, but each seed now draws another run |
+
+**Seed 71003954 broke `true-refusals`, and the checker was wrong.** Two contents were sent under one ID, and neither was answered. The ledger had
+taken the later one, and reported it `OVERTAKEN` at a key that only that one has. The checker guessed that the earlier one owned the ID. Where nothing
+else tells them apart, it now takes a content that has the blamed keys. A key that no content has is still a broken promise, which
+`ofTwoUnansweredContentsTheOneWithTheBlamedKeyOwnsALoss` shows. This awaits a second reader.
 
 ## With the new recovery code
 

@@ -348,6 +348,13 @@ class CheckerTest {
         assertThat(Checker.check(story.giveBack(9).history()).broken()).isEmpty();
     }
 
+    @Test
+    void ofTwoUnansweredContentsTheOneWithTheBlamedKeyOwnsALoss() {
+        assertThat(brokenBy(new Story().raceForTheLoss())).isEmpty();
+        assertThat(brokenBy(new Story().raceForTheLoss().change("late", "'seats'", "'cots'")))
+                .contains("true-refusals");
+    }
+
     @ParameterizedTest
     @MethodSource("lies")
     void aDoctoredHistoryBreaksItsPromise(Lie lie) {

@@ -148,6 +148,13 @@ final class Story {
         return answer("stock", null);
     }
 
+    /// Leaves the sold-out booking unanswered, after an unanswered submit of its ID that has another key.
+    Story raceForTheLoss() {
+        String call = steps.get(indexOf("late")).call().replace("'seats'", "'beds'");
+        steps.add(indexOf("late"), new Step("racer", 0, call, null));
+        return answer("late", null);
+    }
+
     /// Has the partial give back its add with an upper bound. The racer's is 9.
     Story giveBack(int max) {
         String given = "key:'seats', actions:[{add:{";

@@ -65,7 +65,8 @@ public final class Dossier {
                         .thenComparing(submit -> fitsCommitOrders.test(content(submit)))
                         .thenComparing(submit -> !wasRejected(content(submit)))
                         .thenComparing(Dossier::wasTakenUp)
-                        .thenComparing(submit -> hasTheActionsGivenBack(content(submit))))
+                        .thenComparing(submit -> hasTheActionsGivenBack(content(submit)))
+                        .thenComparing(submit -> hasTheKeysBlamed(content(submit))))
                 .map(Dossier::content)
                 .orElse(List.of());
         submits = all.stream().filter(submit -> content(submit).equals(parts)).toList();
@@ -174,6 +175,22 @@ public final class Dossier {
         return content.stream()
                 .allMatch(part -> outcomeOf(part).getActionsCount() == 0
                         || outcomeOf(part).getActionsList().equals(part.getActionsList()));
+    }
+
+    /// A loss gives no actions back, but it names the key at which a part was turned away.
+    private boolean hasTheKeysBlamed(List<Part> content) {
+        return content.stream().allMatch(part -> {
+            String key = outcomeOf(part).getKey();
+            return key.isEmpty()
+                    || part.getChecksList().stream()
+                            .anyMatch(check -> check.getKey().equals(key))
+                    || part.getActionsList().stream()
+                            .anyMatch(action -> List.of(
+                                            action.getPut().getKey(),
+                                            action.getDelete().getKey(),
+                                            action.getAdd().getKey())
+                                    .contains(key));
+        });
     }
 
     private boolean wasRejected(List<Part> content) {
