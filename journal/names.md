@@ -81,6 +81,7 @@ misspelt bound, an undefined bound, a misspelt `checks` in `submit`, a prefix gi
 that was not awaited. `giveUp()` without a reason committed. Each request is now checked against its schema before it is sent.
 
 Half a surrogate pair was already refused in a JSON body. It was not in a URL: `%ED%A0%80` and `%FF` both became U+FFFD, and one resolved the other's ID.
+The commands did the same to `é` and `ü` in the C locale. They now refuse an argument with U+FFFD in it.
 
 ## How it was checked
 

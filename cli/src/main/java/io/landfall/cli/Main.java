@@ -11,6 +11,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -60,6 +61,12 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) throws IOException {
+        // The JVM turns whatever the locale cannot decode into U+FFFD, so two different keys or names would become one.
+        if (Stream.of(args).anyMatch(argument -> argument.contains("\uFFFD"))) {
+            System.err.println(
+                    "landfall: an argument is not text in this locale's encoding; set LC_ALL=C.UTF-8, or use --file");
+            System.exit(2);
+        }
         openEveryJar();
         System.exit(CredentialOptions.addTo(new CommandLine(new Main()))
                 .setExecutionStrategy(Main::run)

@@ -205,11 +205,13 @@ class NamesTest {
     }
 
     @Test
-    void halfASurrogatePairIsRefusedInABodyAndInAUrl() {
+    void halfASurrogatePairIsRefusedInABodyInAUrlAndInACommand() {
         Http http = cluster.http(0);
         http.submit(stale(name + "\\ud83d")).refused(400);
         http.post("/v1/transactions/" + name + "%ED%A0%BD/resolve", "").refused(400);
         http.get("/v1/transactions/" + name + "?fingerprint=%FF").refused(400);
+        String resolve = "./landfall resolve \"$(printf 'a\\355\\240\\275')\" --cluster " + cluster.addresses();
+        assertThat(Command.run(Map.of(), "sh", "-c", resolve).error()).contains("not text");
 
         http.get("/v1/transactions/" + name + "%EF%BF%BD").refused(404);
     }
