@@ -110,8 +110,8 @@ record StatusReport(Health health) {
                         + " has applied entries that are in no member's log.\nIf you can, start the other members with the disks that they had."
                         + accept;
             case EVERY_COPY ->
-                "\nNo member of " + names + " holds any data (" + nodes
-                        + "). They refuse work, and will not start again empty.\nStart those nodes with the disks that they had, or with any copy of them. If none is left, that data is lost: see \"Every disk of a group\" in docs/operating/failures.md.";
+                "\nNo member of " + names + " has any of its log (" + nodes
+                        + "). They refuse work, and will not start again empty. Delete nothing.\nStart those nodes with the disks that they had, or with any copy of them. If none is left, that data is lost: see \"Every disk of a group\" in docs/operating/failures.md.";
         };
     }
 

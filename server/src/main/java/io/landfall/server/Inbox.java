@@ -63,7 +63,7 @@ final class Inbox implements Network.Receiver, Post.Local {
                 routes.toldBy(fromNode, Catalog.DIRECTORY, fromNode);
                 catalog.refreshSoon();
             }
-            case ToGateway.ShareCatalog(int version) -> catalog.share(gateway.post(), letter.from(), version);
+            case ToGateway.ShareCatalog asked -> catalog.share(gateway.post(), letter.from(), asked.after());
             case ToGateway.SharedCatalog(ToGateway.Events events) -> catalog.takeIn(events, loop);
             case ToGateway.Survey survey -> surveyor.asked(letter.from(), survey);
             case ToGateway.Surveyed findings -> surveyor.answered(letter.from().call(), findings);

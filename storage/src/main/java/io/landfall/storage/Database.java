@@ -78,6 +78,7 @@ final class Database implements AutoCloseable {
 
         try {
             requireCurrentFile(folder);
+            FlushRecord.check(folder, tuning);
             var options = tuning.database().setListeners(List.of(tuning.own(new BackgroundErrors())));
             rocks = RocksDB.open(options, folder.toString(), describeFamilies(tuning), families);
         } catch (RocksDBException e) {
@@ -192,7 +193,11 @@ final class Database implements AutoCloseable {
     }
 
     void flush() {
-        run(open -> open.flush(waiting, families));
+        run(open -> {
+            long sequence = open.getLatestSequenceNumber();
+            open.flush(waiting, families);
+            FlushRecord.write(folder, sequence);
+        });
     }
 
     /// Nothing is read or written afterwards, so no later write can land without an earlier one.

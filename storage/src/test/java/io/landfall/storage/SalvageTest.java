@@ -2,6 +2,7 @@ package io.landfall.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.storage.Store.Table;
 import java.io.IOException;
@@ -68,6 +69,17 @@ class SalvageTest {
                 var _ = salvage(damaged);
             }
         }
+    }
+
+    @Test
+    void aManifestThatHasLostItsEndCostsNoFile() throws IOException {
+        Path damaged = copyOfTheStore();
+        Path manifest =
+                damaged.resolve(Files.readString(damaged.resolve("CURRENT")).strip());
+        flip(manifest, (int) Files.size(manifest) - 3);
+        List<Path> before = files(damaged);
+        assertThatThrownBy(() -> RocksStore.open(damaged, _ -> {}).close()).hasMessageContaining("is damaged");
+        assertThat(files(damaged)).containsAll(before);
     }
 
     @Test

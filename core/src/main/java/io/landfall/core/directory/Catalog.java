@@ -290,6 +290,10 @@ public final class Catalog {
         return retention;
     }
 
+    Set<String> revokedTokens() {
+        return Collections.unmodifiableSet(revokedTokens);
+    }
+
     public boolean isRevoked(String tokenId) {
         return revokedTokens.contains(tokenId);
     }

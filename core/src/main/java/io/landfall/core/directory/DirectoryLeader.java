@@ -22,7 +22,7 @@ final class DirectoryLeader implements Leader {
 
     private final Host host;
     private final Rounds rounds;
-    private final List<Catalog.Event> events;
+    private final CatalogHistory history;
     /// The nodes that have not fetched since the last change, or in this term.
     private final Set<Integer> behind = new TreeSet<>();
 
@@ -31,25 +31,30 @@ final class DirectoryLeader implements Leader {
 
     private Catalog logged;
     private long nextReminderNanos;
+    private long nextSearchNanos;
 
-    DirectoryLeader(Host host, Rounds rounds, Catalog catalog, List<Catalog.Event> events, Balancing balancing) {
+    DirectoryLeader(Host host, Rounds rounds, Catalog catalog, CatalogHistory history, Balancing balancing) {
         this.host = host;
         this.rounds = rounds;
-        this.events = events;
+        this.history = history;
         logged = catalog;
         steward = new Steward(catalog, balancing, host.nanoTime(), this::log, host::mark);
         roster = new Roster(steward);
         everyoneIsBehind();
         nextReminderNanos = host.nanoTime();
+        nextSearchNanos = host.nanoTime();
     }
 
     @Override
     public void receive(Address from, Message message) {
         steward.advanceTo(host.nanoTime());
         switch (message) {
-            case ToDirectory.Fetch(int version, long run) -> {
-                noteRun(from.node(), run);
-                fetch(from, version);
+            case ToDirectory.Fetch fetch -> fetch(from, fetch);
+            case ToDirectory.Restore(ToGateway.Events lost) -> {
+                if (lost.after().equals(history.end())) {
+                    restore(lost.events());
+                }
+                rounds.answer(from, new ToGateway.Done());
             }
             case ToDirectory.Retain request -> rounds.answer(from, retain(request));
             case ToDirectory.Revoke(String tokenId) -> rounds.answer(from, revoke(tokenId));
@@ -58,16 +63,32 @@ final class DirectoryLeader implements Leader {
             case ToDirectory.Replace request -> rounds.answer(from, roster.replace(request));
             case ToDirectory.Join(Catalog.Node fresh) -> rounds.answer(from, join(fresh));
             case ToDirectory.Drain request -> rounds.answer(from, roster.drain(request));
-            case ToDirectory.Report report -> steward.reported(from.node(), report);
+            case ToDirectory.Report report -> reported(from.node(), report);
             default -> {}
         }
     }
 
-    private void fetch(Address from, int version) {
-        if (version <= events.size()) {
-            behind.remove(from.node());
-            rounds.answer(from, new ToGateway.Events(version, List.copyOf(events.subList(version, events.size()))));
+    private void fetch(Address from, ToDirectory.Fetch fetch) {
+        noteRun(from.node(), fetch.run());
+        behind.remove(from.node());
+        rounds.answer(
+                from,
+                history.after(fetch.after())
+                        .<ToGateway>map(events -> new ToGateway.Events(fetch.after(), events))
+                        .orElseGet(() -> new ToGateway.OtherHistory(history.from(0))));
+    }
+
+    /// A silent node may have lost its disk, and cannot say so until a peer has called it and told it who it is.
+    private void reported(int node, ToDirectory.Report report) {
+        steward.reported(node, report);
+        if (host.nanoTime() - nextSearchNanos >= 0) {
+            nextSearchNanos = host.nanoTime() + REMIND_AFTER_NANOS;
+            behind.addAll(steward.silentNodes());
         }
+    }
+
+    void restore(List<Catalog.Event> lost) {
+        steward.change(lost);
     }
 
     private ToGateway retain(ToDirectory.Retain request) {
@@ -123,7 +144,7 @@ final class DirectoryLeader implements Leader {
 
     private void log(List<Catalog.Event> decided) {
         rounds.decide().list(decided, Catalog.Event::write);
-        events.addAll(decided);
+        history.add(decided);
         decided.forEach(this::concernedAreBehind);
         logged = steward.catalog();
         nextReminderNanos = host.nanoTime();

@@ -5,40 +5,67 @@ import io.landfall.core.group.Leader;
 import io.landfall.core.group.Replica;
 import io.landfall.core.group.Rounds;
 import io.landfall.core.group.Rows;
+import io.landfall.core.message.Address;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.message.ToGateway;
 import io.landfall.core.wire.Decoder;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /// The directory as its log leaves it: every event since the cluster was formed.
 public final class DirectoryReplica extends Replica {
+    /// This node's copy of the catalog.
+    public interface Cache {
+        Optional<List<Catalog.Event>> after(CatalogHistory.Position position);
+    }
+
     private final Catalog founded;
     private final Balancing balancing;
-    private final List<Catalog.Event> events;
+    private final CatalogHistory history;
+    private final Cache cache;
     private int savedEvents;
 
-    public DirectoryReplica(Host host, Rows.View saved, Catalog founded, Balancing balancing) {
+    public DirectoryReplica(Host host, Rows.View saved, Catalog founded, Cache cache, Balancing balancing) {
         super(host, saved);
         this.founded = founded;
         this.balancing = balancing;
-        events = EventRows.load(saved);
-        savedEvents = events.size();
+        this.cache = cache;
+        history = new CatalogHistory(EventRows.load(saved));
+        savedEvents = history.end().version();
     }
 
     @Override
     protected void applyDecision(Decoder entry) {
-        events.addAll(entry.list(Catalog.Event::read));
+        history.add(entry.list(Catalog.Event::read));
     }
 
     @Override
     protected Consumer<Rows.Writer> takeUnsaved() {
-        Consumer<Rows.Writer> writes = EventRows.save(savedEvents, events.subList(savedEvents, events.size()));
-        savedEvents = events.size();
+        Consumer<Rows.Writer> writes = EventRows.save(savedEvents, history.from(savedEvents));
+        savedEvents = history.end().version();
         return writes;
     }
 
     @Override
     protected Leader lead(Rounds rounds) {
-        return new DirectoryLeader(host, rounds, founded.with(events), new ArrayList<>(events), balancing);
+        List<Catalog.Event> events = history.from(0);
+        DirectoryLeader leader =
+                new DirectoryLeader(host, rounds, founded.with(events), new CatalogHistory(events), balancing);
+        // A cache holds only committed events, so it is ahead of a leader only if the directory has lost them.
+        cache.after(history.end()).ifPresent(leader::restore);
+        return leader;
+    }
+
+    /// A cold start can wait for a member that only this log names, and then no leader can say where it is.
+    @Override
+    public boolean answerLocally(Address from, Message message) {
+        if (message instanceof ToDirectory.Share share) {
+            history.after(share.after())
+                    .ifPresent(events ->
+                            host.reply(from, new ToGateway.SharedCatalog(new ToGateway.Events(share.after(), events))));
+        }
+        return message instanceof ToDirectory.Share;
     }
 }

@@ -61,6 +61,13 @@ final class Steward {
         presence.advanceTo(nanos);
     }
 
+    List<Integer> silentNodes() {
+        return catalog.nodes().stream()
+                .filter(node -> !node.retired() && presence.isSilent(node))
+                .map(Node::id)
+                .toList();
+    }
+
     void create(String name) {
         Shares shares = new Shares(catalog.nodes(), catalog.collections());
         decide(List.of(Placer.collection(catalog, cells, shares, presence::isSilent, catalog::runOf, name)));

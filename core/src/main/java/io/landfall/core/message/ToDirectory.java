@@ -1,6 +1,7 @@
 package io.landfall.core.message;
 
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.CatalogHistory;
 import io.landfall.core.model.Retention;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
@@ -8,15 +9,31 @@ import java.util.List;
 
 /// What the directory's leader is asked. A request that it grants is answered with [ToGateway.Done].
 public sealed interface ToDirectory extends Message {
-    /// Asks for the events after the first `version`, and says which run of its node the asker is.
-    record Fetch(int version, long run) implements ToDirectory {
+    /// Asks for the events after a position, and says which run of its node the asker is.
+    record Fetch(CatalogHistory.Position after, long run) implements ToDirectory {
         @Override
         public void write(Encoder out) {
-            out.number(version).fixed(run);
+            after.write(out).fixed(run);
         }
 
         static Fetch read(Decoder in) {
-            return new Fetch(in.integer(), in.fixed());
+            return new Fetch(CatalogHistory.Position.read(in), in.fixed());
+        }
+    }
+
+    /// Asks this node's own member, leader or not, for the events that it has applied after a position.
+    record Share(CatalogHistory.Position after) implements ToDirectory {
+        @Override
+        public void write(Encoder out) {
+            after.write(out);
+        }
+    }
+
+    /// Gives back what a directory that is at this position has lost. See [CatalogMerge].
+    record Restore(ToGateway.Events lost) implements ToDirectory {
+        @Override
+        public void write(Encoder out) {
+            lost.write(out);
         }
     }
 

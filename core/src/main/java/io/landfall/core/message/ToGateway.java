@@ -1,6 +1,7 @@
 package io.landfall.core.message;
 
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.CatalogHistory;
 import io.landfall.core.model.Change;
 import io.landfall.core.model.Fate;
 import io.landfall.core.model.KeyState;
@@ -103,11 +104,11 @@ public sealed interface ToGateway extends Message {
         }
     }
 
-    /// Asks a peer for the events after the first `version` in its own copy of the catalog.
-    record ShareCatalog(int version) implements ToGateway {
+    /// Asks a peer for the events after a position in its own copy of the catalog.
+    record ShareCatalog(CatalogHistory.Position after) implements ToGateway {
         @Override
         public void write(Encoder out) {
-            out.number(version);
+            after.write(out);
         }
     }
 
@@ -119,15 +120,23 @@ public sealed interface ToGateway extends Message {
         }
     }
 
-    /// The directory's events after the first `version`.
-    record Events(int version, List<Catalog.Event> events) implements ToGateway {
+    /// The asker's position is not in the directory's history, which is this.
+    record OtherHistory(List<Catalog.Event> events) implements ToGateway {
         @Override
         public void write(Encoder out) {
-            out.number(version).list(events, Catalog.Event::write);
+            out.list(events, Catalog.Event::write);
+        }
+    }
+
+    /// The directory's events after a position.
+    record Events(CatalogHistory.Position after, List<Catalog.Event> events) implements ToGateway {
+        @Override
+        public void write(Encoder out) {
+            after.write(out).list(events, Catalog.Event::write);
         }
 
         static Events read(Decoder in) {
-            return new Events(in.integer(), in.list(Catalog.Event::read));
+            return new Events(CatalogHistory.Position.read(in), in.list(Catalog.Event::read));
         }
     }
 

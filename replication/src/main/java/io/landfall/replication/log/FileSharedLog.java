@@ -115,6 +115,10 @@ public final class FileSharedLog implements SharedLog {
                         disk,
                         found.end());
                 segments.setAside(found.unusable());
+                Segment damaged = segments.holding(found.end());
+                if (damaged != null) {
+                    segments.keepCopyOf(damaged);
+                }
             }
             writtenEnd = found.end();
             writtenHistory = found.history();

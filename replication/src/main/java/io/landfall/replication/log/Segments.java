@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// The log's files. One thread adds at the end while another removes from the start.
@@ -62,8 +63,7 @@ final class Segments {
 
     /// Takes segments out of the log, and keeps them for inspection beside any that were set aside before.
     void setAside(List<Long> bases) throws IOException {
-        String suffix = "."
-                + disk.list().stream().filter(name -> name.endsWith(DAMAGED)).count() + DAMAGED;
+        String suffix = damagedSuffix();
         for (long base : bases.reversed()) {
             Segment opened = byBase.remove(base);
             if (opened != null) {
@@ -72,6 +72,26 @@ final class Segments {
             disk.rename(name(base), name(base) + suffix);
             disk.syncFolder();
         }
+    }
+
+    /// Keeps a copy of a segment that stays in the log up to its damage, since intact blocks may follow that.
+    void keepCopyOf(Segment segment) throws IOException {
+        ByteBuffer content = ByteBuffer.allocate((int) Math.min(segment.file().size(), Integer.MAX_VALUE - 8));
+        segment.file().read(0, content);
+        try (Disk.File copy = disk.open(name(segment.base()) + damagedSuffix())) {
+            copy.write(0, content.flip());
+            copy.sync();
+        }
+        disk.syncFolder();
+    }
+
+    private String damagedSuffix() throws IOException {
+        List<String> names = disk.list();
+        return IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> "." + number + DAMAGED)
+                .filter(suffix -> names.stream().noneMatch(name -> name.endsWith(suffix)))
+                .findFirst()
+                .orElseThrow();
     }
 
     /// Durably starts a segment. All before `base` must be durable already.

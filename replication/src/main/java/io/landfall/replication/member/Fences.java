@@ -12,7 +12,7 @@ import java.util.TreeSet;
 ///
 /// @param runs the highest known [NodeRun] of each node. Messages from its lower runs are dropped.
 /// @param changedDisk the nodes that have been seen to run on more than one disk
-/// @param leftBehind for each time that the group went on without a member, a random ID and that member's node
+/// @param leftBehind for each time that the group went on without a member, an ID and that member's node
 record Fences(Map<Integer, Long> runs, Set<Integer> changedDisk, Map<Long, Integer> leftBehind) {
     static final Fences NONE = new Fences(Map.of(), Set.of(), Map.of());
 
@@ -27,6 +27,10 @@ record Fences(Map<Integer, Long> runs, Set<Integer> changedDisk, Map<Long, Integ
 
     long runOf(int node) {
         return runs.getOrDefault(node, NodeRun.NONE);
+    }
+
+    boolean admits(int node, long run) {
+        return NodeRun.isOrFollows(run, runOf(node));
     }
 
     int timesLeftBehind(int node) {
@@ -50,7 +54,7 @@ record Fences(Map<Integer, Long> runs, Set<Integer> changedDisk, Map<Long, Integ
         return merge(new Fences(Map.of(node, run), Set.of(), Map.of()));
     }
 
-    /// @param id random, and not negative
+    /// @param id not negative
     Fences leavingBehind(int node, long id) {
         return merge(new Fences(Map.of(), Set.of(), Map.of(id, node)));
     }

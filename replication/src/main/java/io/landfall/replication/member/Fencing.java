@@ -1,6 +1,7 @@
 package io.landfall.replication.member;
 
 import io.netty.buffer.ByteBuf;
+import java.util.SplittableRandom;
 
 /// Drops the messages that a member's [Fences] bar, and spreads the fences.
 ///
@@ -43,7 +44,7 @@ final class Fencing {
 
     /// Whether a Raft message may be acted on. If not, the two members exchange their fences.
     boolean admits(int from, Header header) {
-        boolean admitted = header.run >= fences().runOf(from) && header.leftBehind == fences().digestOfLeftBehind();
+        boolean admitted = fences().admits(from, header.run) && header.leftBehind == fences().digestOfLeftBehind();
         if (!admitted) {
             member.send(from, new Note.FenceExchange(true));
         }
@@ -53,10 +54,11 @@ final class Fencing {
     /// Learns the sender's fences, and says whether its note may be acted on. A sender that knows less about who
     /// was left behind may be such a member itself, so it may only take part in a probe.
     boolean admits(int from, Header header, FencedNote sent) {
-        Fences merged = fences().merge(sent.fences()).withRun(host.self(), host.run());
+        Fences merged = fences().merge(sent.fences());
         boolean isAsk = sent.note() instanceof Note.Ask;
-        log.write(log.hardState().withFences(isAsk ? merged.withRun(from, header.run) : merged));
-        boolean admitted = header.run >= merged.runOf(from)
+        boolean isLatestRun = merged.admits(from, header.run);
+        log.write(log.hardState().withFences(isAsk && isLatestRun ? merged.withRun(from, header.run) : merged));
+        boolean admitted = isLatestRun
                 && (isAsk || sent.note() instanceof Note.Answer || header.leftBehind == merged.digestOfLeftBehind());
         if (sent.note() instanceof Note.FenceExchange(boolean wantsReply) ? wantsReply : !admitted) {
             member.send(from, new Note.FenceExchange(false));
@@ -64,9 +66,11 @@ final class Fencing {
         return admitted;
     }
 
-    void leaveBehind(int node) {
+    /// Members that act on one order of the operator find the same best log, so they record the same ID.
+    void leaveBehind(int node, LogEnd best) {
+        long id = new SplittableRandom(Long.reverse(best.term()) ^ best.index()).nextLong() + node;
         log.write(log.hardState()
-                .withFences(fences().leavingBehind(node, host.random().nextLong(1, Long.MAX_VALUE))));
+                .withFences(fences().leavingBehind(node, new SplittableRandom(id).nextLong(1, Long.MAX_VALUE))));
     }
 
     private Fences fences() {

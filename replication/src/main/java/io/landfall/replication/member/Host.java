@@ -86,9 +86,7 @@ public final class Host {
         HardState hardState = found.hardState;
         if (hardState != null && found.base != null && found.isWhole()) {
             MemberLog log = new MemberLog(group, writer, hardState, found.index, found.base, found.committed);
-            if (nodeRun().isKnownToHaveForgotten()) {
-                log.write(hardState.afterLoss());
-            }
+
             add(group, log, null).start(found.entries);
         } else if (hardState != null) {
             count(Event.LOGS_DISCARDED);

@@ -61,17 +61,21 @@ final class Member {
         if (machine.appliedIndex() < log.base().index()) {
             // The state is older than the log says: it was damaged, or they were not copied at the same moment.
             host.count(Event.LOGS_DISCARDED);
-            host.await(host.store().setAside(group, encode(replayed)), _ -> {});
-            log.reset(
-                    log.hardState().afterLoss(), Point.beginning(log.hardState().founders()));
-        } else {
-            replayed.stream()
-                    .filter(entry -> entry.getIndex() <= log.committed())
-                    .forEach(entry -> machine.apply(entry.getIndex(), entry.getTerm(), Wire.payload(entry)));
-            uncommitted = replayed.stream()
-                    .filter(entry -> entry.getIndex() > log.committed())
-                    .toList();
+            log.write(log.hardState().afterLoss());
+            uncommitted = List.copyOf(replayed);
+            setAside();
+            return;
         }
+        LogEnd applied = machine.applied();
+        if (log.contradicts(applied.index(), applied.term()) && !recovery.isLeftBehind()) {
+            recovery.onFork();
+        }
+        replayed.stream()
+                .filter(entry -> entry.getIndex() <= log.committed())
+                .forEach(entry -> machine.apply(entry.getIndex(), entry.getTerm(), Wire.payload(entry)));
+        uncommitted = replayed.stream()
+                .filter(entry -> entry.getIndex() > log.committed())
+                .toList();
         startConsensus();
         recovery.review();
         recovery.tick(0);
@@ -244,7 +248,8 @@ final class Member {
     }
 
     /// Keeps a copy of the state and of the entries after it for the operator, and then starts again with
-    /// neither.
+    /// neither. This adds no loss of data: either the group has gone on without them, or they were of no use
+    /// already.
     void setAside() {
         host.count(Event.MEMBERS_SET_ASIDE);
         suspend();
@@ -252,7 +257,7 @@ final class Member {
         byte[] entries = encode(uncommitted);
         machine.save(() -> host.await(
                 host.store().setAside(group, entries),
-                _ -> empty(log.hardState().afterLoss(), machine::open)));
+                _ -> empty(log.hardState().withLostData(recovery.hasLostData()), machine::open)));
     }
 
     private void empty(HardState next, Runnable emptied) {

@@ -42,7 +42,7 @@ final class MemberRecovery {
     }
 
     private boolean isSuperseded() {
-        return log.hardState().fences().runOf(host.self()) > host.run();
+        return !log.hardState().fences().admits(host.self(), host.run());
     }
 
     boolean isLeftBehind() {
@@ -52,16 +52,18 @@ final class MemberRecovery {
 
     /// Whether the member lacks entries that it may have acknowledged.
     boolean hasLostData() {
-        return isLeftBehind() || (log.hardState().lostData() && log.isBelowFloor() && !hasOnlyMissedTheBirth());
+        return log.hardState().lostData() && log.isBelowFloor() && !hasOnlyMissedTheBirth();
     }
 
     /// A founder that has never been confirmed has lost nothing if it still has the disk that the birth names. If
     /// the birth names none, it could have taken part only on a disk that the others recorded.
     private boolean hasOnlyMissedTheBirth() {
         HardState state = log.hardState();
-        boolean sameDisk = runAtBirth() == NodeRun.NONE
-                ? !state.fences().changedDisk().contains(host.self())
-                : NodeRun.diskOf(runAtBirth()) == NodeRun.diskOf(host.run());
+        long known =
+                runAtBirth() != NodeRun.NONE ? runAtBirth() : state.fences().runOf(host.self());
+        boolean sameDisk = (known == NodeRun.NONE || NodeRun.diskOf(known) == NodeRun.diskOf(host.run()))
+                && (runAtBirth() != NodeRun.NONE
+                        || !state.fences().changedDisk().contains(host.self()));
         return state.isBlank() && state.founders().contains(host.self()) && sameDisk;
     }
 
@@ -74,6 +76,11 @@ final class MemberRecovery {
         host.nodeRun().heardOf(log.hardState().fences().runOf(host.self()));
         if (member.isRunning() && !isTrusted()) {
             member.suspend();
+        }
+        long confirmedIn = log.hardState().confirmedIn();
+        if (confirmedIn != NodeRun.NONE && host.nodeRun().hasForgottenSince(confirmedIn)) {
+            member.suspend();
+            log.write(log.hardState().afterLoss());
         }
         if (probe != null && !probe.isCurrent()) {
             probe = null;
@@ -111,6 +118,7 @@ final class MemberRecovery {
         // Retiring deletes this member's copy, so it takes the word of a present member that holds a later one.
         boolean isHeldElsewhere = committed.all().contains(from)
                 && !answer.lostData()
+                && !answer.leftBehind()
                 && answer.committed().equals(committed);
         if (!removed || !isHeldElsewhere) {
             probe.conclude().ifPresent(this::onVerdict);
@@ -133,11 +141,11 @@ final class MemberRecovery {
         nextProbeAt = host.now() + DOUBT_AFTER_TICKS;
         if (member.isIdle()) {
             host.count(Event.COLD_STARTS);
-            verdict.leftBehind().forEach(member.fencing()::leaveBehind);
+            verdict.leftBehind().forEach(node -> member.fencing().leaveBehind(node, verdict.floor()));
             confirm(verdict.term(), verdict.floor());
         } else if (verdict.floor().isBelow(log.hardState().floor())) {
             host.count(Event.FLOORS_LOWERED);
-            verdict.leftBehind().forEach(member.fencing()::leaveBehind);
+            verdict.leftBehind().forEach(node -> member.fencing().leaveBehind(node, verdict.floor()));
             if (!verdict.leftBehind().isEmpty()
                     && verdict.term() > log.hardState().term()) {
                 member.raiseTerm(verdict.term());
@@ -171,7 +179,7 @@ final class MemberRecovery {
                         + " lost. This node will keep its copy in set-aside/.",
                 member.group());
         host.count(Event.FORKS_FOUND);
-        member.fencing().leaveBehind(host.self());
+        member.fencing().leaveBehind(host.self(), new LogEnd(0, host.random().nextLong()));
         review();
     }
 

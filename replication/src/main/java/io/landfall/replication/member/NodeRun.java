@@ -35,10 +35,12 @@ public final class NodeRun {
     private final SharedLog log;
     private final Network network;
 
-    private final boolean knownToHaveForgotten;
     private final AtomicLong highestHeardOf = new AtomicLong();
 
     private volatile long current;
+
+    /// The last run whose record is durable.
+    private volatile long recorded;
 
     private volatile int fencedTicks;
     private int supersededTicks;
@@ -58,16 +60,16 @@ public final class NodeRun {
         // A note for an earlier run than the log's last was left on this machine while the disk ran on another.
         boolean noteApplies = log.notedRun() != NONE && log.notedRun() >= last;
         boolean resumed = noteApplies && condition == SharedLog.Condition.CURRENT;
-        knownToHaveForgotten = condition == SharedLog.Condition.DAMAGED || (noteApplies && !resumed);
+        // A note of another disk is no evidence: the node may only have been started once without this one
+        // mounted.
+        boolean knownToHaveForgotten = condition == SharedLog.Condition.DAMAGED
+                || (noteApplies && !resumed && diskOf(log.notedRun()) == diskOf(last));
         if (resumed) {
             begin(log.notedRun());
         } else if (last == NONE) {
             begin(drawn);
         } else {
-            begin(above(
-                    last,
-                    knownToHaveForgotten ? diskOf(last) + 1 + random.nextInt((1 << DISK_BITS) - 1) : diskOf(last),
-                    random));
+            begin(above(last, knownToHaveForgotten ? anotherDisk(last, random) : diskOf(last), random));
         }
     }
 
@@ -77,8 +79,21 @@ public final class NodeRun {
     }
 
     private static long above(long run, int disk, RandomGenerator random) {
-        long count = (run >> (DISK_BITS + RANDOM_BITS)) + 1;
-        return (count << DISK_BITS | disk % (1 << DISK_BITS)) << RANDOM_BITS | random.nextInt(1 << RANDOM_BITS);
+        return ((countOf(run) + 1) << DISK_BITS | disk) << RANDOM_BITS | random.nextInt(1 << RANDOM_BITS);
+    }
+
+    private static long countOf(long run) {
+        return run >> (DISK_BITS + RANDOM_BITS);
+    }
+
+    /// Whether a run is the known one, or can have come after it. Two with one count began from the same copy of
+    /// a disk, or from empty ones, so the second to be heard of has to outbid the first.
+    static boolean isOrFollows(long run, long known) {
+        return run == known || countOf(run) > countOf(known);
+    }
+
+    private static int anotherDisk(long run, RandomGenerator random) {
+        return (diskOf(run) + random.nextInt(1, 1 << DISK_BITS)) % (1 << DISK_BITS);
     }
 
     /// Two runs with the same disk have no sign between them that anything was lost.
@@ -96,9 +111,16 @@ public final class NodeRun {
         return current;
     }
 
-    /// Whether the log was found damaged, or older than the note says that it was.
-    boolean isKnownToHaveForgotten() {
-        return knownToHaveForgotten;
+    /// Whether the disk is known to have gone back since that run: the log was found wanting, or peers know of a
+    /// later run on the same disk, which this copy of it has missed.
+    boolean hasForgottenSince(long run) {
+        long missed = highestHeardOf.get();
+        return diskOf(run) != diskOf(current) || (diskOf(run) == diskOf(missed) && countOf(run) < countOf(missed));
+    }
+
+    /// Peers must not record a run before the disk has, or a power cut would make the disk look older than it is.
+    boolean isRecorded(long run) {
+        return recorded == run;
     }
 
     /// Whether peers are refusing this process because another live process is a higher run of its node.
@@ -111,7 +133,9 @@ public final class NodeRun {
     }
 
     void heardOf(long run) {
-        highestHeardOf.accumulateAndGet(run, Math::max);
+        if (!isOrFollows(current, run)) {
+            highestHeardOf.accumulateAndGet(run, Math::max);
+        }
     }
 
     /// Begins a higher run if this one is superseded and its rival seems to be dead. Two live processes would
@@ -124,7 +148,7 @@ public final class NodeRun {
             fencedTicks--;
         }
         long highest = highestHeardOf.get();
-        supersededTicks = highest > current() ? supersededTicks + 1 : 0;
+        supersededTicks = !isOrFollows(current, highest) ? supersededTicks + 1 : 0;
         if (supersededTicks == 0 || isFenced() || supersededTicks < Math.min(now / 2, OUTBID_AFTER_TICKS)) {
             return false;
         }
@@ -134,7 +158,9 @@ public final class NodeRun {
     }
 
     void write(LogWriter writer) {
-        var _ = writer.begin();
-        RecordKind.RUN.begin(writer.bytes(), 0).writeLong(current);
+        long run = current;
+        Block block = writer.begin();
+        RecordKind.RUN.begin(writer.bytes(), 0).writeLong(run);
+        block.whenDurable(() -> recorded = run);
     }
 }

@@ -21,6 +21,7 @@ sealed interface Note {
             LogEnd end,
             LogEnd applied,
             boolean lostData,
+            boolean leftBehind,
             Configuration committed,
             Configuration latest)
             implements Note {}
@@ -57,7 +58,7 @@ sealed interface Note {
                         .writeInt(answer.term);
                 Wire.writeEnd(out, answer.end.term(), answer.end.index());
                 Wire.writeEnd(out, answer.applied.term(), answer.applied.index());
-                Wire.writeMembers(out.writeBoolean(answer.lostData), answer.committed);
+                Wire.writeMembers(out.writeBoolean(answer.lostData).writeBoolean(answer.leftBehind), answer.committed);
                 Wire.writeMembers(out, answer.latest);
             }
             case Confirmed(long nonce, LogEnd entry) ->
@@ -92,6 +93,7 @@ sealed interface Note {
                         in.readInt(),
                         Wire.readEnd(in),
                         Wire.readEnd(in),
+                        in.readBoolean(),
                         in.readBoolean(),
                         Wire.readMembers(in),
                         Wire.readMembers(in));

@@ -81,6 +81,7 @@ final class RecoveryProbe {
                 hidden ? LogEnd.EMPTY : log.index().end(),
                 hidden ? LogEnd.EMPTY : member.machine().applied(),
                 member.recovery().hasLostData(),
+                hidden,
                 hidden ? founding : log.committedMembers(),
                 hidden ? founding : log.latestMembers());
     }
@@ -111,6 +112,10 @@ final class RecoveryProbe {
         HardState state = member.log().hardState();
         Note.Ask ask = new Note.Ask(nonce, round, !member.isRunning(), state.birth());
         record(host.self(), run, answer(member, ask));
+        if (!host.nodeRun().isRecorded(run)) {
+            askAt = host.now() + 1;
+            return;
+        }
         // The configuration that this member knows may be long out of date, so it also asks where the group may
         // be now.
         Set<Integer> nodes = nodesOf(Configuration::all);
@@ -150,7 +155,9 @@ final class RecoveryProbe {
             ask();
             return Optional.empty();
         }
-        List<Integer> passedOver = members(node -> !hasAnswered(node) || (isAhead(node) && excused.contains(node)));
+        // A member whose loss was accepted is passed over too, because the disk that it had may yet come back.
+        boolean acceptsLoss = !lossAmong(_ -> true).equals(Blockage.NONE);
+        List<Integer> passedOver = members(node -> !hasAnswered(node) || (acceptsLoss && excused.contains(node)));
         boolean mayLoseData = !blockage().equals(Blockage.NONE) || !excused.containsAll(passedOver);
         if (mayLoseData && unbornAfterRound != round) {
             askWhetherUnborn();
@@ -179,11 +186,20 @@ final class RecoveryProbe {
         if (!silent.isEmpty()) {
             return new Blockage(Blockage.Cause.SILENT, silent);
         }
-        Predicate<Integer> lost = node -> hasLostData(node) && !excused.contains(node);
-        if (configurations().anyMatch(members -> isMajority(members, lost))) {
-            return new Blockage(Blockage.Cause.MOST_LOST, members(lost));
+        return lossAmong(node -> !excused.contains(node));
+    }
+
+    private Blockage lossAmong(Predicate<Integer> counts) {
+        // Members that were left behind have acknowledged nothing since, so they do not add to those that lost
+        // data. But if they are a majority themselves, then two parts of the group have each gone on without the
+        // other.
+        for (Predicate<Integer> lacking : List.<Predicate<Integer>>of(this::hasLostData, this::isLeftBehind)) {
+            Predicate<Integer> lost = lacking.and(counts);
+            if (configurations().anyMatch(members -> isMajority(members, lost))) {
+                return new Blockage(Blockage.Cause.MOST_LOST, members(lost));
+            }
         }
-        List<Integer> ahead = members(node -> isAhead(node) && !excused.contains(node));
+        List<Integer> ahead = members(counts.and(this::isAhead));
         return ahead.isEmpty() ? Blockage.NONE : new Blockage(Blockage.Cause.ENTRIES_MISSING, ahead);
     }
 
@@ -210,7 +226,8 @@ final class RecoveryProbe {
     /// The order is dropped for good, or it would take effect when the first of them returned with an empty disk.
     private void dropOrderThatLeavesNoMajority() {
         if (host.now() - begunAt > SILENT_TICKS
-                && !couldElect(node -> !excused.contains(node) || (hasLostData(node) && !isSilent(node)))) {
+                && !couldElect(node ->
+                        !excused.contains(node) || ((hasLostData(node) || isLeftBehind(node)) && !isSilent(node)))) {
             excused.clear();
         }
     }
@@ -221,13 +238,16 @@ final class RecoveryProbe {
         Reply reply = replies.get(node);
         return reply != null
                 && reply.answer.round() == round
-                && reply.run >= member.log().hardState().fences().runOf(node);
+                && member.log().hardState().fences().admits(node, reply.run);
     }
 
-    /// A group that has yet to be born has nothing to lose, so a majority goes on without the operator's word.
+    /// A group that has yet to be born has nothing to lose, so it goes on without the operator's word. A majority
+    /// must have recorded this run all the same, without counting this member, or an older run could found the
+    /// group again.
     private boolean isAwaited(int node) {
         boolean mayGoOnWithout = excused.contains(node)
-                || (seemsUnborn() && couldElect(voter -> replies.containsKey(voter) && !isSilent(voter)));
+                || (seemsUnborn()
+                        && couldElect(voter -> voter != host.self() && replies.containsKey(voter) && !isSilent(voter)));
         return !hasAnswered(node) && !(mayGoOnWithout && isSilent(node));
     }
 
@@ -239,6 +259,11 @@ final class RecoveryProbe {
     private boolean hasLostData(int node) {
         Reply reply = replies.get(node);
         return reply != null && reply.answer.lostData();
+    }
+
+    private boolean isLeftBehind(int node) {
+        Reply reply = replies.get(node);
+        return reply != null && reply.answer.leftBehind();
     }
 
     /// Whether the member has applied an entry that no voter's log holds.

@@ -6,12 +6,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.CatalogHistory;
+import io.landfall.core.directory.CatalogMerge;
 import io.landfall.core.directory.EventRows;
 import io.landfall.core.group.Rows;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
 import io.landfall.replication.Groups;
+import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.Identity;
 import io.landfall.server.NodeInfos;
@@ -20,6 +23,7 @@ import io.landfall.server.member.StoredRows;
 import io.landfall.server.post.Post;
 import io.landfall.storage.Store;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +40,7 @@ public final class CatalogCache {
     private static final int ROWS = Integer.MAX_VALUE;
 
     private static final byte[] ANSWERED_ROW = {'r'};
+    private static final int PEERS_ASKED_AT_ONCE = 3;
     private static final long POLL_NANOS = SECONDS.toNanos(5);
     private static final long FRESH_NANOS = 2 * POLL_NANOS;
     private static final long FETCH_NANOS = SECONDS.toNanos(2);
@@ -45,12 +50,18 @@ public final class CatalogCache {
     private final Platform platform;
     private final Catalog founded;
     private final boolean wasFormedAsThisProcess;
-    private final List<Catalog.Event> events;
+
     private volatile Catalog catalog;
     private volatile @Nullable Gateway gateway;
     private volatile @Nullable Groups groups;
     private volatile Consumer<Catalog.Group> groupMoved = _ -> {};
     private final Set<Integer> arriving = ConcurrentHashMap.newKeySet();
+    private CatalogHistory history;
+
+    /// Counts the changes to this copy. It orders placements, which a version cannot once a history has been
+    /// replaced.
+    private int changes;
+
     private boolean unflushed;
 
     /// The run in which the directory last answered. It is saved after the events that came with that answer.
@@ -78,7 +89,8 @@ public final class CatalogCache {
                 Catalog.founded(founders, node -> identity.founders().get(node).getRun(), identity.ledgerShards());
         wasFormedAsThisProcess =
                 self < founders.size() && identity.founders().get(self).getRun() == platform.drawnRun();
-        events = platform.store().readNow(ROWS, rows -> EventRows.load(StoredRows.view(rows)));
+        List<Catalog.Event> events = platform.store().readNow(ROWS, rows -> EventRows.load(StoredRows.view(rows)));
+        history = new CatalogHistory(events);
         catalog = founded.with(events);
         byte[] run = platform.store().readNow(ROWS, rows -> rows.get(Store.Table.STATE, ANSWERED_ROW));
         answeredRun = run == null ? 0 : Longs.fromByteArray(run);
@@ -134,11 +146,7 @@ public final class CatalogCache {
                 .execute(() -> refresh(
                         own,
                         own.loop().nanoTime() + FETCH_NANOS,
-                        fresh -> {
-                            if (fresh.group(group) instanceof Catalog.Group placed) {
-                                fetched.accept(placement(placed, fresh));
-                            }
-                        },
+                        _ -> placementOf(group).ifPresent(fetched),
                         () -> {})));
         catalog.groups().forEach(this::place);
         own.loop().execute(() -> poll(own));
@@ -149,14 +157,20 @@ public final class CatalogCache {
         long run = requireNonNull(groups).run();
         via.ask(
                 Catalog.DIRECTORY,
-                new ToDirectory.Fetch(catalog.version(), run),
+                new ToDirectory.Fetch(position(), run),
                 deadlineNanos,
                 answer -> {
-                    if (answer instanceof ToGateway.Events news) {
-                        Catalog fresh = takeIn(news, via.loop());
+                    if (answer instanceof ToGateway.Events news && takeIn(news, via.loop())) {
                         answered = true;
                         noteAnswered(run, via.loop());
-                        refreshed.accept(fresh);
+                        refreshed.accept(catalog);
+                    } else if (answer instanceof ToGateway.OtherHistory other) {
+                        reconcile(
+                                other.events(),
+                                via,
+                                deadlineNanos,
+                                () -> refresh(via, deadlineNanos, refreshed, timedOut),
+                                timedOut);
                     } else {
                         timedOut.run();
                     }
@@ -204,22 +218,55 @@ public final class CatalogCache {
     }
 
     private void askAPeer(Post post) {
+        Address own = new Address(self, -1, 0);
+        post.sendTo(self, Catalog.DIRECTORY, own, new ToDirectory.Share(position()));
         List<Integer> peers = platform.network().callers();
-        if (!peers.isEmpty()) {
+        for (int i = 0; i < Math.min(PEERS_ASKED_AT_ONCE, peers.size()); i++) {
             post.sendTo(
-                    peers.get(peersAsked++ % peers.size()),
+                    peers.get(Math.floorMod(peersAsked++, peers.size())),
                     -1,
-                    new Address(self, -1, 0),
-                    new ToGateway.ShareCatalog(catalog.version()));
+                    own,
+                    new ToGateway.ShareCatalog(position()));
         }
     }
 
     /// Answers a peer that cannot reach the directory.
-    public synchronized void share(Post post, Address asker, int version) {
-        if (version <= events.size()) {
-            List<Catalog.Event> news = List.copyOf(events.subList(version, events.size()));
-            post.reply(asker, -1, new ToGateway.SharedCatalog(new ToGateway.Events(version, news)));
+    public void share(Post post, Address asker, CatalogHistory.Position after) {
+        eventsAfter(after)
+                .ifPresent(
+                        news -> post.reply(asker, -1, new ToGateway.SharedCatalog(new ToGateway.Events(after, news))));
+    }
+
+    public synchronized Optional<List<Catalog.Event>> eventsAfter(CatalogHistory.Position after) {
+        return history.after(after);
+    }
+
+    private synchronized CatalogHistory.Position position() {
+        return history.end();
+    }
+
+    /// The directory has lost events that this copy holds. It is given back what it must not forget, and then
+    /// this copy takes on its history.
+    private synchronized void reconcile(
+            List<Catalog.Event> events, Gateway via, long deadlineNanos, Runnable next, Runnable timedOut) {
+        CatalogHistory theirs = new CatalogHistory(events);
+        Catalog directory = founded.with(events);
+        List<Catalog.Event> missing = CatalogMerge.missingFrom(directory, catalog)
+                .orElseThrow(() -> Halt.because(
+                        "the directory has lost collections or nodes that this node knows, and has given their numbers to others. Keep this data folder, and see \"More than two bad disks\" in docs/operating/failures.md",
+                        null));
+        if (!missing.isEmpty()) {
+            via.ask(
+                    Catalog.DIRECTORY,
+                    new ToDirectory.Restore(new ToGateway.Events(theirs.end(), missing)),
+                    deadlineNanos,
+                    _ -> next.run(),
+                    timedOut);
+            return;
         }
+        history = theirs;
+        apply(0, events, directory, via.loop());
+        next.run();
     }
 
     private void fetched(Gateway own, boolean again) {
@@ -229,34 +276,48 @@ public final class CatalogCache {
         }
     }
 
-    public synchronized Catalog takeIn(ToGateway.Events answer, Loop loop) {
-        Catalog before = catalog;
-        int known = before.version() - answer.version();
-        if (groups != null && known >= 0 && known < answer.events().size()) {
-            List<Catalog.Event> news =
-                    answer.events().subList(known, answer.events().size());
-            catalog = before.with(news);
-            events.addAll(news);
-            for (Catalog.Event event : news) {
-                switch (event) {
-                    case Catalog.Revocation _, Catalog.Run _, Catalog.Retained _ -> {}
-                    case Catalog.Node node -> platform.network().locate(node.id(), node.peer());
-                    case Catalog.Group group -> changed(group, before);
-                }
-            }
-            Consumer<Rows.Writer> writes = EventRows.save(before.version(), news);
-            var _ = platform.store().write(ROWS, rows -> writes.accept(StoredRows.writer(rows)));
-            unflushed = true;
-            // A move can wait for the poll's flush. There is one every second while a node fills.
-            if (!news.stream()
-                    .allMatch(event -> event instanceof Catalog.Group group
-                            && before.group(group.id()) instanceof Catalog.Group old
-                            && old.birth().equals(group.birth()))) {
-                flushOnceQuiet(loop);
-            }
+    /// Returns whether this copy now holds those events, which it does not if they belong to another history.
+    public synchronized boolean takeIn(ToGateway.Events answer, Loop loop) {
+        List<Catalog.Event> known = history.after(answer.after()).orElse(null);
+        List<Catalog.Event> events = answer.events();
+        int common = known == null ? 0 : Math.min(known.size(), events.size());
+        if (groups == null || known == null || !known.subList(0, common).equals(events.subList(0, common))) {
+            return false;
+        }
+        if (common < events.size()) {
+            List<Catalog.Event> news = events.subList(common, events.size());
+            history.add(news);
+            apply(catalog.version(), news, catalog.with(news), loop);
         }
         compared = true;
-        return catalog;
+        return true;
+    }
+
+    private void apply(int version, List<Catalog.Event> news, Catalog next, Loop loop) {
+        Catalog before = catalog;
+        catalog = next;
+        changes++;
+        for (Catalog.Event event : news) {
+            switch (event) {
+                case Catalog.Revocation _, Catalog.Run _, Catalog.Retained _ -> {}
+                case Catalog.Node node -> platform.network().locate(node.id(), node.peer());
+                case Catalog.Group group -> changed(group, before);
+            }
+        }
+        Consumer<Rows.Writer> writes =
+                EventRows.save(version, news).andThen(EventRows.delete(next.version(), before.version()));
+        var _ = platform.store().write(ROWS, rows -> writes.accept(StoredRows.writer(rows)));
+        unflushed = true;
+        // A move can wait for the poll's flush. There is one every second while a node fills.
+        if (!news.stream()
+                .allMatch(event -> event instanceof Catalog.Group group
+                        && before.group(group.id()) instanceof Catalog.Group old
+                        && old.birth().equals(group.birth()))) {
+            flushOnceQuiet(loop);
+        }
+        if (version < before.version()) {
+            next.groups().forEach(this::place);
+        }
     }
 
     /// Only a group's latest placement is passed on, so a node that replays old moves does not act them out.
@@ -278,13 +339,17 @@ public final class CatalogCache {
 
     /// Also a group that has left this node: its member may still lead, and must know to hand over.
     private void place(Catalog.Group group) {
-        requireNonNull(groups).place(group.id(), placement(group, catalog));
+        requireNonNull(groups).place(group.id(), placement(group));
     }
 
-    private static Groups.Placement placement(Catalog.Group group, Catalog known) {
+    private synchronized Optional<Groups.Placement> placementOf(int group) {
+        return Optional.ofNullable(catalog.group(group)).map(this::placement);
+    }
+
+    private Groups.Placement placement(Catalog.Group group) {
         Catalog.Birth birth = group.birth();
         return new Groups.Placement(
-                known.version(),
+                changes,
                 new Groups.Birth(birth.founders(), birth.runs(), birth.recorded()),
                 group.members(),
                 group.home());

@@ -24,6 +24,8 @@ class OldDiskRuleTest {
     private static final LogEnd BEST = new LogEnd(4, 9);
     private static final LogEnd SHORTER = new LogEnd(4, 8);
 
+    private static final long LATER_RUN = OTHERS_RUN + (1L << 50);
+
     private final ScriptedGroup group = new ScriptedGroup();
 
     @Test
@@ -81,7 +83,7 @@ class OldDiskRuleTest {
     @Test
     void anOlderRunGetsNoVoteOnceANewerOneHasAskedEvenAfterARestart() {
         confirmWith(BEST);
-        group.tell(1, OTHERS_RUN + 1, new Note.Ask(42, 0, true, ScriptedGroup.BIRTH), Fences.NONE);
+        group.tell(1, LATER_RUN, new Note.Ask(42, 0, true, ScriptedGroup.BIRTH), Fences.NONE);
         group.restart();
         assertThat(votesFor(TERM + 1, BEST)).isFalse();
     }
@@ -101,7 +103,7 @@ class OldDiskRuleTest {
     void aMemberThatHoldsTheEntryForANewRunDoesNotCountTheOlderRunsVote() {
         group.unborn();
         confirmWith(LogEnd.EMPTY);
-        append(TERM, Fences.NONE.withRun(2, OTHERS_RUN + 1));
+        append(TERM, Fences.NONE.withRun(2, LATER_RUN));
         group.restart();
         win(List.of(1, 3));
         elect(group.candidacy());
@@ -113,17 +115,17 @@ class OldDiskRuleTest {
         stand();
         elect(group.candidacy());
         acknowledge(1);
-        group.tell(4, OTHERS_RUN + 1, new Note.Ask(42, 0, true, ScriptedGroup.BIRTH), Fences.NONE);
+        group.tell(4, LATER_RUN, new Note.Ask(42, 0, true, ScriptedGroup.BIRTH), Fences.NONE);
         assertThat(group.lastSent(AppendEntriesRequest.class).getLogEntries())
                 .extracting(LogEntry::getOperation)
-                .anyMatch(entry -> entry instanceof Fences fences && fences.runOf(4) == OTHERS_RUN + 1);
+                .anyMatch(entry -> entry instanceof Fences fences && fences.runOf(4) == LATER_RUN);
     }
 
     @Test
     void anAnswerFromARunThatHasBeenSupersededSinceDoesNotCount() {
         answer(OTHERS, BEST);
         answer(List.of(1, 2, 3), BEST);
-        group.tell(3, OTHERS_RUN, new Note.FenceExchange(false), Fences.NONE.withRun(2, OTHERS_RUN + 1));
+        group.tell(3, OTHERS_RUN, new Note.FenceExchange(false), Fences.NONE.withRun(2, LATER_RUN));
         answer(List.of(4), BEST);
         assertThat(group.status().waitingFor()).containsExactly(2);
     }
@@ -148,7 +150,8 @@ class OldDiskRuleTest {
             Note.Ask ask = group.lastSent(Note.Ask.class);
             answer(List.of(1, 2, 3), SHORTER);
             Configuration members = Configuration.founding(FOUNDERS);
-            group.tell(4, new Note.Answer(ask.nonce(), ask.round(), TERM, SHORTER, BEST, false, members, members));
+            group.tell(
+                    4, new Note.Answer(ask.nonce(), ask.round(), TERM, SHORTER, BEST, false, false, members, members));
         }
         assertThat(group.status().blockage())
                 .isEqualTo(new Groups.Blockage(Groups.Blockage.Cause.ENTRIES_MISSING, List.of(4)));
@@ -198,7 +201,8 @@ class OldDiskRuleTest {
         Note.Ask ask = group.lastSent(Note.Ask.class);
         Configuration members = Configuration.founding(FOUNDERS);
         nodes.forEach(node -> group.tell(
-                node, new Note.Answer(ask.nonce(), ask.round(), TERM, end, LogEnd.EMPTY, false, members, members)));
+                node,
+                new Note.Answer(ask.nonce(), ask.round(), TERM, end, LogEnd.EMPTY, false, false, members, members)));
     }
 
     private boolean votesFor(int term, LogEnd candidatesLog) {

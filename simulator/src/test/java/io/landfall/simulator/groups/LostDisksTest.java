@@ -203,6 +203,84 @@ class LostDisksTest {
         assertThat(cluster.setAside).isEmpty();
     }
 
+    /// Each node has been rebooted since its copy was taken, and its peers remember that later run.
+    @Test
+    void threeDisksFromBeforeARunThatPeersKnowWaitForTheOperator() {
+        settle();
+        List<Machine.Image> old =
+                ALL.stream().map(node -> cluster.machine(node).copyDisk()).toList();
+        ALL.forEach(node -> cluster.machine(node).losePower());
+        cluster.bootAll().awaitConvergence();
+        List.of(3, 4).forEach(node -> cluster.machine(node).crash());
+        cluster.awaitWrites(A_WHILE);
+        for (int node : List.of(0, 1, 2)) {
+            cluster.machine(node).losePower();
+            cluster.machine(node).restoreDisk(old.get(node));
+        }
+        cluster.bootAll().world.runFor(A_WHILE);
+        assertRefusesBecause(MOST_LOST);
+    }
+
+    @Test
+    void membersThatWereLeftBehindDoNotAddToOneEmptyDisk() {
+        settle();
+        ALL.forEach(node -> cluster.machine(node).losePower());
+        List.of(0, 1, 2).forEach(cluster::boot);
+        List.of(0, 1, 2).forEach(node -> cluster.node(node).proceedWithout(Set.of(3, 4)));
+        cluster.awaitWrites(A_WHILE);
+        wipe(0);
+        List.of(0, 3, 4).forEach(cluster::boot);
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void disksThatWereOnlyNotMountedForOneStartLoseNothing() {
+        settle();
+        ALL.forEach(node -> cluster.machine(node).crash());
+        List<Machine.Image> disks =
+                ALL.stream().map(node -> cluster.machine(node).copyDisk()).toList();
+        List.of(0, 1, 2).forEach(node -> cluster.machine(node).wipeDisk());
+        cluster.bootAll().world.runFor(A_WHILE);
+        assertRefusesBecause(MOST_LOST);
+        for (int node : List.of(0, 1, 2)) {
+            cluster.machine(node).crash();
+            cluster.machine(node).restoreDisk(disks.get(node));
+            cluster.boot(node);
+        }
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void aDiskFromBeforeAnAcceptedLossIsSetAside() {
+        settle();
+        cluster.loaded = false;
+        cluster.world.runFor(A_WHILE);
+        Machine.Image old = cluster.machine(0).copyDisk();
+        List.of(0, 1, 2).forEach(this::wipe);
+        List.of(0, 1, 2).forEach(cluster::boot);
+        cluster.world.runFor(A_WHILE);
+        ALL.forEach(node -> cluster.node(node).proceedWithout(Set.of(0, 1, 2)));
+        cluster.loaded = true;
+        cluster.awaitConvergence();
+
+        cluster.machine(0).losePower();
+        cluster.machine(0).restoreDisk(old);
+        cluster.boot(0);
+        cluster.awaitConvergence();
+        assertThat(cluster.setAside).containsExactly(new Cluster.SetAside(0, 0));
+    }
+
+    /// Two other founders would not be enough to keep an older run of this one from founding the group again.
+    @Test
+    void anUnbornGroupConfirmsNobodyOfWhomAMajorityHasNotHeard() {
+        Cluster empty = new Cluster(1, 0, RaftSettings.defaults()).bootAll();
+        var unborn = new Groups.Birth(ALL, Collections.nCopies(5, 0L), false);
+        List.of(3, 4).forEach(node -> empty.machine(node).losePower());
+        List.of(0, 1, 2).forEach(node -> empty.place(node, 0, new Groups.Placement(1, unborn, ALL, 0)));
+        empty.world.runFor(A_WHILE);
+        assertThat(empty.status(0).getFirst().waitingFor()).containsExactly(3, 4);
+    }
+
     private void settle() {
         cluster.bootAll().await("the cluster has formed", A_WHILE, cluster::isSettled);
         cluster.awaitWrites(A_WHILE);

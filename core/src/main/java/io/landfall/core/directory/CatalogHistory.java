@@ -1,0 +1,59 @@
+package io.landfall.core.directory;
+
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/// The directory's events in order, with a digest of each prefix.
+///
+/// Every copy is normally a prefix of the directory's own. That stops being so if an operator accepts the loss of
+/// most of the directory's disks, and then a copy must never be continued with events from the other history.
+public final class CatalogHistory {
+    /// Names the first `version` events.
+    public record Position(int version, long digest) {
+        public Encoder write(Encoder out) {
+            return out.number(version).fixed(digest);
+        }
+
+        public static Position read(Decoder in) {
+            return new Position(in.integer(), in.fixed());
+        }
+    }
+
+    private final List<Catalog.Event> events = new ArrayList<>();
+    private final List<Long> digests = new ArrayList<>(List.of(0L));
+
+    public CatalogHistory(List<Catalog.Event> first) {
+        add(first);
+    }
+
+    public void add(List<? extends Catalog.Event> more) {
+        for (Catalog.Event event : more) {
+            Encoder encoded = new Encoder();
+            event.write(encoded);
+            long digest = digests.getLast();
+            for (byte next : encoded.toArray()) {
+                digest = (digest + (next & 0xFF) + 1) * 0x9E3779B97F4A7C15L;
+                digest ^= digest >>> 29;
+            }
+            events.add(event);
+            digests.add(digest);
+        }
+    }
+
+    public Position end() {
+        return new Position(events.size(), digests.getLast());
+    }
+
+    /// The events after the position, or nothing if this history does not lead through it.
+    public Optional<List<Catalog.Event>> after(Position position) {
+        boolean known = position.version <= events.size() && digests.get(position.version) == position.digest;
+        return known ? Optional.of(from(position.version)) : Optional.empty();
+    }
+
+    public List<Catalog.Event> from(int version) {
+        return List.copyOf(events.subList(version, events.size()));
+    }
+}
