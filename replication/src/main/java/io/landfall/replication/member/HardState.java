@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// @param vote whom it voted for in its term, or [Peer#NOBODY]
 /// @param confirmedIn the [NodeRun] in which it was last confirmed. It takes part in Raft only during that run.
 /// @param timesRejoined how often the group had left it behind when it was last confirmed
-/// @param lostData whether it is known to have lost entries, which it has regained once its log reaches the floor
+/// @param lostData whether it is known to have lost entries, and has yet to reach its floor
 /// @param floor a log at least as good as any that it has forgotten; it helps elect nobody whose log is below
 /// that
 /// @param removedBy a committed configuration without this member, once it has retired

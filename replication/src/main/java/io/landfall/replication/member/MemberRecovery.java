@@ -30,6 +30,7 @@ final class MemberRecovery {
 
     private @Nullable RecoveryProbe probe;
     private long nextProbeAt;
+    private boolean savingRecovery;
 
     MemberRecovery(Member member) {
         this.member = member;
@@ -71,6 +72,12 @@ final class MemberRecovery {
         return log.hardState().birth().runOf(host.self());
     }
 
+    /// Whether a power cut now would leave the member counted as one that has lost data. Until that is no longer
+    /// so, an operator must not take it for recovered.
+    boolean isRecovering() {
+        return savingRecovery || log.hardState().lostData();
+    }
+
     /// Acts on a change of the run or the fences.
     void review() {
         host.nodeRun().heardOf(log.hardState().fences().runOf(host.self()));
@@ -81,6 +88,11 @@ final class MemberRecovery {
         if (confirmedIn != NodeRun.NONE && host.nodeRun().hasForgottenSince(confirmedIn)) {
             member.suspend();
             log.write(log.hardState().afterLoss());
+        }
+        if (member.isRunning() && log.hardState().lostData() && !log.isBelowFloor()) {
+            log.write(log.hardState().withLostData(false));
+            savingRecovery = true;
+            log.whenDurable(() -> savingRecovery = false);
         }
         if (probe != null && !probe.isCurrent()) {
             probe = null;

@@ -20,6 +20,7 @@ sealed interface Note {
             int term,
             LogEnd end,
             LogEnd applied,
+            boolean trusted,
             boolean lostData,
             boolean leftBehind,
             Configuration committed,
@@ -58,7 +59,11 @@ sealed interface Note {
                         .writeInt(answer.term);
                 Wire.writeEnd(out, answer.end.term(), answer.end.index());
                 Wire.writeEnd(out, answer.applied.term(), answer.applied.index());
-                Wire.writeMembers(out.writeBoolean(answer.lostData).writeBoolean(answer.leftBehind), answer.committed);
+                Wire.writeMembers(
+                        out.writeBoolean(answer.trusted)
+                                .writeBoolean(answer.lostData)
+                                .writeBoolean(answer.leftBehind),
+                        answer.committed);
                 Wire.writeMembers(out, answer.latest);
             }
             case Confirmed(long nonce, LogEnd entry) ->
@@ -93,6 +98,7 @@ sealed interface Note {
                         in.readInt(),
                         Wire.readEnd(in),
                         Wire.readEnd(in),
+                        in.readBoolean(),
                         in.readBoolean(),
                         in.readBoolean(),
                         Wire.readMembers(in),

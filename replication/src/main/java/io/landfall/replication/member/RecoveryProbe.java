@@ -80,6 +80,7 @@ final class RecoveryProbe {
                 log.hardState().term(),
                 hidden ? LogEnd.EMPTY : log.index().end(),
                 hidden ? LogEnd.EMPTY : member.machine().applied(),
+                member.isRunning(),
                 member.recovery().hasLostData(),
                 hidden,
                 hidden ? founding : log.committedMembers(),
@@ -158,6 +159,13 @@ final class RecoveryProbe {
         // A member whose loss was accepted is passed over too, because the disk that it had may yet come back.
         boolean acceptsLoss = !lossAmong(_ -> true).equals(Blockage.NONE);
         List<Integer> passedOver = members(node -> !hasAnswered(node) || (acceptsLoss && excused.contains(node)));
+        if (!passedOver.isEmpty()
+                && !member.isRunning()
+                && couldElect(voter -> says(voter, Note.Answer::trusted) && !isSilent(voter))) {
+            // The others can go on without this member, and their leader will confirm it without leaving anybody
+            // behind again.
+            return Optional.empty();
+        }
         boolean mayLoseData = !blockage().equals(Blockage.NONE) || !excused.containsAll(passedOver);
         if (mayLoseData && unbornAfterRound != round) {
             askWhetherUnborn();
@@ -180,7 +188,7 @@ final class RecoveryProbe {
         Groups.Placement placement = member.placement();
         List<Integer> homes = placement == null ? committed.all() : placement.members();
         if (bestLog().equals(LogEnd.EMPTY)
-                && (silent.isEmpty() || homes.stream().allMatch(this::hasLostData))) {
+                && (silent.isEmpty() || homes.stream().allMatch(node -> says(node, Note.Answer::lostData)))) {
             return new Blockage(Blockage.Cause.ALL_LOST, homes);
         }
         if (!silent.isEmpty()) {
@@ -193,8 +201,9 @@ final class RecoveryProbe {
         // Members that were left behind have acknowledged nothing since, so they do not add to those that lost
         // data. But if they are a majority themselves, then two parts of the group have each gone on without the
         // other.
-        for (Predicate<Integer> lacking : List.<Predicate<Integer>>of(this::hasLostData, this::isLeftBehind)) {
-            Predicate<Integer> lost = lacking.and(counts);
+        for (Predicate<Note.Answer> lacking :
+                List.<Predicate<Note.Answer>>of(Note.Answer::lostData, Note.Answer::leftBehind)) {
+            Predicate<Integer> lost = counts.and(node -> says(node, lacking));
             if (configurations().anyMatch(members -> isMajority(members, lost))) {
                 return new Blockage(Blockage.Cause.MOST_LOST, members(lost));
             }
@@ -226,8 +235,8 @@ final class RecoveryProbe {
     /// The order is dropped for good, or it would take effect when the first of them returned with an empty disk.
     private void dropOrderThatLeavesNoMajority() {
         if (host.now() - begunAt > SILENT_TICKS
-                && !couldElect(node ->
-                        !excused.contains(node) || ((hasLostData(node) || isLeftBehind(node)) && !isSilent(node)))) {
+                && !couldElect(node -> !excused.contains(node)
+                        || (says(node, answer -> answer.lostData() || answer.leftBehind()) && !isSilent(node)))) {
             excused.clear();
         }
     }
@@ -256,20 +265,15 @@ final class RecoveryProbe {
         return host.now() - (reply == null ? begunAt : reply.heardAt) > SILENT_TICKS;
     }
 
-    private boolean hasLostData(int node) {
+    /// Whether the member has answered, and its latest answer passes the test.
+    private boolean says(int node, Predicate<Note.Answer> test) {
         Reply reply = replies.get(node);
-        return reply != null && reply.answer.lostData();
-    }
-
-    private boolean isLeftBehind(int node) {
-        Reply reply = replies.get(node);
-        return reply != null && reply.answer.leftBehind();
+        return reply != null && test.test(reply.answer);
     }
 
     /// Whether the member has applied an entry that no voter's log holds.
     private boolean isAhead(int node) {
-        Reply reply = replies.get(node);
-        return reply != null && bestLog().isBelow(reply.answer.applied());
+        return says(node, answer -> bestLog().isBelow(answer.applied()));
     }
 
     /// A learner's log does not count, because a learner cannot be elected.

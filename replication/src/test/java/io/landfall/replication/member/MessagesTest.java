@@ -80,6 +80,7 @@ class MessagesTest {
                                 77,
                                 new LogEnd(76, 9),
                                 new LogEnd(76, 8),
+                                true,
                                 false,
                                 true,
                                 MEMBERS,

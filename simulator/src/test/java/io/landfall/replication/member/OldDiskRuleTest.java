@@ -151,7 +151,9 @@ class OldDiskRuleTest {
             answer(List.of(1, 2, 3), SHORTER);
             Configuration members = Configuration.founding(FOUNDERS);
             group.tell(
-                    4, new Note.Answer(ask.nonce(), ask.round(), TERM, SHORTER, BEST, false, false, members, members));
+                    4,
+                    new Note.Answer(
+                            ask.nonce(), ask.round(), TERM, SHORTER, BEST, false, false, false, members, members));
         }
         assertThat(group.status().blockage())
                 .isEqualTo(new Groups.Blockage(Groups.Blockage.Cause.ENTRIES_MISSING, List.of(4)));
@@ -202,7 +204,8 @@ class OldDiskRuleTest {
         Configuration members = Configuration.founding(FOUNDERS);
         nodes.forEach(node -> group.tell(
                 node,
-                new Note.Answer(ask.nonce(), ask.round(), TERM, end, LogEnd.EMPTY, false, false, members, members)));
+                new Note.Answer(
+                        ask.nonce(), ask.round(), TERM, end, LogEnd.EMPTY, false, false, false, members, members)));
     }
 
     private boolean votesFor(int term, LogEnd candidatesLog) {
