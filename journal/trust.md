@@ -72,7 +72,9 @@ log, and the leader's entries may be trimmed, so the comparison is often undecid
 It always writes its copy to a file. A copy kept inside RocksDB would have been free, but no operator could have removed it.
 
 Setting aside happened up to eight times for one outage, because each slow member acted on the order anew, even against a
-node that was back and answering. An order now applies only to a member that has been silent for 1.25 s. An order that
+node that was back and answering. An order now applies only to a member that has been silent for 1.25 s, members derive its
+ID from the best log so that they agree on it, and nobody acts on it while the others could elect a leader without them.
+With the first two alone, 1 of 600 seeds still set a member aside twice. With all three, none of 700 did. An order that
 leaves no majority is dropped for good: left standing, it took effect when one of the named nodes returned empty.
 
 ## A damaged store
@@ -81,6 +83,35 @@ RocksDB cannot drop a bad block, since every compaction that meets it fails. One
 damage, but would give up the shared flush and cache that the node's speed rests on. So the node copies the groups that
 still read into a new store. Damage to a block costs the one or two groups in it. Damage to a file's index, or a missing
 file, costs every group that the file spans, which is usually all of them. The log is kept, so the run goes on.
+
+## What a hostile reader found in the first version
+
+All five scripts of the first review passed on it, and so did the model. A second reader, who had written none of it, then
+proved these within an hour, most of them on real processes.
+
+| What happened | Cause | Change |
+| --- | --- | --- |
+| One bad disk lost a confirmed write. | A founder confirmed by the birth was in nobody's fences, and an empty process drew a lower run half the time. The model had assumed that a new run is higher. | Fences start from the runs that the birth names. Two runs with one count never admit each other. |
+| A group was born twice. | An unborn group confirmed a run that only two others had recorded. | It takes a majority without the member itself. |
+| Two orders on different sides made replicas diverge. | Both leapt by the same amount, and "left behind" meant "my term is lower". | An order is a record with an ID, and every message carries a digest of those records. The rule about terms beyond a leap is gone. |
+| An old disk diverged after an accepted loss. | Members that answered with empty disks were not left behind, so the new history reused terms. | Any verdict that rests on the operator's word leaps, and leaves the named members behind. |
+| An order during a move lost writes. | It had to leave a majority only of the committed configuration. | It has to leave one of every configuration. |
+| `status` advised deleting the only copies. | `replace` retired a node before any group had let it go. | It drains the node instead. |
+| After the directory lost events, nodes exited, and a group's number could be used twice. | Copies of the catalog were compared by length. | They are compared by digest, and give back what was lost. |
+| A cold start waited for ever for a learner that no catalog named. | The directory's log knew it, but no cache had been flushed. | A node reads its own member's events. |
+| RocksDB deleted newer files after damage to the end of its manifest. | It takes that for a torn write. | A small file records how far the store was flushed. |
+| Three disks that peers knew to be old went unnoticed. | Being superseded was not counted as evidence. | It is, if the later run had the same disk. |
+
+Two of our fixes were wrong at first. Counting any note that did not match as evidence of loss meant that three nodes which
+started once without their disks mounted could never get them back without "accepting a loss". And marking the whole node
+when it met a later run of itself counted members that had already recovered, which seed 76 of `GroupFaultsTest` found. That
+seed also showed that `status` called a member caught up before its log was durable, so the test's operator broke a third disk.
+
+**One finding stays, on purpose.** If the power fails when only one member has acted on an order, and the others then go on
+without that member, its return leaves three members behind, and the group waits for the operator. Ignoring the orders of a
+member that is itself left behind would mend that. But two sides that left each other behind share only one node, and if that
+node were wiped and heard from the earlier side first, the later side's confirmed writes would be given up with one bad disk.
+A refusal that destroys nothing is the smaller harm.
 
 ## The model
 
