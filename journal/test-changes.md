@@ -144,7 +144,11 @@ else tells them apart, it now takes a content that has the blamed keys. A key th
 | `aNodeThatWasLeftBehindCannotReturnWithItsDisk` | It expects the node's four members to be set aside once each, and no others, where it expected the node to stop. | The node no longer restarts. The test used to wipe it by hand; now the product has to do the work. |
 | `IdentityTest`, on damage | The log stays in use, and a second damaged state does not replace the first. | The old test asserted the defect. |
 | `TwoLeadersTest`, as it came from the review | It lets 6 s pass where it waited for a write, fails if a node halts after healing, and requires the group to converge. | That write needs the defect: three nodes can elect a leader there only if the wiped one is confirmed without the learner. |
+| `Fleet`, in the steward's tests | It moves no group that lacks a majority, and does not limit a replacement's arrivals. | A new test needs both, and the product does both. |
 | `Cluster`, `ScriptedGroup` | They name the founders' runs, where they called `vouch`. | That call is gone. |
+
+A second reader found all but one as strict or stricter. `IdentityTest` had become unable to fail in two places, and was mended.
+The change to `Fleet` came after that reading.
 
 ## With the torture of a whole life
 

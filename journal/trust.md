@@ -107,11 +107,22 @@ started once without their disks mounted could never get them back without "acce
 when it met a later run of itself counted members that had already recovered, which seed 76 of `GroupFaultsTest` found. That
 seed also showed that `status` called a member caught up before its log was durable, so the test's operator broke a third disk.
 
-**One finding stays, on purpose.** If the power fails when only one member has acted on an order, and the others then go on
-without that member, its return leaves three members behind, and the group waits for the operator. Ignoring the orders of a
-member that is itself left behind would mend that. But two sides that left each other behind share only one node, and if that
-node were wiped and heard from the earlier side first, the later side's confirmed writes would be given up with one bad disk.
-A refusal that destroys nothing is the smaller harm.
+### When an order takes effect
+
+The fixes above still let an order take effect as soon as one member had recorded it: from then on the named members hid
+their logs. The reviewer wrote a random test of power cuts and interrupted orders, and it gave wrong answers in 4 of 400 seeds,
+one with no bad disk at all. In that one, two members lagged, the power failed before they had caught up, and a second order
+left the group with only their short logs, while a hidden member held every write.
+
+| Option | Outcome |
+| --- | --- |
+| Count hidden members as lost disks | Safe, but a harmless order plus one empty disk stopped the group. |
+| Ignore the orders of a member that is itself left behind | Two sides share only one node. If that node is wiped and hears the earlier side first, the later side's writes are given up. |
+| **Hide nothing, and set aside only beyond a leap** | Chosen. An order only makes the member recover again. Its log counts like any other, and it gives that up only if its floor is from a term after the leap. 0 wrong answers in 600 seeds. |
+
+We had first decided to keep one such stall "on purpose". The last option mended that too. What remains is a refusal: 28 of
+those 600 seeds end waiting for the operator. The four that we read each had two empty disks beside a member that had been
+left behind, which is three members without a usable copy.
 
 ## The model
 

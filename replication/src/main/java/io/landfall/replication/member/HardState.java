@@ -64,10 +64,6 @@ record HardState(
         return new HardState(birth, term, vote, NodeRun.NONE, timesRejoined, true, LogEnd.UNKNOWN, removedBy, fences);
     }
 
-    HardState withLostData(boolean lost) {
-        return new HardState(birth, term, vote, confirmedIn, timesRejoined, lost, floor, removedBy, fences);
-    }
-
     /// @param without null for a retired member that is placed again
     HardState withRemovedBy(@Nullable Configuration without) {
         return new HardState(birth, term, vote, confirmedIn, timesRejoined, lostData, floor, without, fences);

@@ -63,11 +63,11 @@ final class Member {
             host.count(Event.LOGS_DISCARDED);
             log.write(log.hardState().afterLoss());
             uncommitted = List.copyOf(replayed);
-            setAside();
+            setAside(() -> {});
             return;
         }
         LogEnd applied = machine.applied();
-        if (log.contradicts(applied.index(), applied.term()) && !recovery.isLeftBehind()) {
+        if (log.contradicts(applied.index(), applied.term())) {
             recovery.onFork();
         }
         replayed.stream()
@@ -248,16 +248,18 @@ final class Member {
     }
 
     /// Keeps a copy of the state and of the entries after it for the operator, and then starts again with
-    /// neither. This adds no loss of data: either the group has gone on without them, or they were of no use
-    /// already.
-    void setAside() {
+    /// neither.
+    void setAside(Runnable done) {
         host.count(Event.MEMBERS_SET_ASIDE);
         suspend();
         replacingState = true;
         byte[] entries = encode(uncommitted);
         machine.save(() -> host.await(
                 host.store().setAside(group, entries),
-                _ -> empty(log.hardState().withLostData(recovery.hasLostData()), machine::open)));
+                _ -> empty(log.hardState().afterLoss(), () -> {
+                    machine.open();
+                    done.run();
+                })));
     }
 
     private void empty(HardState next, Runnable emptied) {

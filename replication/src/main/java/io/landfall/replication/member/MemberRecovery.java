@@ -30,7 +30,8 @@ final class MemberRecovery {
 
     private @Nullable RecoveryProbe probe;
     private long nextProbeAt;
-    private boolean savingRecovery;
+    /// Whether the leader's log is at odds with this member's committed entries.
+    private boolean forked;
 
     MemberRecovery(Member member) {
         this.member = member;
@@ -39,7 +40,7 @@ final class MemberRecovery {
     }
 
     boolean isTrusted() {
-        return log.hardState().confirmedIn() == host.run() && !isSuperseded() && !isLeftBehind();
+        return log.hardState().confirmedIn() == host.run() && !isSuperseded() && !isLeftBehind() && !forked;
     }
 
     private boolean isSuperseded() {
@@ -72,12 +73,6 @@ final class MemberRecovery {
         return log.hardState().birth().runOf(host.self());
     }
 
-    /// Whether a power cut now would leave the member counted as one that has lost data. Until that is no longer
-    /// so, an operator must not take it for recovered.
-    boolean isRecovering() {
-        return savingRecovery || log.hardState().lostData();
-    }
-
     /// Acts on a change of the run or the fences.
     void review() {
         host.nodeRun().heardOf(log.hardState().fences().runOf(host.self()));
@@ -89,11 +84,7 @@ final class MemberRecovery {
             member.suspend();
             log.write(log.hardState().afterLoss());
         }
-        if (member.isRunning() && log.hardState().lostData() && !log.isBelowFloor()) {
-            log.write(log.hardState().withLostData(false));
-            savingRecovery = true;
-            log.whenDurable(() -> savingRecovery = false);
-        }
+
         if (probe != null && !probe.isCurrent()) {
             probe = null;
         }
@@ -134,8 +125,8 @@ final class MemberRecovery {
                 && answer.committed().equals(committed);
         if (!removed || !isHeldElsewhere) {
             probe.conclude().ifPresent(this::onVerdict);
-        } else if (holdsAForkedCopy()) {
-            member.setAside();
+        } else if (holdsAnything() && (forked || isLeftBehind())) {
+            member.setAside(() -> {});
         } else {
             member.retire(committed);
         }
@@ -167,20 +158,29 @@ final class MemberRecovery {
         }
     }
 
-    /// A member that was left behind keeps its copy until now, when the group is known to be able to go on
-    /// without it.
+    /// A member that was left behind keeps its copy unless the floor shows that the group really has gone on
+    /// without it. Until then that copy may be the best one, and the order was only a wish.
     private void confirm(int term, LogEnd floor) {
         probe = null;
-        if (holdsAForkedCopy()) {
-            member.setAside();
+        LogEnd applied = member.machine().applied();
+        boolean wentOnWithoutIt =
+                RecoveryProbe.isBeyondALeap(floor, log.index().end().max(applied)) || floor.isBelow(applied);
+        if (holdsAnything() && (forked || (isLeftBehind() && wentOnWithoutIt))) {
+            long run = host.run();
+            member.setAside(() -> {
+                if (host.run() == run) {
+                    confirm(term, floor);
+                }
+            });
         } else if (!isSuperseded()) {
+            forked = false;
             log.write(log.hardState().confirmed(host.self(), host.run(), term, floor, hasLostData()));
             member.startConsensus();
         }
     }
 
-    private boolean holdsAForkedCopy() {
-        return isLeftBehind() && (log.index().last() > 0 || member.machine().appliedIndex() > 0);
+    private boolean holdsAnything() {
+        return log.index().last() > 0 || member.machine().appliedIndex() > 0;
     }
 
     /// The leader has another entry where this member has a committed one. That takes more bad disks than a group
@@ -191,7 +191,7 @@ final class MemberRecovery {
                         + " lost. This node will keep its copy in set-aside/.",
                 member.group());
         host.count(Event.FORKS_FOUND);
-        member.fencing().leaveBehind(host.self(), new LogEnd(0, host.random().nextLong()));
+        forked = true;
         review();
     }
 

@@ -69,22 +69,24 @@ final class RecoveryProbe {
         ask();
     }
 
-    /// A member that was left behind answers as an empty one, since its log may not be the group's any more.
     static Note.Answer answer(Member member, Note.Ask ask) {
         MemberLog log = member.log();
-        boolean hidden = member.recovery().isLeftBehind();
-        Configuration founding = Configuration.founding(log.hardState().founders());
         return new Note.Answer(
                 ask.nonce(),
                 ask.round(),
                 log.hardState().term(),
-                hidden ? LogEnd.EMPTY : log.index().end(),
-                hidden ? LogEnd.EMPTY : member.machine().applied(),
+                log.index().end(),
+                member.machine().applied(),
                 member.isRunning(),
                 member.recovery().hasLostData(),
-                hidden,
-                hidden ? founding : log.committedMembers(),
-                hidden ? founding : log.latestMembers());
+                member.recovery().isLeftBehind(),
+                log.committedMembers(),
+                log.latestMembers());
+    }
+
+    /// Whether the first log has entries from after the group went on without a member, and the second has none.
+    static boolean isBeyondALeap(LogEnd log, LogEnd other) {
+        return log.term() - other.term() > LEAP / 2;
     }
 
     long nonce() {
@@ -129,10 +131,11 @@ final class RecoveryProbe {
 
     void record(int from, long fromRun, Note.Answer answer) {
         highestTerm = Math.max(highestTerm, answer.term());
-        if (answer.committed().index() > committed.index()) {
-            committed = answer.committed();
+        // The configurations in a log that the group has gone on without may never have been its own.
+        if (!answer.leftBehind() || !isBeyondALeap(bestLog(), answer.end())) {
+            committed = answer.committed().index() > committed.index() ? answer.committed() : committed;
+            uncommitted.add(answer.latest());
         }
-        uncommitted.add(answer.latest());
         uncommitted.removeIf(members -> members.index() <= committed.index());
         Reply last = replies.get(from);
         Reply next = last != null && last.answer.round() > answer.round()
@@ -158,7 +161,8 @@ final class RecoveryProbe {
         }
         // A member whose loss was accepted is passed over too, because the disk that it had may yet come back.
         boolean acceptsLoss = !lossAmong(_ -> true).equals(Blockage.NONE);
-        List<Integer> passedOver = members(node -> !hasAnswered(node) || (acceptsLoss && excused.contains(node)));
+        List<Integer> passedOver = members(node -> !hasAnswered(node)
+                || (acceptsLoss && excused.contains(node) && (says(node, Note.Answer::lostData) || isAhead(node))));
         if (!passedOver.isEmpty()
                 && !member.isRunning()
                 && couldElect(voter -> says(voter, Note.Answer::trusted) && !isSilent(voter))) {
@@ -198,15 +202,19 @@ final class RecoveryProbe {
     }
 
     private Blockage lossAmong(Predicate<Integer> counts) {
-        // Members that were left behind have acknowledged nothing since, so they do not add to those that lost
-        // data. But if they are a majority themselves, then two parts of the group have each gone on without the
-        // other.
-        for (Predicate<Note.Answer> lacking :
-                List.<Predicate<Note.Answer>>of(Note.Answer::lostData, Note.Answer::leftBehind)) {
-            Predicate<Integer> lost = counts.and(node -> says(node, lacking));
-            if (configurations().anyMatch(members -> isMajority(members, lost))) {
-                return new Blockage(Blockage.Cause.MOST_LOST, members(lost));
-            }
+        Predicate<Integer> lost = counts.and(node -> says(node, Note.Answer::lostData));
+        if (configurations().anyMatch(members -> isMajority(members, lost))) {
+            return new Blockage(Blockage.Cause.MOST_LOST, members(lost));
+        }
+        // If most members were left behind, two parts of the group may each have gone on without the other. The
+        // best log is then known to be the later history only if a member that was never left behind shares its
+        // term.
+        Predicate<Integer> disowned = counts.and(node -> says(node, Note.Answer::leftBehind));
+        Predicate<Note.Answer> vouches = answer ->
+                !answer.leftBehind() && answer.end().term() == bestLog().term();
+        if (isMajority(committed, disowned)
+                && members(node -> says(node, vouches)).isEmpty()) {
+            return new Blockage(Blockage.Cause.MOST_LOST, members(disowned));
         }
         List<Integer> ahead = members(counts.and(this::isAhead));
         return ahead.isEmpty() ? Blockage.NONE : new Blockage(Blockage.Cause.ENTRIES_MISSING, ahead);

@@ -13,13 +13,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// More disks go bad than a group can survive. It then refuses work, says why, and destroys nothing.
 class LostDisksTest {
     private static final Duration A_WHILE = Duration.ofSeconds(10);
     private static final List<Integer> ALL = Cluster.FOUNDERS;
 
-    private final Cluster cluster = new Cluster(1, 1, RaftSettings.defaults());
+    private Cluster cluster = new Cluster(1, 1, RaftSettings.defaults());
 
     @Test
     void aGroupThatHasLostEveryDiskIsNotBornAgainEvenOnTheOperatorsWord() {
@@ -178,10 +180,12 @@ class LostDisksTest {
         cluster.awaitConvergence();
     }
 
-    /// Each side goes on without the other, which node 2's empty disk makes possible. Neither history may then be
-    /// served.
-    @Test
-    void twoSidesThatLeftEachOtherBehindWaitForTheOperator() {
+    /// Each side goes on without the other, which node 2's empty disk makes possible. Either may have the higher
+    /// term.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void ofTwoSidesThatLeftEachOtherBehindTheEarlierNeverWins(int seed) {
+        cluster = new Cluster(seed, 1, RaftSettings.defaults());
         settle();
         cluster.loaded = false;
         cluster.world.runFor(A_WHILE);
@@ -199,8 +203,13 @@ class LostDisksTest {
         }
         List.of(0, 1).forEach(cluster::boot);
         cluster.world.runFor(A_WHILE);
-        assertRefusesBecause(MOST_LOST);
-        assertThat(cluster.setAside).isEmpty();
+        if (cluster.status(2).getFirst().leader() < 0) {
+            assertRefusesBecause(MOST_LOST);
+            assertThat(cluster.setAside).isEmpty();
+        } else {
+            assertThat(cluster.setAside)
+                    .containsExactlyInAnyOrder(new Cluster.SetAside(0, 0), new Cluster.SetAside(1, 0));
+        }
     }
 
     /// Each node has been rebooted since its copy was taken, and its peers remember that later run.
