@@ -21,7 +21,7 @@ final class Follower {
         void fail(Failure failure);
     }
 
-    private static final long RETRY_MILLIS = 200;
+    private static final long RETRY_MILLIS = 500;
 
     private final Methods methods;
     private final Intake intake;
@@ -57,10 +57,22 @@ final class Follower {
             var _ = intake.encode(context, DecodedSizes.ofAnswer(page), () -> sink.encode(feed, page))
                     .thenAcceptAsync(encoded -> send(encoded, next), context.eventLoop());
         } else if (begun && failure.getCode() == Status.Code.RESOURCE_EXHAUSTED.value()) {
-            var _ = context.eventLoop().schedule(() -> follow(feed), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+            followOnceThereIsRoom(feed, DecodedSizes.ofAnswer(found));
         } else {
             sink.fail(failure);
         }
+    }
+
+    /// Reading a page again only to drop it would keep the store's threads busy for nothing.
+    private void followOnceThereIsRoom(Feed feed, long bytes) {
+        Runnable look = () -> {
+            if (exchange.requester.isGone() || exchange.call.tryResize(bytes)) {
+                follow(feed);
+            } else {
+                followOnceThereIsRoom(feed, bytes);
+            }
+        };
+        var _ = context.eventLoop().schedule(look, RETRY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void send(byte[] page, Feed next) {

@@ -46,7 +46,7 @@ final class Intake implements DecoratingHttpServiceFunction, AutoCloseable {
 
     /// Bulk writes share the log's fsync and the links with every booking. So while a node takes a small call at
     /// least every 5 ms, a tenant's window turns over only this often, which is about 10 MiB a second. A worker
-    /// then rests as long as it has worked.
+    /// then rests thrice as long as it has worked.
     private static final long SHARED_WINDOW_NANOS = MILLISECONDS.toNanos(750);
 
     private static final long BUSY_NANOS_PER_CALL = MILLISECONDS.toNanos(5);
@@ -231,7 +231,7 @@ final class Intake implements DecoratingHttpServiceFunction, AutoCloseable {
                 permit -> workers.execute(() -> {
                     Stretch running = new Stretch();
                     task.run();
-                    running.releaseAfter(permit, Math.min(SHARED_WINDOW_NANOS, running.nanos()));
+                    running.releaseAfter(permit, Math.min(SHARED_WINDOW_NANOS, 3 * running.nanos()));
                 }));
     }
 

@@ -77,6 +77,10 @@ final class Session extends ServerCall.Listener<Encoded> {
     private @Nullable EncodedCalls undecoded;
     private int receivedLength;
     private int unanswered;
+
+    /// By how many the cluster's refusals have lately outnumbered its other answers.
+    private int refusals;
+
     private boolean reading;
     private boolean awaitingTurn;
     private boolean outOfRoom;
@@ -162,7 +166,9 @@ final class Session extends ServerCall.Listener<Encoded> {
                 budget.release(client, slice.charges[slice.answered++]);
             }
             if (!ended) {
-                unsent.add(arrival.answer);
+                boolean refused = arrival.answer.getFailure().getCode() == Status.Code.RESOURCE_EXHAUSTED.value();
+                refusals = Math.clamp(refusals + (refused ? 1L : -1L), 0, SLICE_CALLS);
+                outOfRoom |= !unsent.add(arrival.answer) || refusals == SLICE_CALLS;
             }
         }
         send();
@@ -278,7 +284,7 @@ final class Session extends ServerCall.Listener<Encoded> {
             }
         } catch (Refusal refusal) {
             budget.release(client, bytes);
-            unsent.add(failed(calls.envelope(), refusal.toFailure()));
+            var _ = unsent.add(failed(calls.envelope(), refusal.toFailure()));
         }
     }
 

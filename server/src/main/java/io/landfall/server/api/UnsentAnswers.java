@@ -46,13 +46,16 @@ final class UnsentAnswers {
         this.client = client;
     }
 
-    /// An answer that there is no room for is replaced with a failure that says to ask again.
-    void add(Answer answer) {
+    /// An answer that there is no room for is replaced with a failure that says to ask again. Says whether it was
+    /// kept.
+    boolean add(Answer answer) {
         Answer kept = answer;
+        boolean room = true;
         long bytes = DecodedSizes.ofAnswer(answer);
         if (bytes <= REFUSAL_BYTES) {
             budget.charge(client, bytes);
         } else if (!budget.tryCharge(client, bytes)) {
+            room = false;
             kept = Answer.newBuilder()
                     .setTag(answer.getTag())
                     .setFailure(Failures.inPlaceOf(answer))
@@ -62,6 +65,7 @@ final class UnsentAnswers {
         }
         queue.add(new Unsent(kept, bytes));
         queuedBytes += bytes;
+        return room;
     }
 
     boolean isEmpty() {

@@ -20,7 +20,7 @@ public final class ClientIds {
     }
 
     /// Below [#TENANTS].
-    static int tenant(int client) {
+    public static int tenant(int client) {
         return Math.floorMod(client / CONNECTIONS, TENANTS);
     }
 

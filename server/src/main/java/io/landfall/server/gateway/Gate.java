@@ -6,8 +6,8 @@ import io.landfall.replication.loop.Loop;
 import io.landfall.server.Limits;
 import java.util.Arrays;
 
-/// Limits one gateway's calls in flight when the cluster cannot keep up, so that the excess is refused at once instead
-/// of slowing everything until nothing finishes.
+/// Limits a tenant's calls at one gateway when the cluster cannot keep up, so that the excess is refused at once
+/// instead of slowing everything until nothing finishes.
 ///
 /// The sign of overload is that the typical *committed* transaction is slow. A hot key or a collection without a
 /// majority makes calls pile up too, but leaves the others fast, and so closes nothing.
@@ -18,11 +18,13 @@ final class Gate {
     private static final int SLOW_FACTOR = 3;
     /// Enough to keep a loop busy on a local network, so that closing too far costs little.
     private static final int LEAST_LIMIT = 400;
+    private static final int MOST_SHARERS = 16;
     private static final int FEWEST_SAMPLES = 8;
 
     private final long[] samples = new long[128];
     private final long neverSlowNanos;
     private final int leastLimit;
+    private int sharers = 1;
     private int sampled;
     private int limit = Limits.CALLS_IN_FLIGHT;
     /// The lowest typical wait, which is the distance between nodes. It creeps up, in case that grows.
@@ -46,6 +48,11 @@ final class Gate {
         return inFlight < Math.min(begun ? 2 * limit : limit, Limits.CALLS_IN_FLIGHT);
     }
 
+    /// Real overload closes every tenant's gate, so the least limit is divided among those that are active.
+    void shareWith(int tenants) {
+        sharers = Math.clamp(tenants, 1, MOST_SHARERS);
+    }
+
     int limit() {
         return limit;
     }
@@ -56,7 +63,7 @@ final class Gate {
 
     private void review(int inFlight) {
         if (sampled >= FEWEST_SAMPLES && isSlow()) {
-            limit = Math.max(leastLimit, Math.min(limit, inFlight) * 7 / 10);
+            limit = Math.max(leastLimit / sharers, Math.min(limit, inFlight) * 7 / 10);
         } else {
             limit = Math.min(Limits.CALLS_IN_FLIGHT, limit + limit / 8);
         }

@@ -11,6 +11,7 @@ import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.budget.CallCounts;
+import io.landfall.server.budget.ClientIds;
 import io.landfall.server.budget.FairScheduler;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.post.LoopServices;
@@ -18,6 +19,7 @@ import io.landfall.server.post.Marks;
 import io.landfall.server.post.Post;
 import io.landfall.server.post.Routes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +74,7 @@ public final class Gateway {
     private final Routes routes;
     private final Marks marks;
     private final int inbox;
-    private final Gate gate;
+    private final Map<Integer, Gate> gatesByTenant = new HashMap<>();
     private final FairScheduler scheduler;
     private final CallCounts counts = new CallCounts();
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
@@ -87,7 +89,6 @@ public final class Gateway {
         scheduler = services.scheduler();
         inbox = post.loop().index() - post.loops();
         nextCall = firstCall;
-        gate = new Gate(post.loop().nanoTime(), post.loop().beatNanos());
     }
 
     public Post post() {
@@ -98,11 +99,14 @@ public final class Gateway {
         return post.loop();
     }
 
-    /// A closed gate refuses the clients that filled it, and lets the others by.
+    /// Each tenant has its own gate, or one whose transactions queue on a hot key would close it for all. A closed
+    /// gate refuses the connections that filled it, and lets the others by.
     ///
     /// @param begun whether the call goes on with work that is under way
     boolean admits(int client, boolean begun) {
-        return gate.admits(pending.size(), begun, loop().nanoTime()) || counts.isModest(client, gate.limit());
+        Gate gate = gate(client);
+        gate.shareWith(counts.tenants());
+        return gate.admits(counts.ofTenant(client), begun, loop().nanoTime()) || counts.isModest(client, gate.limit());
     }
 
     FairScheduler scheduler() {
@@ -118,8 +122,9 @@ public final class Gateway {
         return routes.target(group);
     }
 
-    Gate gate() {
-        return gate;
+    Gate gate(int client) {
+        return gatesByTenant.computeIfAbsent(
+                ClientIds.tenant(client), _ -> new Gate(loop().nanoTime(), loop().beatNanos()));
     }
 
     public void ask(Errand errand, long deadlineNanos) {

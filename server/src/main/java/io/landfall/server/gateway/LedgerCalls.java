@@ -167,7 +167,9 @@ final class LedgerCalls {
                 return;
             }
             if (exchange.call.hasSubmit() && verdict.outcome().kind() == Outcome.Kind.COMMITTED) {
-                exchange.gateway.gate().committed(exchange.gateway.loop().nanoTime() - exchange.startNanos);
+                exchange.gateway
+                        .gate(exchange.requester.client())
+                        .committed(exchange.gateway.loop().nanoTime() - exchange.startNanos);
             }
             Answer.Builder answer = Answer.newBuilder().setOutcome(outcome);
             if (verdict.outcome().kind() == Outcome.Kind.LOST
