@@ -58,11 +58,18 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
     }
 
     public List<String> flags() {
+        return flagsWith(List.of());
+    }
+
+    /// @param last added after `LANDFALL_NODE_JAVA_OPTS`
+    List<String> flagsWith(List<String> last) {
         String given = System.getenv("LANDFALL_NODE_JAVA_OPTS");
-        return flags(
+        List<String> all = new ArrayList<>(
                 given == null || given.isBlank()
                         ? List.of()
                         : List.of(given.strip().split("\\s+", -1)));
+        all.addAll(last);
+        return flags(all);
     }
 
     /// The heap that the last `-Xmx` among the flags asks for, or else this node's share of the machine.

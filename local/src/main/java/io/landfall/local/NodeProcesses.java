@@ -65,8 +65,7 @@ final class NodeProcesses {
                 .ifPresent(command::add);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add(marker(node));
-        command.addAll(jvm.flags());
-        command.addAll(jvmOptions);
+        command.addAll(jvm.flagsWith(jvmOptions));
         command.addAll(List.of("io.landfall.cli.Main", "node", "--data", node.data()));
         command.addAll(List.of("--api", node.api(), "--peer", node.peer()));
         if (!nodeOptions.contains("--loops")) {

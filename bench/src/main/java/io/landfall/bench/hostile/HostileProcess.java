@@ -29,6 +29,8 @@ public final class HostileProcess implements AutoCloseable {
                         "--enable-native-access=ALL-UNNAMED",
                         "--sun-misc-unsafe-memory-access=allow",
                         "-Xmx2g",
+                        // It abandons streams that hold buffers, on purpose.
+                        "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
                         "-XX:ActiveProcessorCount=4",
                         "-cp",
                         System.getProperty("java.class.path"),

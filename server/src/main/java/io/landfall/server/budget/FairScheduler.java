@@ -37,6 +37,10 @@ public final class FairScheduler {
     private static final long LATE_NANOS = MILLISECONDS.toNanos(3);
     private static final int LEAST_QUOTA = 32;
 
+    /// Bulk work rests for small work only above this many tasks in [#ACTIVE_NANOS]. A reader of large pages would
+    /// otherwise give way to its own requests.
+    private static final int BUSY_TASKS = 32;
+
     /// A task has its own identity in a queue, even if it is queued twice.
     private static final class Queued {
         final int client;
@@ -72,11 +76,18 @@ public final class FairScheduler {
     private long lastNanos;
     private long otherTenantsNanos;
 
+    /// When [#BUSY_TASKS] small tasks last ran within one period.
+    private long busyNanos;
+
+    private long periodStartNanos;
+    private int tasksInPeriod;
+
     public FairScheduler(LongSupplier clock, Timer timer) {
         this.clock = clock;
         this.timer = timer;
         lastNanos = clock.getAsLong() - ACTIVE_NANOS;
         otherTenantsNanos = lastNanos;
+        busyNanos = lastNanos;
     }
 
     /// Runs the task now or later.
@@ -121,6 +132,11 @@ public final class FairScheduler {
         lastNanos = clock.getAsLong();
         usage.nanos += lastNanos - start;
         usage.tasks++;
+        if (++tasksInPeriod == BUSY_TASKS) {
+            busyNanos = lastNanos - periodStartNanos < ACTIVE_NANOS ? lastNanos : busyNanos;
+            periodStartNanos = lastNanos;
+            tasksInPeriod = 0;
+        }
         if (!watchingTurn
                 && (usage.nanos >= AT_ONCE_NANOS / UNWATCHED_SHARE || usage.tasks >= AT_ONCE_TASKS / UNWATCHED_SHARE)) {
             watchingTurn = true;
@@ -171,7 +187,7 @@ public final class FairScheduler {
             long start = clock.getAsLong();
             if (equals(bulk)) {
                 // Bulk work gives way to its own tenant's small work too.
-                boolean shared = start - lastNanos < ACTIVE_NANOS || !small.queue.isEmpty();
+                boolean shared = start - busyNanos < ACTIVE_NANOS || !small.queue.isEmpty();
                 var _ = runSome(_ -> true, Integer.MAX_VALUE, shared ? SHARED_SLICE_NANOS : LONE_SLICE_NANOS);
                 restAfter(start, shared);
                 return;
