@@ -62,6 +62,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node's slowest fsyncs take over 50 ms.
+      - alert: LandfallSlowStore
+        expr: landfall_memory_used_bytes{use="unsaved_writes"} > ignoring(use) landfall_memory_budget_bytes / 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node's store cannot keep up with its writes, and is slowing its groups.
       - alert: LandfallCertificateExpiring
         expr: (landfall_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: warning}

@@ -48,6 +48,24 @@ class CollectionTest {
     }
 
     @Test
+    void aSlowStoreKeepsNewPartsWaitingAndLetsCommitsThrough() {
+        rig.slowWrites(60_000);
+        pend(1, put(5));
+        int number = 1;
+        do {
+            commitPut(++number, Bytes.of("doc/" + number), text("v", 1 << 20));
+        } while (standing(number) instanceof Standing.Committed && number < 100);
+        assertThat(standing(number)).isEqualTo(Standing.absent());
+        assertThat(number).as("megabytes that wait for the store").isLessThan(20);
+
+        step(Verb.COMMIT, 1, 2);
+        assertThat(standing(1)).isInstanceOf(Standing.Committed.class);
+        rig.slowWrites(0);
+        rig.pass(20 * 60_000);
+        assertThat(standing(number)).isEqualTo(Standing.staged());
+    }
+
+    @Test
     void aStagedPartIsInvisibleAndDelaysNoPlainRead() {
         pend(1, put(5));
         assertThat(read()).isEqualTo(KeyState.ABSENT);

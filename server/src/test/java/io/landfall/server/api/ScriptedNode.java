@@ -49,7 +49,7 @@ final class ScriptedNode implements Backend, Front, AutoCloseable {
 
     private final Set<String> revoked = ConcurrentHashMap.newKeySet();
     final MemoryBudget budget = MemoryBudget.forHeap(256 << 20);
-    volatile Requester lastRequester = Requester.NODE;
+
     private final ApiServer server;
     private int port;
 
@@ -89,7 +89,7 @@ final class ScriptedNode implements Backend, Front, AutoCloseable {
 
     @Override
     public void call(Requester requester, List<Call> batch, Consumer<Answer> answers) {
-        lastRequester = requester;
+
         calls.addAll(batch);
         Answer fixed = answer;
         Function<Call, Answer> scripted = Objects.requireNonNullElse(script, _ -> fixed);

@@ -32,6 +32,7 @@ final class Cluster {
     boolean loaded = true;
     boolean flushesAreLost;
     int extraEntryBytes;
+    boolean storesAreBacklogged;
     /// The most calls that a leader has outstanding.
     int depth = 1;
 

@@ -111,6 +111,20 @@ class GroupsTest {
     }
 
     @Test
+    void followersWhoseStoresAreBehindTakeNoEntriesAndKeepTheirLeader() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.storesAreBacklogged = true;
+        cluster.world.runFor(Duration.ofMillis(200));
+        long before = cluster.truth(0).last();
+        cluster.world.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.truth(0).last()).isEqualTo(before);
+        assertThat(cluster.all(1, member -> member.leader() == 0)).isTrue();
+
+        cluster.storesAreBacklogged = false;
+        cluster.await("more commits", A_WHILE, () -> cluster.truth(0).last() > before + 10);
+    }
+
+    @Test
     void aNodeThatStepsDownLeadsNothing() {
         Cluster cluster = settled(40, RaftSettings.defaults());
         var done = cluster.node(0).stepDown();

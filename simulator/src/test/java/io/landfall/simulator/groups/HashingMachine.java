@@ -71,6 +71,11 @@ final class HashingMachine implements StateMachine {
     }
 
     @Override
+    public boolean isBacklogged() {
+        return cluster.storesAreBacklogged;
+    }
+
+    @Override
     public long appliedIndex() {
         return applied;
     }

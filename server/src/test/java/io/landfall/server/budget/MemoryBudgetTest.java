@@ -1,0 +1,63 @@
+package io.landfall.server.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.server.budget.MemoryBudget.Use;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+    private static final int MIB = 1 << 20;
+    private static final int MODEST = ClientIds.of("modest", 1);
+
+    private final MemoryBudget budget = MemoryBudget.forHeap(256 * MIB);
+
+    @Test
+    void aTenantThatTakesAllItCanOnManyConnectionsLeavesRoomForOthers() {
+        for (Use use : Use.values()) {
+            fill("greedy", use);
+        }
+        assertThat(budget.requestBytes()).isLessThan(budget.capacityBytes() * 3 / 4);
+        for (Use use : Use.values()) {
+            assertThat(budget.hasRoom(MODEST, use, 2 * MIB)).as(use.name()).isTrue();
+        }
+    }
+
+    @Test
+    void aTenantsImportLeavesRoomForItsOwnBookings() {
+        fill("modest", Use.UPLOADS);
+        fill("modest", Use.BULK_CALLS);
+        assertThat(budget.hasRoom(MODEST, Use.SMALL_CALLS, 10 * MIB)).isTrue();
+    }
+
+    @Test
+    void oneConnectionLeavesRoomForItsTenantsOthers() {
+        while (budget.tryCharge(ClientIds.of("modest", 2), Use.SMALL_CALLS, 1024)) {}
+        assertThat(budget.hasRoom(MODEST, Use.SMALL_CALLS, 5 * MIB)).isTrue();
+    }
+
+    @Test
+    void noClientTakesTheRoomForUnsavedWrites() {
+        for (int tenant = 0; tenant < 100; tenant++) {
+            fill("tenant-" + tenant, Use.SMALL_CALLS);
+        }
+        assertThat(budget.roomForUnsaved()).isEqualTo(budget.capacityBytes() / 4);
+    }
+
+    @Test
+    void aReservationThatIsRefusedStaysAsItWasAndOneThatIsClosedTakesNothing() {
+        Reservation memory = Reservation.forCall(budget, MODEST);
+        assertThat(memory.tryResize(1024)).isTrue();
+        assertThat(memory.tryResize(MIB)).isTrue();
+        assertThat(memory.tryResize(1024L * MIB)).isFalse();
+        assertThat(budget.requestBytes()).isEqualTo(MIB);
+        memory.close();
+        assertThat(memory.tryResize(1024)).isFalse();
+        assertThat(budget.requestBytes()).isZero();
+    }
+
+    private void fill(String tenant, Use use) {
+        for (int connection = 0; connection < 1_000; connection++) {
+            while (budget.tryCharge(ClientIds.of(tenant, 10 + connection), use, 16 << 10)) {}
+        }
+    }
+}
