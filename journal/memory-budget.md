@@ -38,7 +38,49 @@ and queues. Each counted encoded bytes or items, for one session or one group, s
 
 ## Results
 
-RESULTS
+### Survival
+
+These ran on a 32-core machine with a load average of 50 to 150 from other work, so their times say little.
+
+| Run | Result |
+| --- | --- |
+| `landfall torture --scenario hostile-clients --seconds 600 --rate 200 --seed 1`, with `-Xmx512m` | Every promise kept. 81,281 honest commits, 10,115 health checks all answered, 43.8 million refusals |
+| The same with the default heap of 4 GiB | Every promise kept. 81,118 commits, 9,235 health checks, 42.6 million refusals |
+| The same for 120 s with `-Xmx256m` | Every promise kept |
+| 600 transactions of 10,000 keys, handed at once to the asynchronous Java client, on 1 GiB heaps without the optimising compiler | All committed in 56 s, with the default timeout and deadline |
+| The same from 600 HTTP threads that send again after a 429 | All committed in 43 s, after 814 refusals |
+
+### The headline
+
+`tools/measure.sh --rate 30000`, alternately, on one AMD EPYC machine of 32 cores whose host was shared. The first pair has
+`--seconds 40 --warmup 20`, and its later commit also has the serializability rule and names' fates. The second has
+`--seconds 35 --warmup 20`, and differs only by the budget.
+
+| Code | p50, ms | p99, ms | CPU for a booking, ms | Starved or shed, of over a million |
+| --- | --- | --- | --- | --- |
+| `5963baa` | 40, 28, 30 | 116, 61, 63 | 0.664, 0.659, 0.660 | 669, 0, 0 |
+| With the budget | 31, 40, 33 | 78, 106, 79 | 0.662, 0.688, 0.686 | 0, 89, 111 |
+| `9002162`, just before the budget | 36, 32, 28 | 81, 74, 59 | 0.658, 0.646, 0.640 | 0, 0, 0 |
+| With the budget | 31, 32, 33 | 71, 71, 76 | 0.661, 0.673, 0.664 | 14, 9, 0 |
+
+The budget costs about 3% of a booking's CPU. The ranges of p99 overlap. A few bookings starve in four runs of six, and why is
+not known. A whole run takes 20 s longer, in loading or in the check afterwards, both of which use large calls.
+
+### Beside a hostile client: the target is missed
+
+`tools/measure.sh --rate 10000 --seconds 45 --warmup 15 --hostile`, on the same machine. The target is a p99 under 100 ms.
+
+| Code | Shed or starved, of 450,000 | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Shares by heap alone (default heap; 1.5 GiB; ZGC) | 269,619; 133,663; 285,594 | never; 254; never | never |
+| 64 MiB for a tenant, paced bulk work (default; a smaller young generation) | 35,776; 39,138 | 254; 193 | never |
+| A gate for each tenant | 0, 0, 0 | 67, 62, 102 | **3,160, 1,789, 6,283** |
+
+Every booking now commits, and a few seconds into most abuses a second's p99 is back between 50 and 200 ms. The long waits come
+in the first second of each new abuse, and while all run together. The likeliest cause, not yet shown, is the work that Armeria
+does before any turn begins: accepting thousands of connections and starting thousands of streams, on the threads that also
+carry honest sessions. Young collections also take 30 to 80 ms, and one took 1.5 s. Separate threads for a tenant that is past
+its share, and shedding it at the socket, are the next things to try.
 
 ## Left
 
