@@ -3,17 +3,22 @@ package io.landfall.local;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
-/// Finds ports for a local cluster, below 32768 so that no outgoing connection takes one while its node is down.
+/// Finds ports for a local cluster. They lie below those that the system gives to outgoing connections, so that
+/// none is taken while its node is down.
 public final class FreePorts {
-    private static final int FIRST = 15_000;
+    private static final int LOWEST = 2000;
+    private static final int USUAL_END = 32_600;
     private static final int RANGE = 200;
-    private static final int RANGES = 88;
+    private static final int MOST_RANGES = 88;
+    private static final int FEWEST_RANGES = 40;
     private static final int USUAL_NODES = 16;
     private static final int MOST_NODES = 99;
 
@@ -24,14 +29,18 @@ public final class FreePorts {
 
     /// The base of a range of ports that is this process's alone.
     public static synchronized int base() {
-        int start = ThreadLocalRandom.current().nextInt(RANGES);
-        for (int i = 0; i < RANGES; i++) {
-            int base = FIRST + (start + i) % RANGES * RANGE;
+        int end = end();
+        int ranges = Math.min(MOST_RANGES, (end - LOWEST) / RANGE);
+        int first = end - ranges * RANGE;
+        int start = ThreadLocalRandom.current().nextInt(ranges);
+        for (int i = 0; i < ranges; i++) {
+            int base = first + (start + i) % ranges * RANGE;
             if (claim(base, MOST_NODES)) {
                 return base;
             }
         }
-        throw new ClusterException("no free range of ports between 15000 and 32600; stop some local clusters");
+        throw new ClusterException(
+                "no free range of ports between " + first + " and " + end + "; stop some local clusters");
     }
 
     /// The preferred base if its ports are free, and otherwise any free one.
@@ -48,6 +57,19 @@ public final class FreePorts {
                 throw new ClusterException("node " + node.index() + " cannot start: port " + port
                         + " is in use; stop what listens there, or give a new cluster another --base-port");
             }
+        }
+    }
+
+    /// Outgoing ports usually begin at 32768, but on some machines at 16384. If they leave no room, the risk stays.
+    private static int end() {
+        try {
+            String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+                    .getFirst();
+            int firstOutgoing = Integer.parseInt(range.split("\\s+", -1)[0]);
+            boolean leavesRoom = firstOutgoing >= LOWEST + FEWEST_RANGES * RANGE;
+            return leavesRoom ? Math.min(USUAL_END, firstOutgoing / RANGE * RANGE) : USUAL_END;
+        } catch (IOException notLinux) {
+            return USUAL_END;
         }
     }
 
