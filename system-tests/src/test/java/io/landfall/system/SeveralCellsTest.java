@@ -1,14 +1,17 @@
 package io.landfall.system;
 
+import static io.landfall.system.Command.landfall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.NodeStatus;
 import io.landfall.local.LocalCluster;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /// Disks are lost in a cell that does not hold the directory, so an empty node hears of its groups from elsewhere.
 @SuppressWarnings("NullAway.Init")
@@ -74,6 +77,34 @@ class SeveralCellsTest {
         cluster.start(intact);
         writes.forEach(write -> write.assertServed(client));
         cluster.awaitFullStrength();
+    }
+
+    @Test
+    void aCellThatLosesEveryDiskRefusesWorkAndStatusSaysSo(@TempDir Path lost) {
+        var client = cluster.clientOf(bystander);
+        // The names are spread over the ledger's shards, a third of which are in the cell.
+        List<ConfirmedWrite> writes = ConfirmedWrite.toEach(collections, client);
+        cell.forEach(nodes::kill);
+        for (int node : cell) {
+            nodes.forgetPosition(node);
+            nodes.copyData(node, lost.resolve("node-" + node));
+            nodes.wipe(node);
+        }
+
+        cluster.start(cell);
+        Await.until(
+                "they know their groups",
+                () -> cell.stream().allMatch(node -> cluster.status(node).getGroupsHeld() > inCell.size()));
+
+        ConfirmedWrite.assertNoneDenied(writes, client, SILENCE);
+        Command.Result status = landfall("status", "--cluster", cluster.addresses());
+        assertThat(status.exit()).as(status.out()).isEqualTo(1);
+        assertThat(status.out()).contains("No member of", "with the disks that they had");
+
+        cell.forEach(nodes::kill);
+        cell.forEach(node -> nodes.restoreData(node, lost.resolve("node-" + node)));
+        cluster.start(cell);
+        writes.forEach(write -> write.assertServed(client));
     }
 
     /// An outcome names collections that the empty node does not know, so it fetches the catalog on the loop of that
