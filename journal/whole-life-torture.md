@@ -65,4 +65,51 @@ The two leaders of one term, which need a learner's promotion to be known to jus
 fraction of one round, and is the simulator's to hit. `set-aside` has not been seen to fail on any code.
 
 The review's five scripts are system tests too, and each failed on the old code for the script's reason. The wiped node's
-needs three cells. With two it passed, because the ledger shards that answer its lookups were frozen with the directory.
+needs three cells. With two it passed, because the ledger shards that answer its lookups were frozen with the directory. The emptied
+cell's test, which shares that cluster, failed on the old code with two cells, and was not run on it again with three.
+
+## What it found in the new recovery code
+
+No wrong answer. One machine, whose load average was between 60 and 170 throughout, so most runs started only 80 to 150 clients a second.
+
+- **A group whose own disks were given back went on refusing work,** although `status` had advised just that. Each machine's note
+  was by then that of the empty disk, so the real disk looked older than its note and counted as lost. A note of another disk is now no evidence.
+- **An emptied cell that no client needed stayed `EMPTY`,** since nobody called it. The directory now calls silent nodes.
+- **A false alarm of the checker,** which is among [the tests that were changed](test-changes.md#with-the-torture-of-a-whole-life).
+
+Those failed three runs, and the system test of the emptied cell. These kept every promise. The last two are of `4d609c7`, and the others of the code on its way there.
+
+| Scenario | Seed | Founders | Episodes | Operations | Committed |
+| --- | --: | --: | --: | --: | --: |
+| `lifetime` | 1 | 10 | 30 | 309,385 | 32,118 |
+| `lifetime` | 22 | 20 | 19 | 193,023 | 26,639 |
+| `lifetime` | 51 | 30 | 16 | 120,036 | 16,050 |
+| `lifetime`, four kinds of episode | 62 | 7 | 10 | 142,415 | 13,674 |
+| `disasters`, without lost disks | 2 | 7 | 7 | 97,976 | 12,988 |
+| `disasters`, without lost disks | 41 | 10 | 11 | 111,909 | 14,173 |
+| `disasters`, the seed that had failed | 1 | 10 | 16 | 208,735 | 21,558 |
+| `damaged-disks` | 42 | 5 | | 124,919 | 20,595 |
+| `mixed` | 61 | 5 | | 133,400 | 12,871 |
+| `disasters` | 71 | 7 | 12 | 151,219 | 16,125 |
+| `lifetime` | 72 | 12 | 20 | 179,318 | 24,116 |
+
+`./landfall test` runs neither scenario, since the shortest whole life takes minutes.
+
+## One unexplained failure of the system tests
+
+`./landfall test` once failed in `system-tests` at `5963baa`, in a fresh clone with an empty Maven cache, and the log was not kept.
+**Its cause has not been found.** The system tests were run six times more, each time in a fresh clone of that commit: twice with an
+empty cache, which passed, and four times with a warm one, of which one failed. Four of the six ran two classes at once instead of
+four, and only the first had the machine nearly to itself. So an empty cache does not break a test every time.
+
+The one failure was a node whose peer port was taken between the check and its start. Its cluster had picked the base port 17000, which
+was also being used for clusters started by hand, and those claim no range. The same happened once more on the new code, and there the
+other cluster was seen. So it is unlikely to be what happened on an idle machine.
+
+We guessed that the fuzz tests leave files among the sources, so that the first `./landfall` of the system tests builds again and
+`DemoTest` sees that on its error stream. They leave none. Reading the tests turned up three races, now closed. None is known to have failed a test of that commit:
+
+- `FreePorts` tried a range's ports before it claimed the range, and so could hold a port just as another cluster's node wanted it.
+- It assumed that outgoing connections get ports from 32768, and on some machines they begin at 16384.
+- `LocalCluster.join` meant to wait until the directory had heard from the node, but read a field that is never set. A drain straight
+  afterwards could be refused. This one was met, by the first draft of `NoFounderLeftTest`.
