@@ -41,6 +41,9 @@ final class Host {
 
         void reported(Host host, NodeStatus status);
 
+        /// Whether any group counts on it for a vote that its status does not list.
+        boolean missesAGroup(Host host);
+
         /// The process has ended by its own choice.
         void stopped(Host host, String reason);
     }
@@ -192,7 +195,8 @@ final class Host {
         mayBeAnOlderRun &= seen.getCountersOrDefault("runs_superseded", 0) == 0;
         boolean confirmed = seen.getGroupsCatchingUp() == 0
                 && (seen.getState() == NodeStatus.State.SERVING || seen.getState() == NodeStatus.State.WAITING);
-        if (confirmed && !(badUntilRestart || mayBeAnOlderRun || staysBad.getAsBoolean() || machine.hasRottenStore())) {
+        boolean harmed = badUntilRestart || mayBeAnOlderRun || staysBad.getAsBoolean() || machine.hasRottenStore();
+        if (trust != Trust.GOOD && confirmed && !harmed && !observer.missesAGroup(this)) {
             trust = Trust.GOOD;
         }
     }
