@@ -2,6 +2,7 @@ package io.landfall.server;
 
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
 import io.landfall.core.wire.Decoder;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
@@ -72,6 +73,11 @@ final class Inbox implements Network.Receiver, Post.Local {
                 clocks.answered(letter.from().node(), wallMillis);
             case ToGateway.Cancel _ -> members.cancel(inbox, letter.from());
             case ToGateway answer -> gateway.answered(letter.from().call(), answer);
+            case ToLedger.Overdue overdue -> {
+                // The order to drop the part is never answered, so nothing else would correct a wrong guess.
+                routes.toldBy(fromNode, overdue.collection(), letter.from().node());
+                members.receive(gateway.post(), inbox, letter);
+            }
             default -> members.receive(gateway.post(), inbox, letter);
         }
     }

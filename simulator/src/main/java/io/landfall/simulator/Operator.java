@@ -73,6 +73,7 @@ final class Operator {
     List<Host> retired() {
         return budget.gone().stream()
                 .filter(host -> !host.keptOff && !abandoned.contains(host) && !draining.contains(host.id()))
+                .filter(host -> isRetired(host.id()))
                 .toList();
     }
 

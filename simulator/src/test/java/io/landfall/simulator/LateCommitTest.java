@@ -118,6 +118,19 @@ class LateCommitTest {
         assertEndsOverTheBrokenLink(Outcome.Kind.LOST);
     }
 
+    /// The coordinator asks nothing more of that collection, so only the part's own report can correct its guess.
+    @Test
+    void aCancelFindsTheSuccessorOfALeaderThatLostPower() {
+        form(15, false);
+        stall(orders, Step.PEND);
+        submit(transaction("booking", orders, lanes).setTimeout(Durations.fromMillis(500)));
+        leaderOf(lanes).machine.losePower();
+        world.runFor(WELL_WITHIN_THE_HOLD.multipliedBy(2));
+
+        assertThat(lookUp().getOutcome()).isEqualTo(Outcome.Kind.LOST);
+        assertThat(leaderOf(lanes).status().getOpenParts()).isZero();
+    }
+
     /// The other part's PEND is lost for a while, so that the COMMIT is sent long after its part was staged.
     @ParameterizedTest
     @ValueSource(ints = {0, 400, 900, 2_400, 4_400})
