@@ -111,6 +111,11 @@ final class Disaster {
             operator.proceedWithout(cluster.awaited());
         } else {
             putDisksBack();
+            // Peers have seen later runs of these very disks, so the disks that return are older runs in their turn.
+            boolean sameDisks = kind == Kind.OLD_DISKS || kind == Kind.ROTTEN_STORES;
+            if (sameDisks && !world.runUntilSeen(cluster::isWhole, TO_RECOVER)) {
+                operator.proceedWithout(cluster.awaited());
+            }
         }
         return true;
     }
