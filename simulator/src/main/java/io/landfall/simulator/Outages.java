@@ -6,8 +6,10 @@ import io.landfall.simulator.world.SimulatedProcess;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /// Takes nodes down and brings them back, as far as the [FaultBudget] allows.
@@ -16,7 +18,7 @@ final class Outages {
 
     /// A majority of retired nodes with disks from before they were retired are the old cluster, and cannot know
     /// better.
-    private static final int MOST_RETIRED_ROLLED_BACK = 2;
+    private static final int MOST_UNAWARE_RETIRED = 2;
 
     /// Two live processes with one node ID.
     private record Twins(Host older, Host newer, Runnable over) {}
@@ -27,7 +29,7 @@ final class Outages {
     private final Diary diary;
     private final Map<Integer, List<Machine.Image>> oldDisks = new TreeMap<>();
     private final List<Twins> twins = new ArrayList<>();
-    private int retiredRolledBack;
+    private final Set<Host> unawareRetired = new HashSet<>();
 
     Outages(World world, Cluster cluster, FaultBudget budget, Diary diary) {
         this.world = world;
@@ -208,11 +210,15 @@ final class Outages {
         boolean allEmpty = world.chance(0.4);
         for (Host host : hosts) {
             kill(host);
-            if (allEmpty || world.chance(0.3)) {
+            boolean mayBeUnaware = unawareRetired.size() < MOST_UNAWARE_RETIRED || unawareRetired.contains(host);
+            boolean rolledBack = mayBeUnaware && world.chance(0.5);
+            if (allEmpty || world.chance(0.3) || !(mayBeUnaware || host.sawItsGroupsLeave)) {
                 host.machine.wipeDisk();
-            } else if (retiredRolledBack < MOST_RETIRED_ROLLED_BACK && world.chance(0.5)) {
-                retiredRolledBack++;
-                host.machine.restoreDisk(oldDisk(host));
+            } else if (rolledBack || !host.sawItsGroupsLeave) {
+                unawareRetired.add(host);
+                if (rolledBack) {
+                    host.machine.restoreDisk(oldDisk(host));
+                }
             }
             host.distrust(Trust.BAD);
             diary.note("start the retired node " + host.id());

@@ -163,9 +163,7 @@ final class RecoveryProbe {
         boolean acceptsLoss = !lossAmong(_ -> true).equals(Blockage.NONE);
         List<Integer> passedOver = members(node -> !hasAnswered(node)
                 || (acceptsLoss && excused.contains(node) && (says(node, Note.Answer::lostData) || isAhead(node))));
-        if (!passedOver.isEmpty()
-                && !member.isRunning()
-                && couldElect(voter -> says(voter, Note.Answer::trusted) && !isSilent(voter))) {
+        if (!passedOver.isEmpty() && !member.isRunning() && couldTheTrustedElect()) {
             // The others can go on without this member, and their leader will confirm it without leaving anybody
             // behind again.
             return Optional.empty();
@@ -294,6 +292,15 @@ final class RecoveryProbe {
             }
         }
         return best;
+    }
+
+    /// One of them must hold the best log, because another may have taken that as its floor.
+    private boolean couldTheTrustedElect() {
+        Predicate<Integer> trusted = node -> says(node, Note.Answer::trusted) && !isSilent(node);
+        LogEnd best = bestLog();
+        return couldElect(trusted)
+                && nodesOf(Configuration::voters).stream()
+                        .anyMatch(trusted.and(node -> says(node, answer -> !answer.end().isBelow(best))));
     }
 
     private boolean couldElect(Predicate<Integer> which) {
