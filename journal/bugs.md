@@ -361,5 +361,6 @@ None gave a wrong answer in a seed. Each left a group or a part waiting, after f
 | A member never retired, and a leader never finished a move. | Placements from two loops swapped, and the newer was dropped because it started no member. A member that a peer's question started had no placement at all. | Each loop keeps the newest placement of every group. | `PlacementOrderTest` |
 | A cold start waited for a replacement that `proceed-without` would not name. | No running node's catalog listed it yet. | The command takes any node that is waited for. | the seeds |
 | Three members had lost data, though each had been seen to catch up before the next disk was spoiled. | `status` said so before the entries were durable, and a crash took them again. | A member is catching up until they are. | `GroupFaultsTest` |
+| After `proceed-without`, four members never elected a leader. | The one with the best log left it to the three that were trusted, and one of those had that log as its floor. | It waits for them only if one of them holds the best log. | `aMemberWithTheBestLogDoesNotWaitForTheOthersToElectALeader` |
 | A part of a lost transaction stayed staged for ever in an idle collection. | Its leader had died in silence. The order to drop a part is never answered, so the coordinator went on sending it there. | An overdue report tells the coordinator's node who leads. | `aCancelFindsTheSuccessorOfALeaderThatLostPower` |
 | A cancel took 4.9 s to go round a broken link, once connections took time to fail. | A part's first overdue report went to a guess, and not to the known leader. | It is sent before the leader is doubted. | `LateCommitTest` |

@@ -123,7 +123,8 @@ has about one chance in eight of failing it. 435 ms could not be restored: the t
 ## What it still cannot see
 
 - **What no system can.** If every member that held an entry is rolled back and rebooted, nobody remembers the entry. So a
-  disaster of old disks leaves one member that holds everything, and at most two retired machines start from older copies.
+  disaster of old disks leaves one member that holds everything, and at most two retired machines start from disks that do not know
+  that they were retired. With three, a seed did form a second cluster.
   [The manual](../docs/operating/failures.md#more-than-two-bad-disks) says so too.
 - `proceed-without` where the manual says that it can lose data. `ProceedWithoutFaultsTest` covers that.
 - Races within a task. Threads take turns only between tasks, so a missing lock goes unseen.

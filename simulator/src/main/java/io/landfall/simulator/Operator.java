@@ -190,7 +190,8 @@ final class Operator {
         }
         diary.note("remove the drained node " + id);
         diary.count("drained");
-        host.sawItsGroupsLeave = host.status().getSelf().getRetired() || host.status().getSelf().getDraining();
+        host.sawItsGroupsLeave =
+                host.status().getSelf().getRetired() || host.status().getSelf().getDraining();
         host.machine.losePower();
         budget.drained(host);
         draining.remove(id);

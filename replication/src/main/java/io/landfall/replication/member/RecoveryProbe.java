@@ -300,7 +300,8 @@ final class RecoveryProbe {
         LogEnd best = bestLog();
         return couldElect(trusted)
                 && nodesOf(Configuration::voters).stream()
-                        .anyMatch(trusted.and(node -> says(node, answer -> !answer.end().isBelow(best))));
+                        .anyMatch(trusted.and(
+                                node -> says(node, answer -> !answer.end().isBelow(best))));
     }
 
     private boolean couldElect(Predicate<Integer> which) {

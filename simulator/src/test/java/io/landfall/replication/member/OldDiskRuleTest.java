@@ -144,6 +144,25 @@ class OldDiskRuleTest {
         assertThat(votesFor(TERM + 3, BEST)).isTrue();
     }
 
+    /// One of the three may have taken this member's log as its floor, and would then elect neither of the others.
+    @Test
+    void aMemberWithTheBestLogDoesNotWaitForTheOthersToElectALeader() {
+        group.unborn();
+        confirmWith(LogEnd.EMPTY);
+        append(TERM + 1, new byte[1]);
+        group.runFor(Duration.ofMillis(100));
+        group.restartAfterAPowerCut();
+        group.proceedWithout(4);
+        Configuration members = Configuration.founding(FOUNDERS);
+        for (int times = 0; times < 30; times++) {
+            Note.Ask ask = group.lastSent(Note.Ask.class);
+            var trusted = new Note.Answer(
+                    ask.nonce(), ask.round(), TERM, SHORTER, LogEnd.EMPTY, true, false, false, members, members);
+            List.of(1, 2, 3).forEach(node -> group.tell(node, trusted));
+        }
+        assertThat(group.status().catchingUp()).isFalse();
+    }
+
     @Test
     void anAppliedEntryThatIsInNoLogBlocksAColdStart() {
         for (int round = 0; round < 2; round++) {

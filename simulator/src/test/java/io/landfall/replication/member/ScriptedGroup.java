@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,15 @@ final class ScriptedGroup {
     void restart() {
         machines.getFirst().crash();
         boot();
+    }
+
+    void restartAfterAPowerCut() {
+        machines.getFirst().losePower();
+        boot();
+    }
+
+    void proceedWithout(int node) {
+        requireNonNull(groups).proceedWithout(Set.of(node));
     }
 
     long run() {
