@@ -75,17 +75,17 @@ byte answered[5], heardTerm[5], best[5], seenVoters[5], seenLost[5], firstFresh[
 bool heardUnborn[5];
 
 byte faults, frail;
-bool born, ordered, oldDisk;
+bool born, ordered, oldDisk, rejoined, keptItsLog;
 
 hidden byte i;
 
-#define isLeftBehind(p) (p == 2 && knowsLeftBehind[2] && term[2] < LEAPT)
+#define isLeftBehind(p) (p == 2 && knowsLeftBehind[2] && !rejoined)
 #define isTrusted(p)    (phase[p] == TRUSTED)
 #define belowFloor(e, p) (rank(e) < rank(floor[p]))
 #ifdef BUG_OLDER_RUN_NOT_FENCED
-#define drops(p, q) (q == 2 && knowsLeftBehind[p] && term[2] < LEAPT)
+#define drops(p, q) (knowsLeftBehind[p] != knowsLeftBehind[q])
 #else
-#define drops(p, q) ((q == OLD && knowsNewRun[p]) || (q == 2 && knowsLeftBehind[p] && term[2] < LEAPT))
+#define drops(p, q) ((q == OLD && knowsNewRun[p]) || knowsLeftBehind[p] != knowsLeftBehind[q])
 #endif
 #define talks(p, q) (nodeOf(p) != nodeOf(q) && isTrusted(p) && isTrusted(q) && !drops(p, q))
 
@@ -110,7 +110,7 @@ inline wipe(p) {
 #endif
 }
 
-/* Notes carry fences, and so does the exchange that comes before any message from beyond a leap. */
+/* Notes carry fences, and two members that disagree on who was left behind exchange them. */
 inline learnFences(p, q) {
   knowsNewRun[p] = knowsNewRun[p] || knowsNewRun[q];
   if
@@ -122,16 +122,12 @@ inline learnFences(p, q) {
 }
 
 inline answer(p, q) {
-  knowsNewRun[q] = knowsNewRun[q] || scenario == OLDER_RUN;
+  knowsNewRun[q] = knowsNewRun[q] || scenario == OLDER_RUN; learnFences(q, p);
   answered[p] = answered[p] | bit(nodeOf(q));
   if :: term[q] > heardTerm[p] -> heardTerm[p] = term[q] :: else fi;
-  if :: lostData[q] || isLeftBehind(q) -> seenLost[p] = seenLost[p] | bit(nodeOf(q)) :: else fi;
-  if
-  :: !isLeftBehind(q) ->
-     seenVoters[p] = seenVoters[p] | votersAt[log[q]];
-     if :: has(seenVoters[p], nodeOf(q)) && rank(log[q]) > rank(best[p]) -> best[p] = log[q] :: else fi
-  :: else
-  fi
+  if :: lostData[q] -> seenLost[p] = seenLost[p] | bit(nodeOf(q)) :: else fi;
+  seenVoters[p] = seenVoters[p] | votersAt[log[q]];
+  if :: has(seenVoters[p], nodeOf(q)) && rank(log[q]) > rank(best[p]) -> best[p] = log[q] :: else fi
 }
 
 #ifdef BUG_LEARNER_NOT_ASKED
@@ -151,14 +147,14 @@ inline answer(p, q) {
 inline confirm(p, t, e) {
   if
 #ifndef BUG_LEFT_BEHIND_KEEPS_ITS_LOG
-  :: isLeftBehind(p) ->
+  :: isLeftBehind(p) && termAt[e] >= LEAPT ->
      reach(REACH_FORKED_COPY_SET_ASIDE, !has(prefix[e], applied[p]));
      log[p] = 0; applied[p] = 0; lostData[p] = true
 #endif
-  :: else
+  :: else -> keptItsLog = keptItsLog || (isLeftBehind(p) && termAt[e] < LEAPT)
   fi;
+  rejoined = rejoined || isLeftBehind(p);
   if :: t > term[p] -> term[p] = t :: else fi;
-  if :: isLeftBehind(p) -> term[p] = LEAPT :: else fi;
   voted[p] = true; floor[p] = e; phase[p] = TRUSTED; endProbe(p);
 #ifdef BUG_CONFIRMATION_HIDES_THE_LOSS
   lostData[p] = false;
@@ -171,8 +167,9 @@ inline caughtUp(p) { if :: !belowFloor(log[p], p) -> floor[p] = 0; lostData[p] =
 inline conclude(p) {
   if
   :: silent(p) ->
+     knowsLeftBehind[p] = true;
 #ifndef BUG_NO_LEAP
-     knowsLeftBehind[p] = true; heardTerm[p] = (heardTerm[p] > LEAPT -> heardTerm[p] : LEAPT)
+     heardTerm[p] = (heardTerm[p] > LEAPT -> heardTerm[p] : LEAPT)
 #else
      skip
 #endif
@@ -208,7 +205,9 @@ inline vote(p, c) {
 }
 
 inline acknowledge(p, c) {
-  assert(has(prefix[log[c]], applied[p]));   /* nobody takes part with a history that has forked */
+  /* Nobody takes part with a history that has forked. One that returned before the group had gone on can fork later, if
+   * the others lost entries. It then finds that out here, and the code sets its copy aside. */
+  assert(has(prefix[log[c]], applied[p]) || (p == 2 && keptItsLog && oldDisk));
   enterTerm(p, term[c]); role[p] = FOLLOWER; support[p] = 0; log[p] = log[c]; applied[p] = applied[c]; caughtUp(p);
 #ifndef BUG_RUN_NOT_IN_THE_LOG
   knowsNewRun[p] = knowsNewRun[p] || (scenario == OLDER_RUN && prefix[log[p]] & namesRun);
@@ -253,9 +252,9 @@ end:
           step(namesRun = namesRun | bit(entries); knowsNewRun[me] = scenario == OLDER_RUN; y = votersAt[log[me]]; append(me, y))
        :: select(x : 0 .. 4); skip;
           step(if
+               :: knowsLeftBehind[x] && !knowsLeftBehind[me] -> learnFences(me, x)
                :: !talks(me, x) || role[x] == FOLLOWER || term[x] < term[me]
                :: else ->
-                  if :: term[x] >= LEAPT -> learnFences(me, x) :: else fi;
                   if
                   :: isTrusted(me) && role[x] == LEADER -> acknowledge(me, x)
                   :: isTrusted(me) && role[x] == CANDIDATE && (term[x] > term[me] || !voted[me])
@@ -281,7 +280,7 @@ end:
   :: atomic { isProbing(me) ->
        select(x : 0 .. 3); skip;
        step(if
-            :: role[x] == LEADER && has(namesRun & committed, log[x]) && log[x] >= firstFresh[me] && !drops(me, x) ->
+            :: role[x] == LEADER && has(namesRun & committed, log[x]) && log[x] >= firstFresh[me] && (knowsLeftBehind[x] || !knowsLeftBehind[me]) ->
                y = log[x]; learnFences(me, x);
                if :: y >= firstFresh[me] -> i = term[x]; confirm(me, i, y) :: else fi
             :: else
