@@ -16,6 +16,8 @@ import picocli.CommandLine.Parameters;
         description = "Shows a collection's commit order: which transaction wrote what, at each revision.",
         footer = "%nExample: landfall changes invoices --after 41 --follow")
 final class ChangesCommand implements Runnable {
+    static final List<String> HEADINGS = List.of("REVISION", "TRANSACTION", "KEY", "VALUE");
+
     @Parameters(paramLabel = "COLLECTION", description = "The collection to read.")
     String collection = "";
 
@@ -38,14 +40,14 @@ final class ChangesCommand implements Runnable {
         try (Landfall landfall = connection.open()) {
             Stream<Change> changes =
                     follow ? landfall.followChanges(collection, after) : landfall.changes(collection, after);
-            List<String> headings = List.of("REVISION", "TRANSACTION", "KEY", "VALUE");
-            try (var listing = new Listing<>(connection.json, headings, ChangesCommand::rows)) {
+
+            try (var listing = new Listing<>(connection.json, HEADINGS, ChangesCommand::rows)) {
                 changes.limit(limit.get()).forEach(follow ? listing::addNow : listing::add);
             }
         }
     }
 
-    private static List<List<String>> rows(Change change) {
+    static List<List<String>> rows(Change change) {
         List<List<String>> rows = new ArrayList<>();
         for (Write write : change.getWritesList()) {
             rows.add(List.of(

@@ -46,6 +46,7 @@ import picocli.CommandLine.ScopeType;
             ReplaceCommand.class,
             RetentionCommand.class,
             ProceedWithoutCommand.class,
+            SetAsideCommand.class,
             SimulateCommand.class,
             TortureCommand.class,
             CheckCommand.class,

@@ -57,7 +57,7 @@ final class Pages {
     }
 
     /// @throws IllegalArgumentException if the page is malformed
-    static void read(byte[] page, Store.Writer into) {
+    static void read(byte[] page, SetAsideFile.RowVisitor into) {
         ByteBuffer bytes = ByteBuffer.wrap(page);
         require(page.length == 0 || bytes.get() == FORMAT);
         while (bytes.hasRemaining()) {

@@ -307,7 +307,7 @@ public final class RocksStore implements Store {
             return step(() -> {
                 Batch batch = new Batch(database, prefix, lane.scratch);
                 try {
-                    Pages.read(page, batch);
+                    Pages.read(page, batch::put);
                 } catch (IllegalArgumentException e) {
                     discard();
                     throw e;

@@ -7,6 +7,7 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,6 +18,10 @@ import java.nio.file.Path;
 /// The file holds the log entries that the member had yet to apply, and then its rows as [Pages]. Each of those
 /// has its length before it, and an empty page ends the file.
 public final class SetAsideFile {
+    public interface RowVisitor {
+        void put(Store.Table table, byte[] key, byte[] value);
+    }
+
     private SetAsideFile() {}
 
     /// The file gets its name only once it is whole, and never replaces another.
@@ -42,14 +47,16 @@ public final class SetAsideFile {
         sync(folder.resolve(".."));
     }
 
-    /// Passes every row to the writer, and returns the log entries.
-    public static byte[] read(Path file, Store.Writer rows) throws IOException {
+    /// Passes every row to the visitor, and returns the log entries.
+    public static byte[] read(Path file, RowVisitor rows) throws IOException {
         try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             byte[] entries = in.readNBytes(in.readInt());
             for (int length = in.readInt(); length > 0; length = in.readInt()) {
                 Pages.read(in.readNBytes(length), rows);
             }
             return entries;
+        } catch (EOFException | IllegalArgumentException e) {
+            throw new IOException(file + " is not a whole copy that a node has set aside", e);
         }
     }
 

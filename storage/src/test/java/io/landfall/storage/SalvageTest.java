@@ -145,7 +145,7 @@ class SalvageTest {
 
     private static byte[] read(Path file, Store.Writer rows) {
         try {
-            return SetAsideFile.read(file, rows);
+            return SetAsideFile.read(file, rows::put);
         } catch (IOException e) {
             throw new AssertionError(e);
         }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /// Commits are stored many to a row of [Rows.Table#HISTORY], under the last one's revision. Applying a commit only
 /// copies its bytes; they are taken apart into keys when they are saved, off the group's thread.
 final class History {
-    private static final Bytes REVISION_ROW = Bytes.of("revision");
+    static final Bytes REVISION_ROW = Bytes.of("revision");
     private static final int FULL_ROW_BYTES = 16 << 10;
 
     /// Counts against a page for each write, since a megabyte of tiny ones would take twenty once decoded.

@@ -17,12 +17,16 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// This node's member of one group.
 ///
 /// It always has a [MemberLog] and, until it retires, a [Machine]. While [MemberRecovery] lets it take part, a
 /// [Consensus] runs MicroRaft. [CopySender] and [CopyReceiver] move whole states, outside Raft.
 final class Member {
+    private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+
     private final int group;
     private final Host host;
     private final MemberLog log;
@@ -251,6 +255,7 @@ final class Member {
     /// neither.
     void setAside(Runnable done) {
         host.count(Event.MEMBERS_SET_ASIDE);
+        LOG.warn("This node's copy of group {} is going to set-aside/, and its peers will restore the group.", group);
         suspend();
         replacingState = true;
         byte[] entries = encode(uncommitted);
