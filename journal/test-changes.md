@@ -148,7 +148,7 @@ else tells them apart, it now takes a content that has the blamed keys. A key th
 | `Cluster`, `ScriptedGroup` | They name the founders' runs, where they called `vouch`. | That call is gone. |
 
 A second reader found all but one as strict or stricter. `IdentityTest` had become unable to fail in two places, and was mended.
-The change to `Fleet` came after that reading.
+The reader also found that the change to `Fleet` skipped two of its assertions for longer than needed, and that was mended.
 
 ## With the torture of a whole life
 

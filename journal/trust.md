@@ -120,9 +120,11 @@ left the group with only their short logs, while a hidden member held every writ
 | Ignore the orders of a member that is itself left behind | Two sides share only one node. If that node is wiped and hears the earlier side first, the later side's writes are given up. |
 | **Hide nothing, and set aside only beyond a leap** | Chosen. An order only makes the member recover again. Its log counts like any other, and it gives that up only if its floor is from a term after the leap. 0 wrong answers in 600 seeds. |
 
-We had first decided to keep one such stall "on purpose". The last option mended that too. What remains is a refusal: 28 of
-those 600 seeds end waiting for the operator. The four that we read each had two empty disks beside a member that had been
-left behind, which is three members without a usable copy.
+We had first decided to keep one such stall "on purpose". The last option mended that too. It still left needless refusals: 136 of 2,000
+seeds ended waiting for the operator, because a member that had been set aside counted as a lost disk until it had caught up.
+But a member that has been confirmed knows how much it lacks, which is its floor. It now counts only if the best log is below
+that, and 13 of 2,000 seeds refuse. Twelve of those have two empty disks, one has one, and none is without a bad disk. The
+five that we read had either three members without a usable copy, or three left behind by different orders.
 
 ## The model
 

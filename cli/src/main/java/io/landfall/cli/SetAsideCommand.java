@@ -1,13 +1,8 @@
 package io.landfall.cli;
 
-import io.landfall.core.collection.SavedChanges;
-import io.landfall.core.group.Rows;
-import io.landfall.core.message.ToGateway;
-import io.landfall.server.gateway.Responses;
-import io.landfall.storage.SetAsideFile;
+import io.landfall.server.SetAsideCopy;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,15 +22,12 @@ final class SetAsideCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (var listing = new Listing<>(json, ChangesCommand.HEADINGS, ChangesCommand::rows)) {
-            SavedChanges changes = new SavedChanges(change -> listing.add(
-                    Responses.changes(new ToGateway.Changes(0, List.of(change))).getChanges(0)));
-            byte[] entries = SetAsideFile.read(
-                    file, (table, key, row) -> changes.read(Rows.Table.valueOf(table.name()), key, row));
-            if (!changes.isCollection()) {
+            SetAsideCopy copy = SetAsideCopy.read(file, listing::add);
+            if (!copy.isCollection()) {
                 System.err.println("landfall: this is not a copy of a collection, so it has no changes to show");
                 return 1;
             }
-            if (entries.length > 0) {
+            if (copy.hasLaterEntries()) {
                 System.err.println("landfall: the file also holds later log entries that had not been applied."
                         + " They are not shown, and may have been confirmed.");
             }

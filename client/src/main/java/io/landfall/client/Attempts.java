@@ -155,6 +155,7 @@ final class Attempts {
     }
 
     private void onRan(ReadingDraft draft, @Nullable Throwable error) {
+        draft.end();
         Declined refusal = draft.refusal();
         if (error == null && refusal == null && !result.isDone()) {
             then(ledger.submit(transaction(draft), deadline), (outcome, failure) -> {

@@ -32,6 +32,7 @@ public sealed class Draft permits ReadingDraft {
     }
 
     private final Map<String, PartDraft> parts = new LinkedHashMap<>();
+    private boolean ended;
 
     public Draft put(String collection, String key, String text) {
         return put(collection, Put.newBuilder().setKey(key).setText(text));
@@ -166,8 +167,17 @@ public sealed class Draft permits ReadingDraft {
     }
 
     private synchronized Draft act(String collection, String key, Action.Builder action) {
+        if (ended) {
+            throw new IllegalStateException("The function has finished, so this write of " + key
+                    + " would never be sent. Return a stage that completes after it.");
+        }
         part(collection).actions.put(key, action.build());
         return this;
+    }
+
+    /** A write that comes after this could never be sent, so it fails instead of being dropped. */
+    synchronized void end() {
+        ended = true;
     }
 
     private PartDraft part(String collection) {

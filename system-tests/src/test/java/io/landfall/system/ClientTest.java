@@ -4,6 +4,7 @@ import static io.landfall.api.Faults.Stall.Step.COMMIT;
 import static io.landfall.system.TestCluster.stall;
 import static io.landfall.system.TestCluster.unique;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Change;
 import io.landfall.api.Entry;
@@ -14,6 +15,7 @@ import io.landfall.client.Outcome;
 import io.landfall.client.Settings;
 import io.landfall.client.Tx;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -184,6 +186,13 @@ class ClientTest {
 
         assertThat(landfall.transact(name, tx -> tx.add(first, "n", 1))).isEqualTo(earlier);
         assertThat(landfall.changes(first, 0).map(Change::getTransaction)).containsExactly(name + "~7");
+    }
+
+    @Test
+    void aWriteThatComesAfterItsFunctionHasFinishedFails() {
+        List<Draft> leaked = new ArrayList<>();
+        landfall.transact(unique("late"), tx -> leaked.add(tx.put(first, "early", 1)));
+        assertThatThrownBy(() -> leaked.getFirst().put(first, "late", 1)).hasMessageContaining("would never be sent");
     }
 
     @Test

@@ -31,7 +31,7 @@ final class Fleet {
     private Balancing settings = Balancing.defaults();
     private Steward steward;
     private long nanos;
-    private int replacement = -1;
+    private final Set<Group> replaced = new HashSet<>();
 
     Fleet(Catalog catalog) {
         steward = new Steward(catalog, settings, nanos, _ -> {}, _ -> {});
@@ -61,7 +61,9 @@ final class Fleet {
                 .replace(new ToDirectory.Replace(
                         dead, PlacementTest.node(catalog().nodes().size(), old.zone(), "new")));
         // A replacement is given all of its groups at once, which the limit on moves does not cover.
-        replacement = catalog().nodes().size() - 1;
+        catalog().groups().stream()
+                .filter(group -> group.members().contains(catalog().nodes().size() - 1))
+                .forEach(replaced::add);
     }
 
     ToGateway drain(int node) {
@@ -116,14 +118,16 @@ final class Fleet {
                     group.members().stream().filter(node -> !now.contains(node)).toList();
             assertThat(added.size()).isLessThanOrEqualTo(1);
             homeChanges += before.groups().get(group.id()).home() == group.home() ? 0 : 1;
-            boolean hasMajority = now.stream().filter(silent::contains).count() <= now.size() / 2;
-            if (hasMajority && !added.isEmpty() && !silent.contains(added.getFirst())) {
+            if (!added.isEmpty() && !silent.contains(added.getFirst())) {
                 assertThat(Set.copyOf(group.members())).hasSize(5).contains(group.home());
-                assertThat(arrivals.merge(added.getFirst(), 1, Integer::sum))
-                        .isLessThanOrEqualTo(
-                                added.getFirst() == replacement ? Integer.MAX_VALUE : settings.movesPerNode());
-                voters.put(group.id(), group.members());
-                swaps++;
+                if (!replaced.contains(group)) {
+                    assertThat(arrivals.merge(added.getFirst(), 1, Integer::sum))
+                            .isLessThanOrEqualTo(settings.movesPerNode());
+                }
+                if (now.stream().filter(silent::contains).count() <= now.size() / 2) {
+                    voters.put(group.id(), group.members());
+                    swaps++;
+                }
             }
         }
     }

@@ -67,7 +67,7 @@ final class Member {
             host.count(Event.LOGS_DISCARDED);
             log.write(log.hardState().afterLoss());
             uncommitted = List.copyOf(replayed);
-            setAside(() -> {});
+            setAside(LogEnd.UNKNOWN, () -> {});
             return;
         }
         LogEnd applied = machine.applied();
@@ -253,7 +253,9 @@ final class Member {
 
     /// Keeps a copy of the state and of the entries after it for the operator, and then starts again with
     /// neither.
-    void setAside(Runnable done) {
+    ///
+    /// @param floor a log that makes up for what is given up, if one is known
+    void setAside(LogEnd floor, Runnable done) {
         host.count(Event.MEMBERS_SET_ASIDE);
         LOG.warn("This node's copy of group {} is going to set-aside/, and its peers will restore the group.", group);
         suspend();
@@ -261,7 +263,7 @@ final class Member {
         byte[] entries = encode(uncommitted);
         machine.save(() -> host.await(
                 host.store().setAside(group, entries),
-                _ -> empty(log.hardState().afterLoss(), () -> {
+                _ -> empty(log.hardState().afterLoss().withFloor(floor), () -> {
                     machine.open();
                     done.run();
                 })));

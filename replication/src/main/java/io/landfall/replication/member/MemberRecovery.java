@@ -126,7 +126,7 @@ final class MemberRecovery {
         if (!removed || !isHeldElsewhere) {
             probe.conclude().ifPresent(this::onVerdict);
         } else if (holdsAnything() && (forked || isLeftBehind())) {
-            member.setAside(() -> {});
+            member.setAside(LogEnd.UNKNOWN, () -> {});
         } else {
             member.retire(committed);
         }
@@ -167,7 +167,7 @@ final class MemberRecovery {
                 RecoveryProbe.isBeyondALeap(floor, log.index().end().max(applied)) || floor.isBelow(applied);
         if (holdsAnything() && (forked || (isLeftBehind() && wentOnWithoutIt))) {
             long run = host.run();
-            member.setAside(() -> {
+            member.setAside(floor, () -> {
                 if (host.run() == run) {
                     confirm(term, floor);
                 }

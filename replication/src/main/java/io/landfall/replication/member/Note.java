@@ -13,7 +13,7 @@ sealed interface Note {
     record Ask(long nonce, int round, boolean unconfirmed, Groups.Birth birth) implements Note {}
 
     /// @param applied the last entry in the member's state, which is committed and may be ahead of its log
-    /// @param lostData see [MemberRecovery#hasLostData]
+    /// @param lacks a log that holds all that the member has lost, or an empty one if it has lost nothing
     record Answer(
             long nonce,
             int round,
@@ -21,11 +21,15 @@ sealed interface Note {
             LogEnd end,
             LogEnd applied,
             boolean trusted,
-            boolean lostData,
+            LogEnd lacks,
             boolean leftBehind,
             Configuration committed,
             Configuration latest)
-            implements Note {}
+            implements Note {
+        boolean lostData() {
+            return !lacks.equals(LogEnd.EMPTY);
+        }
+    }
 
     /// The leader appended this entry after it heard the nonce, and has committed it.
     record Confirmed(long nonce, LogEnd entry) implements Note {}
@@ -59,11 +63,8 @@ sealed interface Note {
                         .writeInt(answer.term);
                 Wire.writeEnd(out, answer.end.term(), answer.end.index());
                 Wire.writeEnd(out, answer.applied.term(), answer.applied.index());
-                Wire.writeMembers(
-                        out.writeBoolean(answer.trusted)
-                                .writeBoolean(answer.lostData)
-                                .writeBoolean(answer.leftBehind),
-                        answer.committed);
+                Wire.writeEnd(out.writeBoolean(answer.trusted), answer.lacks.term(), answer.lacks.index());
+                Wire.writeMembers(out.writeBoolean(answer.leftBehind), answer.committed);
                 Wire.writeMembers(out, answer.latest);
             }
             case Confirmed(long nonce, LogEnd entry) ->
@@ -99,7 +100,7 @@ sealed interface Note {
                         Wire.readEnd(in),
                         Wire.readEnd(in),
                         in.readBoolean(),
-                        in.readBoolean(),
+                        Wire.readEnd(in),
                         in.readBoolean(),
                         Wire.readMembers(in),
                         Wire.readMembers(in));

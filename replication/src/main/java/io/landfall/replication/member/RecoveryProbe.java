@@ -78,7 +78,7 @@ final class RecoveryProbe {
                 log.index().end(),
                 member.machine().applied(),
                 member.isRunning(),
-                member.recovery().hasLostData(),
+                member.recovery().hasLostData() ? log.hardState().floor() : LogEnd.EMPTY,
                 member.recovery().isLeftBehind(),
                 log.committedMembers(),
                 log.latestMembers());
@@ -200,7 +200,10 @@ final class RecoveryProbe {
     }
 
     private Blockage lossAmong(Predicate<Integer> counts) {
-        Predicate<Integer> lost = counts.and(node -> says(node, Note.Answer::lostData));
+        // A member that has been confirmed since its loss knows how much it lacks, and the best log may hold all
+        // of that.
+        Predicate<Integer> lost =
+                counts.and(node -> says(node, answer -> bestLog().isBelow(answer.lacks())));
         if (configurations().anyMatch(members -> isMajority(members, lost))) {
             return new Blockage(Blockage.Cause.MOST_LOST, members(lost));
         }

@@ -81,7 +81,7 @@ class MessagesTest {
                                 new LogEnd(76, 9),
                                 new LogEnd(76, 8),
                                 true,
-                                false,
+                                LogEnd.UNKNOWN,
                                 true,
                                 MEMBERS,
                                 MEMBERS.without(1))::write,

@@ -172,7 +172,16 @@ class OldDiskRuleTest {
             group.tell(
                     4,
                     new Note.Answer(
-                            ask.nonce(), ask.round(), TERM, SHORTER, BEST, false, false, false, members, members));
+                            ask.nonce(),
+                            ask.round(),
+                            TERM,
+                            SHORTER,
+                            BEST,
+                            false,
+                            LogEnd.EMPTY,
+                            false,
+                            members,
+                            members));
         }
         assertThat(group.status().blockage())
                 .isEqualTo(new Groups.Blockage(Groups.Blockage.Cause.ENTRIES_MISSING, List.of(4)));
@@ -224,7 +233,16 @@ class OldDiskRuleTest {
         nodes.forEach(node -> group.tell(
                 node,
                 new Note.Answer(
-                        ask.nonce(), ask.round(), TERM, end, LogEnd.EMPTY, false, false, false, members, members)));
+                        ask.nonce(),
+                        ask.round(),
+                        TERM,
+                        end,
+                        LogEnd.EMPTY,
+                        false,
+                        LogEnd.EMPTY,
+                        false,
+                        members,
+                        members)));
     }
 
     private boolean votesFor(int term, LogEnd candidatesLog) {
