@@ -157,7 +157,7 @@ class OldDiskRuleTest {
         for (int times = 0; times < 30; times++) {
             Note.Ask ask = group.lastSent(Note.Ask.class);
             var trusted = new Note.Answer(
-                    ask.nonce(), ask.round(), TERM, SHORTER, LogEnd.EMPTY, true, false, false, members, members);
+                    ask.nonce(), ask.round(), TERM, SHORTER, LogEnd.EMPTY, true, LogEnd.EMPTY, false, members, members);
             List.of(1, 2, 3).forEach(node -> group.tell(node, trusted));
         }
         assertThat(group.status().catchingUp()).isFalse();
