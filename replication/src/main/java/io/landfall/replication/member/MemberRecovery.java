@@ -61,12 +61,17 @@ final class MemberRecovery {
     /// the birth names none, it could have taken part only on a disk that the others recorded.
     private boolean hasOnlyMissedTheBirth() {
         HardState state = log.hardState();
-        long known =
-                runAtBirth() != NodeRun.NONE ? runAtBirth() : state.fences().runOf(host.self());
-        boolean sameDisk = (known == NodeRun.NONE || NodeRun.diskOf(known) == NodeRun.diskOf(host.run()))
-                && (runAtBirth() != NodeRun.NONE
-                        || !state.fences().changedDisk().contains(host.self()));
+        long named = runAtBirth();
+        long seen = state.fences().runOf(host.self());
+        boolean sameDisk = named != NodeRun.NONE
+                ? isOnThisDisk(named)
+                : (seen == NodeRun.NONE || isOnThisDisk(seen))
+                        && !state.fences().changedDisk().contains(host.self());
         return state.isBlank() && state.founders().contains(host.self()) && sameDisk;
+    }
+
+    private boolean isOnThisDisk(long run) {
+        return NodeRun.diskOf(run) == NodeRun.diskOf(host.run());
     }
 
     private long runAtBirth() {
