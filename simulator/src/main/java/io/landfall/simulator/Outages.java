@@ -161,6 +161,9 @@ final class Outages {
             host.distrustAsAnOlderRun();
             budget.distrust(host, Trust.BAD);
         } else {
+            if (back && host.trust() == Trust.BAD) {
+                host.distrustAsAnOlderRun(); // An old disk may match the note that was left there.
+            }
             host.machine.restoreDisk(left.copyDisk());
             budget.distrust(host, Trust.UNCONFIRMED);
         }

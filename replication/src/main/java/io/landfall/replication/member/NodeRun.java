@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 /// been fenced by its peers, and begins a run above that one.
 ///
 /// A run is one number with three fields. A count comes first, so that a later run is normally higher. Then comes
-/// the disk, which is drawn anew whenever the log is found empty, damaged or older than its note. Random bits
-/// come last, so that two copies of one disk do not begin the same run.
+/// the disk, which is drawn anew whenever the log is found empty, damaged, or older than its note or than peers
+/// remember it. Random bits come last, so that two copies of one disk do not begin the same run.
 ///
 /// Any thread may call, unless a method says otherwise.
 public final class NodeRun {
@@ -153,7 +153,9 @@ public final class NodeRun {
             return false;
         }
         LOG.info("Peers know of a later run of this node. It will recover from them before it takes part.");
-        begin(above(highest, diskOf(current), random));
+        // This is then an old copy of that disk, or an empty one that has drawn the same number.
+        boolean passesForThatDisk = diskOf(highest) == diskOf(current);
+        begin(above(highest, passesForThatDisk ? anotherDisk(highest, random) : diskOf(current), random));
         return true;
     }
 

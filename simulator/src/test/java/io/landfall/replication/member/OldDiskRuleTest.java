@@ -15,6 +15,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -142,6 +143,14 @@ class OldDiskRuleTest {
         assertThat(votesFor(TERM + 2, BEST)).isFalse();
         confirmWith(BEST);
         assertThat(votesFor(TERM + 3, BEST)).isTrue();
+    }
+
+    @Test
+    void anEmptyDiskThatDrawsTheNumberOfTheOneItReplacesStillSaysThatItLostData() {
+        var wiped = new ScriptedGroup(drawn -> new Groups.Birth(FOUNDERS, Collections.nCopies(5, drawn ^ 1), true));
+        wiped.runFor(Duration.ofSeconds(1));
+        wiped.tell(1, LATER_RUN, new Note.Ask(1, 0, true, ScriptedGroup.BIRTH), Fences.NONE);
+        assertThat(wiped.lastSent(Note.Answer.class).lostData()).isTrue();
     }
 
     /// One of the three may have taken this member's log as its floor, and would then elect neither of the others.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /// A group with one real member, node 0, which starts on an empty disk. The test speaks for the other four.
@@ -40,10 +41,17 @@ final class ScriptedGroup {
     private final List<Machine> machines =
             FOUNDERS.stream().map(world::addMachine).toList();
     private final List<Object> sent = new ArrayList<>();
+    private final LongFunction<Groups.Birth> births;
     private long candidacy;
     private @Nullable RaftGroups groups;
 
     ScriptedGroup() {
+        this(_ -> BIRTH);
+    }
+
+    /// @param births gives the birth, from the run that the member has drawn
+    ScriptedGroup(LongFunction<Groups.Birth> births) {
+        this.births = births;
         for (int node : OTHERS) {
             machines.get(node).boot(process -> {
                 process.network().listen(Network.Channel.RAFT, (_, from, _, in) -> record(from, in));
@@ -159,7 +167,7 @@ final class ScriptedGroup {
                         RaftSettings.defaults(),
                         process.random()));
 
-        groups.place(GROUP, new Groups.Placement(0, BIRTH, FOUNDERS, 0));
+        groups.place(GROUP, new Groups.Placement(0, births.apply(groups.run()), FOUNDERS, 0));
         world.runFor(Duration.ofMillis(100));
     }
 
