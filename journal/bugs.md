@@ -351,10 +351,11 @@ Each was found by a test, a fuzzer, a model or a simulation.
 
 ## Found by the larger simulator in the new recovery code
 
-None gave a wrong answer in a seed. Each left a group or a part waiting, after faults that it should have survived by itself.
+Only the first gave a wrong answer in a seed. Most of the others left a group or a part waiting, after faults that it should have survived by itself.
 
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |
+| Three disks of a group were emptied, and it went on without confirmed writes instead of refusing (seed 1021039 at `ab552de`). | One empty disk drew the 16-bit number of the disk that it replaced, and so passed for a founder that had only missed the birth. | A node that outbids a run with its own disk number takes another. The same chance remains for a node's second lost disk, and the manual says so. | `OldDiskRuleTest` |
 | A whole folder, moved back to the machine that it had left, counted as a lost disk. | It had been trimmed past the start that the old note names, which looked like missing files. | Such a log is only unconfirmed, if a later process has begun a segment in it. | `aLogThatWasTrimmedOnAnotherMachineIsNotTakenForADamagedOne` |
 | Two intact members set their copies aside, and no operator had named them. | A group that was not yet born went on without two silent founders. They then led it, with members that had not heard, through its birth and its first writes. **That left confirmed writes on one disk.** | Only the operator has members left behind. | the seeds: 2 of 5,000 |
 | An order that named three of five took effect. | One of the three had said that it had lost its data, and so counted as present after it had died. | It counts only while it answers. | the seeds: 2 of 3,000 |
