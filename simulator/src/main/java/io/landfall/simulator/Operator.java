@@ -97,8 +97,13 @@ final class Operator {
                 .setReplacement(fresh)
                 .build();
         var join = JoinRequest.newBuilder().setNode(fresh).build();
-        // A node that is already leaving cannot be replaced, and the refusal says to join the new one instead.
-        add(fresh, front -> isLeaving(dead.id()) ? front.join(join) : front.replace(replace));
+        // A node that is already leaving cannot be replaced. Only the refusal shows that, since a status may be stale.
+        add(
+                fresh,
+                front -> front.replace(replace)
+                        .exceptionallyCompose(failure -> failure.toString().contains("join the new node instead")
+                                ? front.join(join)
+                                : CompletableFuture.failedFuture(failure)));
         return true;
     }
 
