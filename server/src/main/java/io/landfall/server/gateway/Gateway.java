@@ -45,6 +45,11 @@ public final class Gateway {
             return Requester.NODE;
         }
 
+        /// Whether the request changes anything, so that it matters what became of an unanswered copy.
+        default boolean hasEffect() {
+            return false;
+        }
+
         /// Whether it is for this node's own member, leader or not.
         default boolean isLocal() {
             return false;
@@ -61,6 +66,7 @@ public final class Gateway {
         final long deadlineNanos;
         long sentNanos;
         int sentRoute;
+        int copies;
         long patienceNanos = ASK_AGAIN_NANOS;
 
         Pending(Errand errand, Address address, long deadlineNanos) {
@@ -144,8 +150,21 @@ public final class Gateway {
         Pending waiting = pending.remove(call);
         if (waiting != null) {
             counts.end(waiting.address.client());
-            waiting.errand.answered(answer);
+            if (refusesOnlyOneCopy(waiting, answer)) {
+                waiting.errand.timedOut();
+            } else {
+                waiting.errand.answered(answer);
+            }
         }
+    }
+
+    /// A refusal for lack of room tells a client that its call had no effect. But a leader refuses before it looks at
+    /// the ledger, and an earlier copy may have landed. So the refusal of a resend says no more than silence does.
+    private static boolean refusesOnlyOneCopy(Pending call, ToGateway answer) {
+        return call.copies > 1
+                && answer instanceof ToGateway.Declined declined
+                && declined.why() == ToGateway.Declined.Why.OVERLOADED
+                && call.errand.hasEffect();
     }
 
     /// Completes once every submit that is under way now has been answered. Any thread may call.
@@ -170,6 +189,7 @@ public final class Gateway {
 
     private void send(Pending call, long nowNanos) {
         Errand errand = call.errand;
+        call.copies++;
         call.sentNanos = nowNanos;
         call.sentRoute = routes.version(errand.group());
         long left = call.deadlineNanos - nowNanos;

@@ -130,6 +130,11 @@ final class LedgerCalls {
                             }
 
                             @Override
+                            public boolean hasEffect() {
+                                return !exchange.call.hasLookup();
+                            }
+
+                            @Override
                             public Message request(int waitMillis) {
                                 return request.apply(waitMillis);
                             }
