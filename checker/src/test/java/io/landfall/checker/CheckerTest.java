@@ -266,6 +266,11 @@ class CheckerTest {
                         s -> s.answer("book", "{failure:{code:13, message:'oops'}}")),
                 new Lie("well-formed", "wrong advice", s -> s.changeAll(", retryable:true", "")),
                 new Lie(
+                        "well-formed",
+                        "a retry advised for a loss to another attempt",
+                        s -> s.changeAll(
+                                "reason:'OTHER_ATTEMPT', other", "reason:'OTHER_ATTEMPT', retryable:true, other")),
+                new Lie(
                         "finishes",
                         "still pending",
                         s -> s.answer("final book", "{outcome:{id:'book', outcome:'PENDING'}}")),

@@ -95,8 +95,8 @@ final class AnswersAreWellFormed extends Promise {
         return switch (loss.getReason()) {
             case STALE, EXISTS, BUSY, OVERTAKEN, TIMED_OUT, INTERRUPTED, RESOLVED ->
                 loss.getRetryable() == (!loss.hasFate() || loss.getFate().getState() == Fate.State.LOST);
-            case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW, PARTIAL_CLOSED, DECLINED -> !loss.getRetryable();
-            case OTHER_ATTEMPT -> true;
+            case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW, PARTIAL_CLOSED, DECLINED, OTHER_ATTEMPT ->
+                !loss.getRetryable();
             case NO_ACTIONS, REASON_UNSPECIFIED, UNRECOGNIZED -> false;
         };
     }

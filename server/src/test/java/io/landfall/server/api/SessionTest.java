@@ -63,9 +63,10 @@ class SessionTest {
     }
 
     @Test
-    void manyAnswersTakeOneMessage() {
+    void manyAnswersTakeOneWakeUpAndOneMessage() {
         receive(100);
         answerAll(SMALL);
+        assertThat(thread.tasks).hasSize(1);
         run();
         assertThat(stream.sent).extracting(Answers::getAnswersCount).containsExactly(100);
     }
