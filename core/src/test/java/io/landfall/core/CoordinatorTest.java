@@ -124,6 +124,34 @@ class CoordinatorTest {
     }
 
     @Test
+    void largePartialsAreLoadedOnlyAsFastAsTheyAreAnswered() {
+        Standing dropped = new Standing.Dropped(Reason.STALE, Bytes.of("lane"), new byte[600_000]);
+        List<TransactionId> ids = IntStream.range(0, 30)
+                .mapToObj(i -> new TransactionId(Bytes.of("import-" + i), 1))
+                .toList();
+        for (int i = 0; i < ids.size(); i++) {
+            submit(ids.get(i), 7);
+            Ticket ticket = new Ticket(1, 1, i);
+            rig.receive(new ToLedger.Stands(ticket, A, 0, new Standing.Committed(i + 1)));
+            rig.receive(new ToLedger.Stands(ticket, B, 0, dropped));
+        }
+        rig.reload();
+        rig.answers.clear();
+
+        rig.majority(false);
+        ids.forEach(id -> rig.receive(new ToLedger.Lookup(id, false, 0)));
+        assertThat(rig.lookedUpBytes).isLessThan(2 << 20);
+
+        rig.majority(true);
+        rig.pass(1_000);
+        assertThat(rig.answers)
+                .map(answer ->
+                        ((ToGateway.Verdict) answer).outcome().parts().getLast().standing())
+                .hasSameSizeAs(ids)
+                .allMatch(standing -> ((Standing.Dropped) standing).body().length == 600_000);
+    }
+
+    @Test
     void anOpenRepairShutsOutAnAcknowledgementUnderItsSuccessorToo() {
         makePartial();
         submitRepair();

@@ -48,6 +48,9 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     final List<Message> answers = new ArrayList<>();
 
+    /// All that lookups have returned.
+    long lookedUpBytes;
+
     private final int group;
     private final Map<Table, TreeMap<Bytes, byte[]>> tables = new EnumMap<>(Table.class);
     private final PriorityQueue<Timer> timers =
@@ -268,6 +271,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     public void lookUp(Bytes key, int mostBytes, Consumer<byte @Nullable []> found) {
         schedule(lookUpNanos, () -> {
             byte[] row = get(Table.KEYS, key.array());
+            lookedUpBytes += row == null ? 0 : Math.min(row.length, mostBytes);
             found.accept(row == null || row.length <= mostBytes ? row : Arrays.copyOf(row, mostBytes));
         });
     }

@@ -19,9 +19,13 @@ public abstract class CachedRow {
         this.key = key;
     }
 
-    /// How much of the stored row [#load] needs.
-    protected int mostBytes() {
-        return Integer.MAX_VALUE;
+    /// How much of the stored row is fetched at once. A request's charge to the memory budget must cover about this
+    /// much.
+    protected abstract int mostBytes();
+
+    /// Whether [#load] needs the rest of a longer row too.
+    protected boolean needsWholeRow() {
+        return false;
     }
 
     /// The heap that it occupies.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /// The rows that a leader is working with.
 ///
@@ -17,11 +18,17 @@ import java.util.function.Function;
 public final class RowCache<R extends CachedRow> {
     private record Unsaved<R>(R row, long entry, int bytes) {}
 
+    private static final int LARGE_BYTES_PER_ROUND = 1 << 20;
+
     private final Host host;
     private final Rounds rounds;
     private final Function<Bytes, R> newRow;
     private final Map<Bytes, R> rows = new HashMap<>();
     private final Queue<Unsaved<R>> unsaved = new ArrayDeque<>();
+    /// Rows that are needed whole, and proved longer than their [CachedRow#mostBytes].
+    private final Queue<R> large = new ArrayDeque<>();
+
+    private boolean fetchingLarge;
 
     public RowCache(Host host, Rounds rounds, Function<Bytes, R> newRow) {
         this.host = host;
@@ -85,12 +92,41 @@ public final class RowCache<R extends CachedRow> {
 
     private void fetch(R row) {
         host.rows().lookUp(row.key, row.mostBytes(), stored -> {
-            if (!rounds.hasEnded()) {
-                List<Runnable> waiting = requireNonNull(row.waiting);
-                row.waiting = null;
-                row.load(stored);
-                waiting.forEach(Runnable::run);
+            if (rounds.hasEnded()) {
+                return;
+            }
+            if (stored == null || stored.length < row.mostBytes() || !row.needsWholeRow()) {
+                load(row, stored);
+            } else {
+                large.add(row);
+                if (!fetchingLarge) {
+                    fetchLarge(0);
+                }
             }
         });
+    }
+
+    /// Nobody has been charged for a large row, and an answer keeps it on the heap until its round ends. So large rows
+    /// are fetched one at a time, up to [#LARGE_BYTES_PER_ROUND], and the next wait for those answers to leave.
+    private void fetchLarge(long bytesSoFar) {
+        fetchingLarge = !rounds.hasEnded() && (bytesSoFar > 0 || !large.isEmpty());
+        if (fetchingLarge && (bytesSoFar >= LARGE_BYTES_PER_ROUND || large.isEmpty())) {
+            rounds.hold(() -> host.soon(() -> fetchLarge(0)));
+        } else if (fetchingLarge) {
+            R row = large.remove();
+            host.rows().lookUp(row.key, Integer.MAX_VALUE, stored -> {
+                if (!rounds.hasEnded()) {
+                    load(row, stored);
+                    host.soon(() -> fetchLarge(bytesSoFar + (stored == null ? 0 : stored.length)));
+                }
+            });
+        }
+    }
+
+    private void load(R row, byte @Nullable [] stored) {
+        List<Runnable> waiting = requireNonNull(row.waiting);
+        row.waiting = null;
+        row.load(stored);
+        waiting.forEach(Runnable::run);
     }
 }

@@ -23,6 +23,9 @@ final class IdRow extends CachedRow {
     private static final int IS_DECLINED = 8;
     private static final int FLAG_BITS = 4;
 
+    /// Few rows are longer, but that of a partial holds its missing actions, and so may be a megabyte.
+    private static final int USUAL_BYTES = 1024;
+
     record Declined(Decline why, Stamp stamp) {}
 
     @Nullable
@@ -54,6 +57,16 @@ final class IdRow extends CachedRow {
 
     IdRow(Bytes key) {
         super(key);
+    }
+
+    @Override
+    protected int mostBytes() {
+        return USUAL_BYTES;
+    }
+
+    @Override
+    protected boolean needsWholeRow() {
+        return true;
     }
 
     @Override
