@@ -152,6 +152,19 @@ class CoordinatorTest {
     }
 
     @Test
+    void anOpenRepairIsChargedForThePartialThatItKeepsInMemory() {
+        submit(1, 7);
+        answer(A, new Standing.Committed(4));
+        answer(B, new Standing.Dropped(Reason.STALE, Bytes.of("lane"), new byte[600_000]));
+        submitRepair();
+        assertThat(rig.chargedBytes).isGreaterThan(600_000);
+
+        rig.pass(5_100);
+        assertThat(outcome().reason()).isEqualTo(Reason.TIMED_OUT);
+        assertThat(rig.chargedBytes).isZero();
+    }
+
+    @Test
     void anOpenRepairShutsOutAnAcknowledgementUnderItsSuccessorToo() {
         makePartial();
         submitRepair();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Log;
 import io.landfall.core.group.Mark;
+import io.landfall.core.group.Memory;
 import io.landfall.core.group.Replica;
 import io.landfall.core.group.Rows;
 import io.landfall.core.group.Settings;
@@ -50,6 +51,9 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     /// All that lookups have returned.
     long lookedUpBytes;
+
+    /// What clients are charged for now. No charge is refused.
+    long chargedBytes;
 
     private final int group;
     private final Map<Table, TreeMap<Bytes, byte[]>> tables = new EnumMap<>(Table.class);
@@ -204,6 +208,38 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     @Override
     public long nanoTime() {
         return nowNanos;
+    }
+
+    @Override
+    public Memory memory() {
+        return new Memory() {
+            @Override
+            public boolean tryCharge(int client, long bytes) {
+                charge(client, bytes);
+                return true;
+            }
+
+            @Override
+            public void charge(int client, long bytes) {
+                chargedBytes += bytes;
+            }
+
+            @Override
+            public void release(int client, long bytes) {
+                chargedBytes -= bytes;
+            }
+
+            @Override
+            public void addStaged(long bytes) {}
+
+            @Override
+            public void addUnsaved(long bytes) {}
+
+            @Override
+            public long roomForUnsaved() {
+                return Long.MAX_VALUE;
+            }
+        };
     }
 
     @Override

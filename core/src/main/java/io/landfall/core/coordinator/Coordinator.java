@@ -104,7 +104,7 @@ public final class Coordinator implements Leader {
         } else if (entry.isTooLateToRepair()) {
             host.mark(Mark.REPAIRED_TOO_LATE);
             loseUnbegun(from, submit, entry, Reason.PARTIAL_CLOSED, 0);
-        } else if (rounds.isFull() || !host.memory().tryCharge(from.client(), Run.heapBytes(submit))) {
+        } else if (rounds.isFull() || !host.memory().tryCharge(from.client(), Run.heapBytes(submit, entry))) {
             host.mark(Mark.OVERLOADED);
             host.reply(
                     from, new ToGateway.Declined(ToGateway.Declined.Why.OVERLOADED, "too many transactions are open"));

@@ -89,7 +89,7 @@ final class Run {
     void pend(ToLedger.Submit submit, int forClient) {
         phase = Phase.STAGING;
         client = forClient;
-        chargedBytes = heapBytes(submit);
+        chargedBytes = heapBytes(submit, entry);
         deadlineNanos = startNanos + MILLISECONDS.toNanos(submit.timeoutMillis());
         boolean anyQuiet = any(Leg::isQuiet);
         for (int i = 0; i < legs.size(); i++) {
@@ -318,8 +318,10 @@ final class Run {
     }
 
     /// What a first coordinator holds for the transaction until it has an outcome.
-    static long heapBytes(ToLedger.Submit submit) {
-        return submit.bodyBytes() + (3L + submit.bodies().size()) * LEG_BYTES;
+    static long heapBytes(ToLedger.Submit submit, Entry entry) {
+        return submit.bodyBytes()
+                + entry.repairedBytes()
+                + (3L + submit.bodies().size()) * LEG_BYTES;
     }
 
     void releaseMemory() {

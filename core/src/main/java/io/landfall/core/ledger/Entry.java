@@ -8,6 +8,7 @@ import io.landfall.core.model.Header;
 import io.landfall.core.model.Losses;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Reason;
+import io.landfall.core.model.Standing;
 import io.landfall.core.model.TransactionId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,17 @@ public final class Entry {
     /// Whether this is a repair, of a partial that has been dealt with.
     public boolean isTooLateToRepair() {
         return repaired != null && repaired.closure != null && !(repaired.closure instanceof Closure.Open);
+    }
+
+    /// For a repair, the size of the missing actions in the partial's row, which stays pinned with this entry. Else 0.
+    public long repairedBytes() {
+        long bytes = 0;
+        if (repaired != null && repaired.outcome != null) {
+            for (Outcome.Share share : repaired.outcome.parts()) {
+                bytes += share.standing() instanceof Standing.Dropped dropped ? dropped.body().length : 0;
+            }
+        }
+        return bytes;
     }
 
     /// A retry is as old as the first attempt.
