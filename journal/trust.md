@@ -123,8 +123,24 @@ left the group with only their short logs, while a hidden member held every writ
 We had first decided to keep one such stall "on purpose". The last option mended that too. It still left needless refusals: 136 of 2,000
 seeds ended waiting for the operator, because a member that had been set aside counted as a lost disk until it had caught up.
 But a member that has been confirmed knows how much it lacks, which is its floor. It now counts only if the best log is below
-that, and 13 of 2,000 seeds refuse. Twelve of those have two empty disks, one has one, and none is without a bad disk. The
+that, and 13 of 2,000 seeds refuse. Twelve of those have two empty disks, one has one, and none is without a bad disk. (A later
+random test found such a refusal with no bad disk in 4 of about 16,000 seeds.) The
 five that we read had either three members without a usable copy, or three left behind by different orders.
+
+## A second hostile reading
+
+A third reader took the result of all that, and proved six more defects on real processes in a quarter of an hour.
+
+| What happened | Cause | Change |
+| --- | --- | --- |
+| A group was born twice, with two bad disks. | In an unborn group, two replaced founders each counted the other towards the majority. | **The unborn majority is gone.** It had caused three defects. It was added for unnamed founders, which runs in the directory's log have since made rare: 3,000 seeds pass without it. |
+| A history that the operator had given up came back and won. | Its leap had been higher than the later history's, whose members had forgotten it. | An order records the term that it went on from. A member that was left behind, and is far ahead in term of a group that has gone on, stops a cold start until the operator names it, and a leader sets it aside. |
+| A forked copy was overwritten, with nothing set aside. | Two leaps ended close together, so it did not look left behind. | The floor is compared with the order's term too. |
+| Old copies from before a collection was made passed for founders that had only missed its birth, and the right disks were refused after old copies had been started. | Outbidding a run kept the disk's number. | It takes a new number, as the simulator also required. |
+| Three backups from before their nodes' last bad disks were restored, and a write was lost silently. | A later run on another disk is no evidence, because it may have been an empty mount. | **None.** It is beyond the promised faults and the manual says so, but the evidence exists: the other run was confirmed. Fences would have to record that. |
+
+Every round of fixes so far has been followed by new findings, nearly all in `proceed-without` and in the evidence of losses
+beyond the promise. The rules for an ordinary old or empty disk have held since the first fixes.
 
 ## The model
 

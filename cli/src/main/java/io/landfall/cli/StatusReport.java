@@ -107,7 +107,7 @@ record StatusReport(Health health) {
                         + accept;
             case SOME_ENTRIES ->
                 "\nIn " + names + ", " + nodes
-                        + " has applied entries that are in no member's log.\nIf you can, start the other members with the disks that they had."
+                        + " holds entries that the other members may lack.\nIf you can, start the others with the disks that they had. If that node was named in an earlier proceed-without, those entries may be the ones that you gave up."
                         + accept;
             case EVERY_COPY ->
                 "\nNo member of " + names + " has any of its log (" + nodes

@@ -41,6 +41,15 @@ record Fences(Map<Integer, Long> runs, Set<Integer> changedDisk, Map<Long, Integ
                         .count();
     }
 
+    /// The term of the log that the group last went on from without the node, which is the upper half of the ID.
+    int termWhenLeftBehind(int node) {
+        return leftBehind.entrySet().stream()
+                .filter(order -> order.getValue() == node)
+                .mapToInt(order -> (int) (order.getKey() >>> Integer.SIZE))
+                .max()
+                .orElse(0);
+    }
+
     /// The same for two members only if they agree on who was left behind, and 0 if nobody was.
     long digestOfLeftBehind() {
         long digest = 0;

@@ -69,8 +69,8 @@ final class Fencing {
     /// Members that act on one order of the operator find the same best log, so they record the same ID.
     void leaveBehind(int node, LogEnd best) {
         long id = new SplittableRandom(Long.reverse(best.term()) ^ best.index()).nextLong() + node;
-        log.write(log.hardState()
-                .withFences(fences().leavingBehind(node, new SplittableRandom(id).nextLong(1, Long.MAX_VALUE))));
+        long order = (long) best.term() << Integer.SIZE | new SplittableRandom(id).nextInt(1, Integer.MAX_VALUE);
+        log.write(log.hardState().withFences(fences().leavingBehind(node, order)));
     }
 
     private Fences fences() {

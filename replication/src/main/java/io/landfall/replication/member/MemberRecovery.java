@@ -167,9 +167,11 @@ final class MemberRecovery {
     /// without it. Until then that copy may be the best one, and the order was only a wish.
     private void confirm(int term, LogEnd floor) {
         probe = null;
-        LogEnd applied = member.machine().applied();
-        boolean wentOnWithoutIt =
-                RecoveryProbe.isBeyondALeap(floor, log.index().end().max(applied)) || floor.isBelow(applied);
+        LogEnd own = log.index().end().max(member.machine().applied());
+        LogEnd order = new LogEnd(log.hardState().fences().termWhenLeftBehind(host.self()), 0);
+        boolean wentOnWithoutIt = floor.isBelow(own)
+                || RecoveryProbe.isBeyondALeap(floor, own)
+                || (RecoveryProbe.isBeyondALeap(floor, order) && floor.term() != own.term());
         if (holdsAnything() && (forked || (isLeftBehind() && wentOnWithoutIt))) {
             long run = host.run();
             member.setAside(floor, () -> {

@@ -18,6 +18,10 @@ final class ProbeAnswers {
     /// A member's latest answer, and the best log that it has reported in any.
     record Reply(long run, Note.Answer answer, LogEnd bestEnd, long heardAt) {}
 
+    /// A log that is further ahead in term than this is taken to have got there by another leap.
+    private static final int MOST_MISSED_ELECTIONS = 64;
+
+    private final MemberLog log;
     private final Predicate<Integer> isPassedOver;
     private final Map<Integer, Reply> replies = new TreeMap<>();
 
@@ -29,9 +33,10 @@ final class ProbeAnswers {
     private int highestTerm;
 
     /// @param isPassedOver the members whose logs do not count, because the probe has stopped waiting for them
-    ProbeAnswers(List<Integer> founders, Predicate<Integer> isPassedOver) {
+    ProbeAnswers(MemberLog log, Predicate<Integer> isPassedOver) {
         this.isPassedOver = isPassedOver;
-        committed = Configuration.founding(founders);
+        this.log = log;
+        committed = Configuration.founding(log.hardState().founders());
     }
 
     void record(int from, long run, Note.Answer answer, long now) {
@@ -87,6 +92,21 @@ final class ProbeAnswers {
         return says(node, answer -> bestLog().isBelow(answer.applied()));
     }
 
+    /// Whether the group has gone on without the member, and yet its log is in a far later term than any of
+    /// theirs. It may then hold a history that the operator gave up, which must not win over what has been
+    /// confirmed since.
+    boolean mayHoldARivalHistory(int node) {
+        int theirs = replies.values().stream()
+                .filter(reply -> !reply.answer.leftBehind())
+                .mapToInt(reply -> reply.answer.end().term())
+                .max()
+                .orElse(0);
+        return says(node, answer -> answer.leftBehind() && answer.end().term() > theirs + MOST_MISSED_ELECTIONS)
+                && RecoveryProbe.isBeyondALeap(
+                        new LogEnd(theirs, 0),
+                        new LogEnd(log.hardState().fences().termWhenLeftBehind(node), 0));
+    }
+
     /// The evidence, among the members that count, that the best log may lack committed entries.
     Blockage lossAmong(Predicate<Integer> counts) {
         // A member that has been confirmed since its loss knows how much it lacks, and the best log may hold
@@ -106,7 +126,7 @@ final class ProbeAnswers {
                 && members(node -> says(node, sharesTheBestTerm)).isEmpty()) {
             return new Blockage(Blockage.Cause.MOST_LOST, members(leftBehind));
         }
-        List<Integer> ahead = members(counts.and(this::isAhead));
+        List<Integer> ahead = members(counts.and(node -> isAhead(node) || mayHoldARivalHistory(node)));
         return ahead.isEmpty() ? Blockage.NONE : new Blockage(Blockage.Cause.ENTRIES_MISSING, ahead);
     }
 

@@ -52,7 +52,7 @@ final class RecoveryProbe {
         run = host.run();
         leftBehind = member.log().hardState().fences().digestOfLeftBehind();
         begunAt = host.now();
-        answers = new ProbeAnswers(member.log().hardState().founders(), node -> !hasAnswered(node) && !isAwaited(node));
+        answers = new ProbeAnswers(member.log(), this::isPassedOver);
         ask();
     }
 
@@ -145,21 +145,15 @@ final class RecoveryProbe {
             // behind again.
             return Optional.empty();
         }
-        boolean mayLoseData = !blockage().equals(Blockage.NONE) || !excused.containsAll(passedOver);
-        if (mayLoseData && unbornAfterRound != round) {
+        if (!blockage().equals(Blockage.NONE) && unbornAfterRound != round) {
             askWhetherUnborn();
             return Optional.empty();
         }
-        // Only the operator has members left behind. Those that an unborn group does not wait for may yet help to
-        // commit its first writes, so they keep their copies. The leap is random, so that two histories never
-        // share a term.
+        // The leap is random, so that two histories never share a term.
         int term = passedOver.isEmpty()
                 ? answers.highestTerm()
                 : Math.addExact(answers.highestTerm(), host.random().nextInt(LEAP, 2 * LEAP));
-        return Optional.of(new Verdict(
-                term,
-                answers.bestLog(),
-                passedOver.stream().filter(excused::contains).toList()));
+        return Optional.of(new Verdict(term, answers.bestLog(), passedOver));
     }
 
     /// Why there is no verdict. An operator can accept the loss of what some members held by naming them, but a
@@ -181,7 +175,8 @@ final class RecoveryProbe {
     /// A group serves nobody until the directory has recorded its birth. If it has not by now, then nothing that
     /// the members forgot before they answered was ever confirmed to anyone.
     private void askWhetherUnborn() {
-        if (seemsUnborn() && host.now() >= askDirectoryAt) {
+        Groups.Placement known = member.placement();
+        if (known != null && !known.birth().recorded() && host.now() >= askDirectoryAt) {
             askDirectoryAt = host.now() + Ticks.RESEND;
             int askedInRound = round;
             host.refreshPlacement(member, fresh -> {
@@ -190,11 +185,6 @@ final class RecoveryProbe {
                 }
             });
         }
-    }
-
-    private boolean seemsUnborn() {
-        return member.placement() instanceof Groups.Placement known
-                && !known.birth().recorded();
     }
 
     /// Those that are left behind give up their data, which is for nothing unless the rest can elect a leader.
@@ -217,15 +207,13 @@ final class RecoveryProbe {
                 && member.log().hardState().fences().admits(node, reply.run());
     }
 
-    /// A group that has yet to be born has nothing to lose, so it goes on without the operator's word. A majority
-    /// must have recorded this run all the same, without counting this member, or an older run could found the
-    /// group again.
     private boolean isAwaited(int node) {
-        boolean mayGoOnWithout = excused.contains(node)
-                || (seemsUnborn()
-                        && answers.couldElect(
-                                voter -> voter != host.self() && answers.from(voter) != null && !isSilent(voter)));
-        return !hasAnswered(node) && !(mayGoOnWithout && isSilent(node));
+        return !hasAnswered(node) && !(excused.contains(node) && isSilent(node));
+    }
+
+    /// Whether the member's log is left out, on the operator's word.
+    private boolean isPassedOver(int node) {
+        return hasAnswered(node) ? excused.contains(node) && answers.mayHoldARivalHistory(node) : !isAwaited(node);
     }
 
     private boolean isSilent(int node) {

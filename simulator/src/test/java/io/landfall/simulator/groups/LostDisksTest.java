@@ -74,11 +74,10 @@ class LostDisksTest {
     }
 
     @Test
-    void aGroupWhoseBirthWasNeverRecordedNeedsOnlyAMajorityOfItsFounders() {
+    void aGroupWhoseBirthWasNeverRecordedIsBornOnceAllItsFoundersAnswer() {
         Cluster empty = new Cluster(1, 0, RaftSettings.defaults()).bootAll();
         var unborn = new Groups.Birth(ALL, Collections.nCopies(5, 0L), false);
-        empty.machine(4).losePower();
-        List.of(0, 1, 2, 3).forEach(node -> empty.place(node, 0, new Groups.Placement(1, unborn, ALL, 0)));
+        ALL.forEach(node -> empty.place(node, 0, new Groups.Placement(1, unborn, ALL, 0)));
         empty.await("a write", A_WHILE, () -> empty.truth(0).acknowledged() > 0);
     }
 
@@ -279,15 +278,49 @@ class LostDisksTest {
         assertThat(cluster.setAside).containsExactly(new Cluster.SetAside(0, 0));
     }
 
-    /// Two other founders would not be enough to keep an older run of this one from founding the group again.
+    /// The founder that is away could found the group again, together with the older runs of two others.
     @Test
-    void anUnbornGroupConfirmsNobodyOfWhomAMajorityHasNotHeard() {
+    void anUnbornGroupConfirmsNobodyOfWhomAFounderHasNotHeard() {
         Cluster empty = new Cluster(1, 0, RaftSettings.defaults()).bootAll();
         var unborn = new Groups.Birth(ALL, Collections.nCopies(5, 0L), false);
-        List.of(3, 4).forEach(node -> empty.machine(node).losePower());
-        List.of(0, 1, 2).forEach(node -> empty.place(node, 0, new Groups.Placement(1, unborn, ALL, 0)));
+        empty.machine(4).losePower();
+        List.of(0, 1, 2, 3).forEach(node -> empty.place(node, 0, new Groups.Placement(1, unborn, ALL, 0)));
         empty.world.runFor(A_WHILE);
-        assertThat(empty.status(0).getFirst().waitingFor()).containsExactly(3, 4);
+        assertThat(empty.status(0).getFirst().waitingFor()).containsExactly(4);
+    }
+
+    /// The first order leaps further than the second, which goes on from a member that knows nothing of the
+    /// first.
+    @Test
+    void aHistoryThatTheOperatorGaveUpNeverWinsOverWhatCameAfter() {
+        settle();
+        cluster.loaded = false;
+        cluster.world.runFor(A_WHILE);
+        for (int outage = 0; outage < 3; outage++) {
+            ALL.forEach(node -> cluster.machine(node).losePower());
+            List.of(0, 1, 2, 3).forEach(cluster::boot);
+            List.of(0, 1, 2, 3).forEach(node -> cluster.node(node).proceedWithout(Set.of(4)));
+            cluster.world.runFor(A_WHILE);
+        }
+        int givenUp = cluster.status(0).getFirst().term();
+        cluster.machine(0).losePower();
+        List.of(1, 2, 3).forEach(this::wipe);
+        List.of(1, 2, 3, 4).forEach(cluster::boot);
+        cluster.world.runFor(A_WHILE);
+        cluster.node(4).proceedWithout(Set.of(0, 1, 2, 3));
+        List.of(1, 2, 3).forEach(node -> cluster.node(node).proceedWithout(Set.of(0, 1, 2, 3)));
+        cluster.await("a leader", A_WHILE, () -> cluster.status(4).getFirst().leader() >= 0);
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.status(4).getFirst().term()).as("set-up").isLessThan(givenUp);
+
+        ALL.forEach(node -> cluster.machine(node).losePower());
+        cluster.bootAll().world.runFor(A_WHILE);
+        assertThat(cluster.status(1).getFirst().waitingFor()).containsExactly(0);
+        ALL.forEach(node -> cluster.node(node).proceedWithout(Set.of(0)));
+
+        cluster.world.runFor(A_WHILE);
+        assertThat(cluster.setAside).containsExactly(new Cluster.SetAside(0, 0));
+        cluster.await("a leader", A_WHILE, () -> cluster.status(0).getFirst().leader() >= 0);
     }
 
     private void settle() {
