@@ -195,3 +195,18 @@ These were not listed.
 | `LandfallTest`, `CoordinatorTest` and `OutcomeRetentionTest` expect declines and fates. `DemoTest` masks times. | The promise changed. | Yes. |
 | `CoordinatorCrashTest` asserts 5 s. `SimulationTest` demands more rare paths. | Neither: they are additions. | Stricter. |
 | `ArchitectureTest` lets `torture` use `bench`. | The design changed: the two share the hostile client. | One more edge is allowed. |
+
+## A part that a successor cancelled
+
+`AuditTest` failed once, with seed 78437: `partials-need-a-rival` wanted a rival for *every* part of a partial that did not
+land. The transaction had a hold of zero and three parts. A rival overtook one, a successor found no part committed and
+cancelled the others, and the first coordinator's COMMIT reached one of those before the CANCEL did. The third part was
+cancelled, with no rival of its own.
+
+That is rule 6 of the design, as it has always been, and promise 6 speaks of the transaction: a rival did take its keys. The
+Java checker has always asked for one such part. So the audit's check was wrong, and overtaking has made the case likelier. It
+still wants a rival for every part that gives a reason, and accepts a part without one only beside a part that had a rival.
+The record that failed passes when it is judged again, and its doctored copy is still rejected. It was not run again.
+
+The system could do better. If INQUIRE shut out an earlier term's COMMIT, as it shuts out a late PEND, this transaction would
+have been a plain loss. That changes the protocol and its models, and has not been done.

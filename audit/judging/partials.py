@@ -12,19 +12,26 @@ MERE_CRASHES = ("kill", "restart", "lose_disks", "join_and_drain", "replace", "r
 
 @promise
 def partials_need_a_rival(record):
-    """A part that did not land was still valid when its hold ended, and a rival then made it invalid or overtook it."""
+    """A part that did not land was still valid when its hold ended, and a rival then made it invalid or overtook it. Or
+    it was cancelled because that happened to another part."""
     rivals = Rivals(record)
     for tx in record.ended("PARTIAL"):
         hold_ended = tx.sent + hold_of(tx) * 0.999
         failed = [(sent, said) for sent, said in tx.parts()
                   if said["state"] == "NOT_LANDED" and said.get("reason") != "NO_ACTIONS"]
         yield expect(failed and hold_ended <= tx.known, f"{tx.id} was partial within its hold", tx.finals[0][0])
-        for sent, said in failed:
-            collection = record.collections[sent["collection"]]
-            when = collection.turning_points(sent, hold_ended, tx.known)
-            valid = [not collection.obstacles(sent, revision) for revision in when]
-            yield expect(True in valid and False in valid[valid.index(True):] or rivals.overtook(tx, sent, said),
-                         f"no rival took the keys of {tx.id} after its hold, at {when}", sent, tx.finals[0][0])
+        taken = [was_taken(record, rivals, tx, sent, said, hold_ended) for sent, said in failed]
+        for (sent, said), by_rival in zip(failed, taken):
+            # A successor that finds one part dropped cancels the rest, which a COMMIT of its predecessor can overtake
+            # in some collections and not in others. A part that was cancelled has no reason of its own.
+            cancelled = "reason" not in said and any(taken)
+            yield expect(by_rival or cancelled, f"no rival took the keys of {tx.id} after its hold", sent, tx.finals[0][0])
+
+
+def was_taken(record, rivals, tx, sent, said, hold_ended):
+    collection = record.collections[sent["collection"]]
+    valid = [not collection.obstacles(sent, revision) for revision in collection.turning_points(sent, hold_ended, tx.known)]
+    return True in valid and False in valid[valid.index(True):] or rivals.overtook(tx, sent, said)
 
 
 @promise
