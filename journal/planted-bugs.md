@@ -84,3 +84,9 @@ Seeds 0 to 299 were run.
 
 The guess that independent random faults would be enough was wrong for the last two. Their second figures come from
 the aimed faults in `Ambushes`, which were added after the long run had begun. The last is still caught only barely.
+
+## The recovery code
+
+After [the redesign](trust.md), the seven `old-disks-*` patches and `extra-unconfirmed-member-votes` were renewed, and six
+`recovery-*` patches were added. All fourteen were caught with `SEEDS=no`, so by the groups' tests alone. That run came before
+the last fixes to the probe. The patches were renewed again for those, and apply, but were not run again.
