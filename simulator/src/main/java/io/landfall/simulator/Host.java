@@ -120,13 +120,13 @@ final class Host {
 
     /// Does nothing if a process runs.
     void start() {
+        keptOff = false;
         if (machine.isUp()) {
             return;
         }
         status.getCountersMap().forEach((name, count) -> earlierCounts.merge(name, count, Long::sum));
         status = NodeStatus.getDefaultInstance();
         front = null;
-        keptOff = false;
         badUntilRestart = false;
         node = machine.launch(
                 info.getPeer(),
