@@ -88,7 +88,18 @@ saw harm from it alone.
 
 ## On the new code
 
-About 20,000 seeds found [seven defects](bugs.md#found-by-the-larger-simulator-in-the-new-recovery-code) in the redesigned code, with the tests around them.
+The seeds, and the tests around them, found [ten defects](bugs.md#found-by-the-larger-simulator-in-the-new-recovery-code) in the
+redesigned code. One lost confirmed writes. We did not reach 100,000 seeds on one commit: the machine was shared, and the code
+kept changing. The last three campaigns:
+
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| `ab552de` | about 15,000 from 1,010,000 | 1021039 lost confirmed writes. In 1021110 the simulator spoiled a third disk, and the cluster rightly refused. |
+| `5a882ec`, with the fixes for those | 8,615 from 1,100,000 | In 1102282 the simulated operator trusted a stale status, and never replaced its dead node. |
+| `9fee82a` | 25,070 from 1,200,000 | In 1206230 the simulator never restarted a node that it had killed. |
+
+All four causes are fixed, and each seed passes with its fix. In the last campaign about 3,700 seeds had a disaster, 2,500
+outlived their founders, and 274 ended waiting for the operator. A seed took 0.29 s of processor time.
 
 ## What we got wrong
 
