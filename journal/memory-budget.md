@@ -76,11 +76,65 @@ not known. A whole run takes 20 s longer, in loading or in the check afterwards,
 | 64 MiB for a tenant, paced bulk work (default; a smaller young generation) | 35,776; 39,138 | 254; 193 | never |
 | A gate for each tenant | 0, 0, 0 | 67, 62, 102 | **3,160, 1,789, 6,283** |
 
-Every booking now commits, and a few seconds into most abuses a second's p99 is back between 50 and 200 ms. The long waits come
-in the first second of each new abuse, and while all run together. The likeliest cause, not yet shown, is the work that Armeria
-does before any turn begins: accepting thousands of connections and starting thousands of streams, on the threads that also
-carry honest sessions. Young collections also take 30 to 80 ms, and one took 1.5 s. Separate threads for a tenant that is past
-its share, and shedding it at the socket, are the next things to try.
+The long waits come in the first seconds of each new abuse, and while all run together.
+
+### Why it is missed
+
+There are at least three causes. None is mended in the code. A patch mends the first, with tests, but **the whole run's p99 is no
+better for it** alone. To go on from it: `git apply experiments/hostile-client/threads-by-address.patch`.
+
+The diagnosis used four runs at 3,000 a second on a machine with a load average of 50 to 65, so its times are inflated. It had JFR,
+`-Xlog:gc*,gc+phases=debug`, and a temporary thread that gave each loop and API thread an empty task every 15 ms and took its stack
+while that task waited. The timings are from the command above, three runs of each, alternately, on an otherwise idle 32-core virtual
+machine. Its host was shared. A star marks a run whose CPUs waited over 90 s in all for the host's.
+
+| Code | Shed or starved | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| `4600709` | 63,768\*; 2,202\*; 0 | 332, 87, 67 | never; 3,430; 1,669 |
+| Threads by address, and `-Xms` equal to `-Xmx` | 1,992\*; 8; 785 | 132, 84, 75 | 6,930; 2,155; 3,500 |
+| Experiment: shared threads, that `-Xms`, and a gate that never closes | 0; 0; 0 | 114, 96, 88 | 1,722; 1,098; 1,311 |
+| The same with threads by address | 0; 0\*; 0 | 85, 150, 76 | 1,042; 1,945; 686 |
+
+The first two rows alternated with each other, and so did the last two. The patch has only the threads. They were not timed without
+the larger `-Xms`.
+
+1. **Armeria's own work held the API's threads.** Pipelined HTTP/1 requests, thousands of new HTTP/2 streams and their teardown,
+   and bodies in chunks of one byte kept a thread for up to 540 ms, all before any turn. The patch keeps addresses on
+   four pools of threads, so a flood would still delay a quarter of many addresses, and all who come through its proxy.
+   In the diagnosis, the honest client's threads then stalled for over 50 ms twice under load, and the
+   hostile client's 118 times. In the first two seconds of the pipelines, a second's worst p99 fell from 1,019 ms or more to 346 to
+   843 ms, in six runs of each. Pools go by address and not by token, since a connection gets its thread before it has said anything.
+2. **The honest tenant's own gate turns a delay into a backlog.** With the gate kept open, nothing was shed or starved in six runs,
+   against five runs of six, and the median p99 fell from about 3.5 s to 1.2 s. The two sets ran ten minutes apart, and the host was
+   busier for the first. By the code, one median over 120 ms cuts the limit, although another tenant caused it. The refusals then
+   shrink the client's `Window`, which serves its newest first, so the oldest wait for seconds. A gate that never closes is no
+   answer to real overload. Try one that closes only after a second of slowness, as CoDel does, and measure overload again.
+3. **Collections stop every tenant.** Five nodes made 200 to 260 young collections in a run, of 29 to 50 ms at the median and 9 to 19 s
+   in all, and most bookings need several nodes. In the diagnosis the hostile client's reads and their JSON allocated over 70 GB in
+   42 s: 49 GB on the store's read threads, which nothing paces, and 23 GB in `Json.print`, which prints, parses and prints again.
+   A page is read and decoded before anyone asks whether there is room for it. Charge reads by bytes a second while the node is
+   busy, and refuse them before they start.
+
+Even without the first two, p99 is 0.7 to 1.9 s and p50 over 75 ms, so more remains. These were seen but not pursued:
+
+- The loops stall for 50 to 110 ms, in no one place: refusing small reads one by one, `Responses.changes` for large pages, admission
+  on the hot key. With its own threads a greedy session is no longer slowed by an honest one beside it, so the loops may get more of this.
+- A round takes 7 to 16 ms on average. The log's fsync is shared with the large values, and was not measured apart.
+- Not checked: `FairScheduler` slows the tenant with the longest queue, which after a pause may be the honest one.
+- Seven of the 19 abuses first run after the warm-up of 15 s, so some of their cost may be code that is not yet compiled.
+
+Wrong guesses:
+
+- **The API's threads are the bottleneck.** They are one of several, and hid the others.
+- **The hostile client starves the benchmark.** It has its own JVM, no booking started over 21 ms late, and the nodes used about 21
+  of 32 cores. A busy host does make every figure worse.
+- **ZGC would remove the pauses.** In one run it was no better: all the loops of a node stalled together for up to 540 ms.
+- **A heap that starts at its full size would help.** In the diagnosis the longest pauses were mostly system time, as the heap grew
+  past `-Xms`, and a full-size heap cut all pauses from 17.4 to 9.2 s. On the idle machine it did not: 10.1 to 10.7 s, against 9.3,
+  9.7 and 19.2 s. It doubles the heap that an idle node holds, so it was dropped.
+
+The bookings that starve in the headline were not examined. Look first at whether they fall in the warm-up, and at the gate and the
+window, which the second cause shows can hold a booking that long.
 
 ## Left
 
