@@ -208,5 +208,15 @@ Java checker has always asked for one such part. So the audit's check was wrong,
 still wants a rival for every part that gives a reason, and accepts a part without one only beside a part that had a rival.
 The record that failed passes when it is judged again, and its doctored copy is still rejected. It was not run again.
 
+A second reader agreed that the check was wrong, and showed that the first replacement was too loose: it accepted a cancelled
+part where no successor could have been. The exception now also needs a fault during the transaction.
+
 The system could do better. If INQUIRE shut out an earlier term's COMMIT, as it shuts out a late PEND, this transaction would
 have been a plain loss. That changes the protocol and its models, and has not been done.
+
+## Without the unborn majority
+
+Two tests in `LostDisksTest`, both written for the redesign, followed [its removal](trust.md#a-second-hostile-reading). One now
+requires an unborn group to wait for its fifth founder, and the other has all five answer. A second reader found the first
+stricter and the second weaker, as the behaviour now is, and asked for a test that `proceed-without` ends that wait. It has one.
+The same reader found the two tightenings in "A second reading" to be stricter.

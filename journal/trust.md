@@ -139,6 +139,9 @@ A third reader took the result of all that, and proved six more defects on real 
 | Old copies from before a collection was made passed for founders that had only missed its birth, and the right disks were refused after old copies had been started. | Outbidding a run kept the disk's number. | It takes a new number, as the simulator also required. |
 | Three backups from before their nodes' last bad disks were restored, and a write was lost silently. | A later run on another disk is no evidence, because it may have been an empty mount. | **None.** It is beyond the promised faults and the manual says so, but the evidence exists: the other run was confirmed. Fences would have to record that. |
 
+In the second of these, the return of the named node can still stop a serving cluster until the operator names it again. That
+node knows higher runs of the wiped ones than they have drawn, so they all begin new runs, and the groups start cold.
+
 Every round of fixes so far has been followed by new findings, nearly all in `proceed-without` and in the evidence of losses
 beyond the promise. The rules for an ordinary old or empty disk have held since the first fixes.
 

@@ -24,8 +24,14 @@ def partials_need_a_rival(record):
         for (sent, said), by_rival in zip(failed, taken):
             # A successor that finds one part dropped cancels the rest, which a COMMIT of its predecessor can overtake
             # in some collections and not in others. A part that was cancelled has no reason of its own.
-            cancelled = "reason" not in said and any(taken)
+            cancelled = "reason" not in said and any(taken) and met_a_fault(record, tx)
             yield expect(by_rival or cancelled, f"no rival took the keys of {tx.id} after its hold", sent, tx.finals[0][0])
+
+
+def met_a_fault(record, tx):
+    """Whether its coordinator can have been replaced. Nobody notes when a fault from outside is over."""
+    return record.about.get("outside_faults") or any(
+        fault["start"] < tx.known and tx.sent < fault["end"] for fault in record.notes("fault"))
 
 
 def was_taken(record, rivals, tx, sent, said, hold_ended):

@@ -287,6 +287,9 @@ class LostDisksTest {
         List.of(0, 1, 2, 3).forEach(node -> empty.place(node, 0, new Groups.Placement(1, unborn, ALL, 0)));
         empty.world.runFor(A_WHILE);
         assertThat(empty.status(0).getFirst().waitingFor()).containsExactly(4);
+
+        List.of(0, 1, 2, 3).forEach(node -> empty.node(node).proceedWithout(Set.of(4)));
+        empty.await("a write", A_WHILE, () -> empty.truth(0).acknowledged() > 0);
     }
 
     /// The first order leaps further than the second, which goes on from a member that knows nothing of the
