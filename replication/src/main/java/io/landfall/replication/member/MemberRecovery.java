@@ -120,9 +120,16 @@ final class MemberRecovery {
         }
         probe.record(from, run, answer);
         Configuration committed = probe.committed();
+        // A change of members in this log may come after the removal and yet never have been committed. That is
+        // shown by a member whose log has no later change, and who has applied that log past the end of this copy.
+        boolean hasLaterChange = committed.index() < log.latestMembers().index();
+        boolean wasOverwritten = answer.trusted()
+                && answer.latest().equals(committed)
+                && !answer.end().isBelow(answer.applied())
+                && log.index().end().max(member.machine().applied()).isBelow(answer.applied());
         boolean removed = !member.isWanted()
                 && !committed.all().contains(host.self())
-                && (committed.index() >= log.latestMembers().index() || isLeftBehind());
+                && (!hasLaterChange || wasOverwritten || isLeftBehind());
         // Retiring deletes this member's copy, so it takes the word of a present member that holds a later one.
         boolean isHeldElsewhere = committed.all().contains(from)
                 && !answer.lostData()
@@ -130,7 +137,7 @@ final class MemberRecovery {
                 && answer.committed().equals(committed);
         if (!removed || !isHeldElsewhere) {
             probe.conclude().ifPresent(this::onVerdict);
-        } else if (holdsAnything() && (forked || isLeftBehind())) {
+        } else if (holdsAnything() && (forked || hasLaterChange || isLeftBehind())) {
             member.setAside(LogEnd.UNKNOWN, () -> {});
         } else {
             member.retire(committed);

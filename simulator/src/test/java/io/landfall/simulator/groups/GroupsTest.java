@@ -481,6 +481,27 @@ class GroupsTest {
         cluster.awaitConvergence();
     }
 
+    /// Leader 0 is cut off, and appends many calls and then a change of members. The others remove it at a lower
+    /// index.
+    @Test
+    void aRemovedMemberStopsAlthoughItsLogHasALaterChangeThatWasNeverCommitted() {
+        Cluster cluster = new Cluster(1, 1, RaftSettings.defaults());
+        cluster.depth = 100;
+        cluster.bootAll().awaitConvergence();
+        cluster.boot(5);
+        cluster.world.runFor(A_WHILE);
+        cluster.world.wires().isolate(0);
+        cluster.world.runFor(Duration.ofMillis(500));
+        cluster.loaded = false;
+        cluster.node(0).place(0, cluster.placement(List.of(5, 1, 2, 3, 4), 1));
+        cluster.replace(0, 5);
+        cluster.await("0 has been removed", Duration.ofSeconds(90), cluster::isSettled);
+        cluster.world.wires().heal();
+        cluster.await("0 has stopped", A_WHILE, () -> cluster.status(0).isEmpty());
+        cluster.loaded = true;
+        cluster.awaitConvergence();
+    }
+
     /// Every node goes back to the old placement, as one does that restarts before it has saved the new.
     @Test
     void aNewLeaderThatCannotReachTheDirectoryDoesNotBringBackANodeThatHasLeft() {
