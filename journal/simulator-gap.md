@@ -90,7 +90,7 @@ saw harm from it alone.
 
 The seeds, and the tests around them, found [ten defects](bugs.md#found-by-the-larger-simulator-in-the-new-recovery-code) in the
 redesigned code. One lost confirmed writes. We did not reach 100,000 seeds on one commit: the machine was shared, and the code
-kept changing. The last three campaigns:
+kept changing. Three campaigns:
 
 | Code | Seeds | Failed |
 | --- | --- | --- |
@@ -100,6 +100,28 @@ kept changing. The last three campaigns:
 
 All four causes are fixed, and each seed passes with its fix. In the last campaign about 3,700 seeds had a disaster, 2,500
 outlived their founders, and 274 ended waiting for the operator. A seed took 0.29 s of processor time.
+
+Then recovery changed again, after its second hostile reading:
+
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| `5b32c0f` | 5,742 from 1,300,000 | None. |
+| `42503bc` | 13,004 from 2,000,000 | 2002247, which is fixed, and **2001911, which still fails.** |
+
+**Seed 2002247: a removed member never stopped.** It held a change of members at index 43 from term 2 that was never
+committed, and term 3 had removed it at index 41. It took its own change for the later one, so it probed for ever. No answer
+was wrong, but its node reported a moving group from then on. It now also leaves once a member with no later change has
+applied past the end of its copy. A hostile reader showed that the first version of that could delete the last copy of a
+history that a majority of old disks had lost, so such a copy is set aside. The reader also found two comparisons that a crash
+in the middle of a snapshot could upset. Those three were read and not reproduced. The defect itself has a test in
+`GroupsTest`, which fails without the fix.
+
+**Seed 2001911: a member of the directory counted in term 1, after term 5.** Four disks were put back from before node 0 was
+replaced by node 5, and the retired node 0 was running too. So all five members of the old configuration answered, and the
+cold start did not wait for node 5, the only one that knew better. Three of the four nodes had been emptied and had caught up
+in between. From the trace, this is [the gap that the second hostile reading left](trust.md#a-second-hostile-reading): a later
+run on another disk is no evidence. It is beyond the promised faults, but the simulator asks for the truth or a refusal, and
+we have not excused it. To mend it, fences must record that a run was confirmed.
 
 ## What we got wrong
 

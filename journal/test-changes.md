@@ -220,3 +220,21 @@ Two tests in `LostDisksTest`, both written for the redesign, followed [its remov
 requires an unborn group to wait for its fifth founder, and the other has all five answer. A second reader found the first
 stricter and the second weaker, as the behaviour now is, and asked for a test that `proceed-without` ends that wait. It has one.
 The same reader found the two tightenings in "A second reading" to be stricter.
+
+## Changes to the simulator's faults
+
+These followed failing seeds. A reader who wrote none of them read the diffs, and replayed nothing.
+
+| Change | Was the test wrong? | As strict? |
+| --- | --- | --- |
+| `5f1004c`: when the right disks return after old or rotten copies of them have run, the operator may use `proceed-without`. | **No.** The manual said that the group goes on by itself. | **No.** The data is still judged, but recovery without help is not, and the order is given whatever the cause of the wait. |
+| `4b21aa2` | Yes. A wiped voter that is leaving is still a bad disk. | Yes. |
+| `c89271b` | Yes. Three retired disks that do not know it, beside two empty ones, look like a cold start. The manual's exclusion was written afterwards. | It excludes more than it must: the limit of two is for a seed, and not for a group. |
+| `0de078c` | Yes. It was a third bad disk, and the cluster refused. | Nearly. A disk can be counted as bad until the next quiet period. |
+| `ee8e8a0` | Yes. It restarted nodes that were not yet retired, and rot that nobody had read went beyond what the disaster assumed. | **Slightly less.** Unread rot in a log is no longer drawn with a disaster, although the truth or a refusal is due there too. |
+| `9fee82a` | Yes. The simulated operator trusted a stale status. | Yes. |
+| `05e23a0` | Yes. A stale flag kept a node from restarting. | Yes. |
+
+So `5f1004c` loosened a test that was right. The manual now says what the system does, but that withdraws a promise and mends
+nothing. The system should recognise the right disks, and that commit should then be reverted. The three rows that are less strict
+than they could be are open too.
