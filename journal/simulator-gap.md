@@ -107,6 +107,7 @@ Then recovery changed again, after its second hostile reading:
 | --- | --- | --- |
 | `5b32c0f` | 5,742 from 1,300,000 | None. |
 | `42503bc` | 13,004 from 2,000,000 | 2002247, which is fixed, and **2001911, which still fails.** |
+| `1d16590`, with that fix | 30,654 from 2,100,000 | **2111892 and 2115573, which still fail,** and do so without that fix too. |
 
 **Seed 2002247: a removed member never stopped.** It held a change of members at index 43 from term 2 that was never
 committed, and term 3 had removed it at index 41. It took its own change for the later one, so it probed for ever. No answer
@@ -122,6 +123,13 @@ cold start did not wait for node 5, the only one that knew better. Three of the 
 in between. From the trace, this is [the gap that the second hostile reading left](trust.md#a-second-hostile-reading): a later
 run on another disk is no evidence. It is beyond the promised faults, but the simulator asks for the truth or a refusal, and
 we have not excused it. To mend it, fences must record that a run was confirmed.
+
+**Seeds 2111892 and 2115573: a group refuses, although the simulator counts only two bad disks.** In both, the store of a third
+node had rotted earlier, the node later lost power, and its member came back with nothing applied and counted as having lost
+data. Neither run got as far as judging its history. We have not found the cause. Either a node reports that it has recovered
+before that is durable, which would be a defect within the promised faults, or the simulator forgets a bad disk too soon.
+
+The eight scripts of the outside review each passed three times at `54494ff`.
 
 ## What we got wrong
 
