@@ -51,3 +51,7 @@ with 25 probes, files on each node's disk, and one machine's clock.
 
 **Cost.** The others pay for a comparison of their first bytes. A round is one leg: splitting it would need probes in replication, where a
 batch belongs to no one booking. The clocks' alignment was tried with the benchmark's clock set 5,000 s apart (`unshare --time`).
+
+**A run on separate machines traced no booking.** A node gave all its hops in one answer of 3 MB or more, which is charged to the budget at ten times its
+length. Three generators are three tenants, each may then hold 32 MiB, and the benchmark took the refusal for a node that was down. One machine
+never showed it, until a second source address called the nodes meanwhile. Hops now come in pages, and the benchmark names a node that does not give them.

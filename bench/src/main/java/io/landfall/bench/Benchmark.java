@@ -84,7 +84,8 @@ final class Benchmark {
     @SuppressWarnings("FutureReturnValueIgnored")
     private Report measure(ReadAhead lines, Audit audit, double loadSeconds) throws IOException, InterruptedException {
         HostileProcess hostile = plan.abused.isEmpty() ? null : new HostileProcess(plan.abused, 1, this::say);
-        Tracer tracer = plan.traceEvery == 0 ? null : new Tracer(plan.traceEvery, nodes.addresses(), nodes::hops);
+        Tracer tracer =
+                plan.traceEvery == 0 ? null : new Tracer(plan.traceEvery, nodes.addresses(), nodes::hops, this::say);
         team.meet();
         Mark start = Mark.start(nodes);
         team.meet();

@@ -75,12 +75,8 @@ final class NodeMeters implements AutoCloseable {
         return addresses;
     }
 
-    Optional<HopsResponse> hops(String address, boolean clockOnly) {
-        var request = HopsRequest.newBuilder().setClockOnly(clockOnly).build();
-        return ask(
-                address,
-                10,
-                admin -> admin.withMaxInboundMessageSize(Integer.MAX_VALUE).hops(request));
+    Optional<HopsResponse> hops(String address, HopsRequest request) {
+        return ask(address, 10, admin -> admin.hops(request));
     }
 
     private <T> Optional<T> ask(String address, int seconds, Function<AdminGrpc.AdminBlockingStub, T> call) {

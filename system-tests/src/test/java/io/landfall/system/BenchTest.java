@@ -10,6 +10,11 @@ import io.landfall.ycsb.LandfallDb;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -18,6 +23,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Vector;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -137,6 +143,49 @@ class BenchTest {
                 .hasSize(2)
                 .allMatch(leg -> leg.path("mean_ms").asDouble() > 0);
         assertThat(picture).content().contains("round that commits");
+    }
+
+    /// Generators on separate machines are separate tenants, and each then has only a small share of a node's memory.
+    @Test
+    void bookingsAreTracedWhenTheNodesKeepManyHopsAndServeOtherTenants(@TempDir Path dir) {
+        List<String> collections = cluster.newCollections("traced", 3);
+        IntStream.range(0, 3_000)
+                .mapToObj(_ -> cluster.client().async().transact(unique("traced-" + "n".repeat(230)), tx -> {
+                    collections.forEach(collection -> tx.add(collection, "count", 1));
+                    return CompletableFuture.completedFuture(null);
+                }))
+                .toList()
+                .forEach(CompletableFuture::join);
+        AtomicBoolean over = new AtomicBoolean();
+        List<CompletableFuture<Void>> tenants = Stream.of("127.0.0.2", "127.0.0.3")
+                .map(source ->
+                        CompletableFuture.runAsync(() -> callEveryNode(source, over), Thread::startVirtualThread))
+                .toList();
+
+        Command.Result run = bench(
+                "--rate 100 --seconds 1 --collections 15 --hops-every 1 --hops " + dir.resolve("hops.svg"),
+                () -> over.set(true));
+        over.set(true);
+        tenants.forEach(CompletableFuture::join);
+
+        JsonNode result = run.succeeded().json();
+        assertThat(result.at("/hops/bookings").asLong())
+                .isPositive()
+                .isEqualTo(result.path("committed").asLong());
+    }
+
+    private static void callEveryNode(String source, AtomicBoolean over) {
+        try (HttpClient http = HttpClient.newBuilder()
+                .localAddress(InetAddress.ofLiteral(source))
+                .build()) {
+            while (!over.get()) {
+                for (String node : cluster.nodes().addresses()) {
+                    URI clock = URI.create("http://" + node + "/v1/admin/hops?clock_only=true");
+                    http.sendAsync(HttpRequest.newBuilder(clock).build(), HttpResponse.BodyHandlers.discarding())
+                            .join();
+                }
+            }
+        }
     }
 
     @Test

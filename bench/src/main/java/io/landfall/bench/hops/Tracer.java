@@ -1,6 +1,7 @@
 package io.landfall.bench.hops;
 
 import io.landfall.api.Hop;
+import io.landfall.api.HopsRequest;
 import io.landfall.api.HopsResponse;
 import io.landfall.bench.traffic.Flight;
 import io.landfall.bench.traffic.Line.Booking;
@@ -12,13 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /// Has the nodes trace a sample of the bookings, by their names, and joins what they noted with the benchmark's own
 /// times. Any thread may call.
 public final class Tracer {
     /// Empty if the node does not answer.
     public interface Nodes {
-        Optional<HopsResponse> hops(String address, boolean clockOnly);
+        Optional<HopsResponse> hops(String address, HopsRequest request);
     }
 
     /// A committed booking's times, on the benchmark's clock.
@@ -35,14 +37,17 @@ public final class Tracer {
 
     private final int every;
     private final Nodes nodes;
+    private final Consumer<String> warnings;
     private final Map<String, Offset> offsetsBefore = new HashMap<>();
     private final Queue<Traced> traced = new ArrayDeque<>();
 
     /// Call while the cluster is idle, since it compares the clocks.
-    public Tracer(int every, List<String> addresses, Nodes nodes) {
+    public Tracer(int every, List<String> addresses, Nodes nodes, Consumer<String> warnings) {
+        this.warnings = warnings;
         this.every = every;
         this.nodes = nodes;
-        addresses.forEach(address -> offset(address).ifPresent(offset -> offsetsBefore.put(address, offset)));
+        addresses.forEach(address -> offset(address)
+                .ifPresentOrElse(offset -> offsetsBefore.put(address, offset), () -> warnOfSilence(address)));
     }
 
     /// The same booking, under a traced name if it is of the sample. A resend gets the same name as its first copy.
@@ -78,8 +83,7 @@ public final class Tracer {
         Map<String, List<Hop>> byTransaction = new HashMap<>();
         offsetsBefore.forEach((address, before) -> {
             Offset after = offset(address).orElse(before);
-            for (Hop hop :
-                    nodes.hops(address, false).map(HopsResponse::getHopsList).orElse(List.of())) {
+            for (Hop hop : hopsOf(address)) {
                 byTransaction
                         .computeIfAbsent(hop.getTransaction(), _ -> new ArrayList<>())
                         .add(hop.toBuilder()
@@ -96,6 +100,26 @@ public final class Tracer {
                 .toList());
     }
 
+    private List<Hop> hopsOf(String address) {
+        List<Hop> all = new ArrayList<>();
+        for (int page = 0; ; page++) {
+            Optional<HopsResponse> answer =
+                    nodes.hops(address, HopsRequest.newBuilder().setPage(page).build());
+            if (answer.isEmpty()) {
+                warnOfSilence(address);
+                return all;
+            }
+            all.addAll(answer.get().getHopsList());
+            if (!answer.get().getMore()) {
+                return all;
+            }
+        }
+    }
+
+    private void warnOfSilence(String address) {
+        warnings.accept(address + " did not give its hops, so the bookings that passed through it are left out.");
+    }
+
     /// Clocks drift apart evenly.
     private static long onOwnClock(long nanos, Offset before, Offset after) {
         double progress = (nanos - before.ahead - before.nanos) / (double) Math.max(1, after.nanos - before.nanos);
@@ -109,7 +133,8 @@ public final class Tracer {
         long quickest = Long.MAX_VALUE;
         for (int probe = 0; probe < CLOCK_PROBES; probe++) {
             long sent = System.nanoTime();
-            Optional<HopsResponse> answer = nodes.hops(address, true);
+            Optional<HopsResponse> answer = nodes.hops(
+                    address, HopsRequest.newBuilder().setClockOnly(true).build());
             long trip = System.nanoTime() - sent;
             if (answer.isEmpty()) {
                 break;

@@ -27,9 +27,14 @@ import org.jspecify.annotations.Nullable;
 /// A transaction is traced if its name begins with [#PREFIX], so there is nothing to turn on, and the others pay only
 /// for a look at their first bytes. Only the latest hops are kept, so any client may ask for that.
 public final class Hops {
+    public static final int PAGES = 16;
+
     private static final String PREFIX = "traced-";
     private static final Bytes PREFIX_BYTES = Bytes.of(PREFIX);
-    private static final int MOST_HOPS = 16_384;
+    /// An answer is charged to its caller's share of the memory, which all the hops together would not fit in.
+    private static final int PAGE_HOPS = 1_024;
+
+    private static final int MOST_HOPS = PAGES * PAGE_HOPS;
     private static final int MOST_TICKETS = 1_024;
     /// A call with a longer ID is about to be refused.
     private static final int MOST_ID_CHARS = 400;
@@ -104,8 +109,9 @@ public final class Hops {
         }
     }
 
-    public List<Hop> latest() {
-        return List.copyOf(kept);
+    /// One of the [#PAGES], of which the first has the oldest hops.
+    public List<Hop> page(int number) {
+        return kept.stream().skip((long) number * PAGE_HOPS).limit(PAGE_HOPS).toList();
     }
 
     private boolean isCommit(ToCollection.Step step) {

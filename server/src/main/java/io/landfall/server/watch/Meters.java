@@ -6,6 +6,7 @@ import io.landfall.api.HopsRequest;
 import io.landfall.api.HopsResponse;
 import io.landfall.replication.Groups;
 import io.landfall.replication.log.SharedLog;
+import io.landfall.server.post.Hops;
 import io.landfall.server.post.LoopServices;
 import io.landfall.server.post.Phase;
 import java.util.List;
@@ -52,13 +53,17 @@ public final class Meters {
     public CompletableFuture<HopsResponse> hops(HopsRequest request) {
         var found =
                 HopsResponse.newBuilder().setClockNanos(loops.getFirst().loop().nanoTime());
-        return request.getClockOnly()
-                ? CompletableFuture.completedFuture(found.build())
-                : visitLoops(
-                                found,
-                                (services, all) ->
-                                        all.addAllHops(services.post().hops().latest()))
-                        .thenApply(HopsResponse.Builder::build);
+        int page = request.getPage();
+        int pages = loops.size() * Hops.PAGES;
+        if (request.getClockOnly() || Integer.compareUnsigned(page, pages) >= 0) {
+            return CompletableFuture.completedFuture(found.build());
+        }
+        LoopServices services = loops.get(page / Hops.PAGES);
+        return CompletableFuture.supplyAsync(
+                () -> found.addAllHops(services.post().hops().page(page % Hops.PAGES))
+                        .setMore(page + 1 < pages)
+                        .build(),
+                services.loop());
     }
 
     /// One loop after another, so that the result needs no lock.
