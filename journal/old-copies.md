@@ -76,10 +76,20 @@ Four more came from shorter runs:
 
 ## The campaign at `9f8c695`
 
-100,000 seeds from 960,000,000, with assertions on, had one failure. **It is not mended.**
+100,000 seeds from 960,000,000, with assertions on, had one failure.
 
-**Seed 960027685: two groups refuse for good, although the simulator counts only two bad disks.** Node 3 ran twice, and the newer process was stopped at 10.9 s. The simulator later took the older
-one for recovered, and emptied nodes 0 and 4 at 19.8 s. Node 3's members of `c2` and `c3` were then still behind, and counted as having lost data, so both groups saw three bad replicas.
-We have not found whether node 3 reported a recovery that it had not made, which would be a defect within the promise, or the simulator forgot a bad disk too soon. The run did not reach its history check.
+**Seed 960027685: a node reported a recovery that it had not made.** Node 3 ran twice, and the newer process was stopped. The older one learned that it was superseded, and began
+a new run, but its disk was so slow that nothing of this became durable in five seconds. Then it crashed. The note still named the run that it had given up, so the next process resumed that,
+and for 0.1 s, until a peer came back, its status showed no group catching up. The simulated operator took it for recovered and emptied two more disks, so two groups saw three bad replicas and refused for good.
+
+We first suspected the simulator, which trusts a node again once it has seen it outbid a later run. But that is what an operator would conclude too, so the system was mended and that rule stays.
+
+| What was wrong | Fix | Test |
+| --- | --- | --- |
+| The note outlived the run that it vouched for. | A process erases the note when it gives up a run. Writing the new run there instead would make a sound disk look old. | `aRunThatWasGivenUpIsNotResumedAlthoughTheDiskHasNotRecordedThat` |
+| Found by reading: a member whose log already reached its floor counted as caught up before its confirmation was durable. | It is catching up until then. | `aMemberIsCatchingUpUntilItsConfirmationIsDurable` |
+| An older run that has met no peer cannot know that it is one, and `status` counted it. So it did a member that was merely cut off. | Only members that know of a leader count towards the failures tolerated. | `aMemberThatHasNotHeardFromTheLeaderCountsAsAFailure` |
+
+The simulator had a like gap of its own: it trusted an old disk with a matching note once *any* process had been seen catching up on it. It must now be the process that then reports having caught up.
 
 The seeds are weak evidence for [the fast path](fast-path-review.md): the first 300 miss six of eight bugs planted in it, which only scripted tests catch.

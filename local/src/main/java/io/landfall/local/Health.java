@@ -12,10 +12,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /// A cluster's health, put together from what each node says of itself.
 public final class Health {
     /// @param spare how many more of its voters may fail; negative if it has no majority
+    /// @param outOfTouch how many of the voters counted in `spare` know of no leader. Such a one may be cut off,
+    ///     or be an older run of its node, which looks sound to itself until it meets a peer.
     /// @param led whether a member that answered says that it leads
     /// @param loss what a member knows to be lost, if that is why the group refuses work
     /// @param waitingFor the nodes that its members are waiting for
@@ -23,6 +26,7 @@ public final class Health {
             String name,
             List<Integer> voters,
             int spare,
+            int outOfTouch,
             boolean led,
             GroupStatus.Loss loss,
             List<Integer> waitingFor) {
@@ -89,12 +93,8 @@ public final class Health {
                 .max(Comparator.comparingInt(GroupStatus::getTerm).thenComparingLong(GroupStatus::getAppliedIndex))
                 .orElseThrow()
                 .getVotersList();
-        int able = (int) members.stream()
-                .filter(member -> !member.status().getCatchingUp())
-                .map(Member::node)
-                .filter(voters::contains)
-                .distinct()
-                .count();
+        int able = countVoters(members, voters, status -> !status.getCatchingUp());
+        int inTouch = countVoters(members, voters, status -> !status.getCatchingUp() && status.hasLeader());
         boolean led = members.stream()
                 .anyMatch(
                         member -> member.status().hasLeader() && member.status().getLeader() == member.node());
@@ -103,7 +103,17 @@ public final class Health {
                 .max(Comparator.comparingInt(GroupStatus::getLossValue)
                         .thenComparingInt(GroupStatus::getWaitingForCount))
                 .orElseThrow();
-        return new Group(name, voters, able - (voters.size() / 2 + 1), led, worst.getLoss(), worst.getWaitingForList());
+        int spare = able - (voters.size() / 2 + 1);
+        return new Group(name, voters, spare, able - inTouch, led, worst.getLoss(), worst.getWaitingForList());
+    }
+
+    private static int countVoters(List<Member> members, List<Integer> voters, Predicate<GroupStatus> test) {
+        return (int) members.stream()
+                .filter(member -> test.test(member.status()))
+                .map(Member::node)
+                .filter(voters::contains)
+                .distinct()
+                .count();
     }
 
     /// The cluster's name, or nothing if every node that answered is empty.
@@ -165,7 +175,11 @@ public final class Health {
 
     /// How many more nodes may fail, whichever they are, with every group keeping its majority.
     public int failuresTolerated() {
-        return isServing() ? groups.stream().mapToInt(Group::spare).min().orElse(0) : 0;
+        int least = groups.stream()
+                .mapToInt(group -> group.spare - group.outOfTouch)
+                .min()
+                .orElse(0);
+        return isServing() ? Math.max(0, least) : 0;
     }
 
     /// The addresses of the processes that answered and that have another live process's node ID.

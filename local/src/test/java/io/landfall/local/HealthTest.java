@@ -19,6 +19,19 @@ class HealthTest {
         assertThat(new Health(answers).failuresTolerated()).isEqualTo(1);
     }
 
+    /// It may be an older run of its node, which looks sound to itself until it meets a peer.
+    @Test
+    void aMemberThatHasNotHeardFromTheLeaderCountsAsAFailure() {
+        List.of(0, 1, 2, 3, 4).forEach(node -> answer(node, false, 0));
+        answers.computeIfPresent("node-4", (_, status) -> {
+            NodeStatus.Builder cutOff = status.toBuilder();
+            cutOff.getGroupsBuilder(0).clearLeader();
+            return cutOff.build();
+        });
+
+        assertThat(new Health(answers).failuresTolerated()).isEqualTo(1);
+    }
+
     @Test
     void aLeaderWithoutAMajorityIsNotServing() {
         List.of(0, 1).forEach(node -> answer(node, false, 0));

@@ -75,6 +75,9 @@ final class Host {
     private boolean badUntilRestart;
     private boolean mayBeAnOlderRun;
     private boolean mayMatchAnOldNote;
+    /// Only of the running process, because a crash may undo what it has found out about its disk.
+    private boolean seenCatchingUp;
+
     private BooleanSupplier staysBad = () -> false;
     private Trust trust = Trust.UNCONFIRMED;
 
@@ -130,6 +133,7 @@ final class Host {
         status = NodeStatus.getDefaultInstance();
         front = null;
         badUntilRestart = false;
+        seenCatchingUp = false;
         node = machine.launch(
                 info.getPeer(),
                 process -> new SimulatedNode(
@@ -210,16 +214,17 @@ final class Host {
     private void review(NodeStatus seen) {
         status = seen;
         mayBeAnOlderRun &= seen.getCountersOrDefault("runs_superseded", 0) == 0;
-        mayMatchAnOldNote &= seen.getGroupsCatchingUp() == 0;
+        seenCatchingUp |= seen.getGroupsCatchingUp() > 0;
         boolean confirmed = seen.getGroupsCatchingUp() == 0
                 && (seen.getState() == NodeStatus.State.SERVING || seen.getState() == NodeStatus.State.WAITING);
         boolean harmed = badUntilRestart
                 || mayBeAnOlderRun
-                || mayMatchAnOldNote
+                || (mayMatchAnOldNote && !seenCatchingUp)
                 || staysBad.getAsBoolean()
                 || machine.hasRottenStore();
         if (trust != Trust.GOOD && confirmed && !harmed && !observer.missesAGroup(this)) {
             trust = Trust.GOOD;
+            mayMatchAnOldNote = false;
         }
     }
 

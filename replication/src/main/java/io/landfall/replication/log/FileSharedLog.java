@@ -304,6 +304,14 @@ public final class FileSharedLog implements SharedLog {
         publish(new Mark(durable.start(), durable.end(), durable.history(), run));
     }
 
+    @Override
+    public synchronized void stopVouching() {
+        if (!closed) {
+            note.write(null);
+        }
+        vouch(0);
+    }
+
     /// Blocks that are not yet durable are dropped, as in a crash.
     @Override
     public void close() {

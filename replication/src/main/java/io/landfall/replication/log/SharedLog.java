@@ -54,6 +54,9 @@ public interface SharedLog extends AutoCloseable {
     /// run until then.
     void vouch(long run);
 
+    /// Erases the note, so that no replay finds the log `CURRENT` until the next [#vouch].
+    void stopVouching();
+
     @Override
     void close();
 }

@@ -20,7 +20,7 @@ final class MemberLog {
 
     private int resets;
     private Block lastWrite = Block.durableAt(0);
-    /// The last write of entries that began while the log was below its floor.
+    /// The last write that confirmed the member, or that began while the log was below its floor.
     private Block lastCatchingUp = lastWrite;
 
     /// A member without entries.
@@ -86,8 +86,8 @@ final class MemberLog {
         return index.end().isBelow(hardState.floor());
     }
 
-    /// Whether a crash could still leave the log below its floor. Until then, a member that has lost data is one of
-    /// the bad disks that its group can survive.
+    /// Whether a crash could still leave the member unconfirmed, or its log below its floor. Until then, a member that
+    /// has lost data is one of the bad disks that its group can survive.
     boolean isCatchingUp() {
         return isBelowFloor() || !lastCatchingUp.isDurable();
     }
@@ -118,8 +118,11 @@ final class MemberLog {
 
     void write(HardState next) {
         if (!next.equals(hardState)) {
-            hardState = next;
             lastWrite = writer.begin();
+            if (isBelowFloor() || next.confirmedIn() != hardState.confirmedIn()) {
+                lastCatchingUp = lastWrite;
+            }
+            hardState = next;
             next.write(RecordKind.HARD_STATE.begin(writer.bytes(), group));
         }
     }

@@ -189,7 +189,7 @@ public final class NodeRun {
         long run = current();
         if (closed == run) {
             LOG.info("The operator went on without this node. It will recover from its peers before it takes part.");
-            begin(current.followedBy(above(run, diskOf(run), random)));
+            giveUpFor(above(run, diskOf(run), random));
             return true;
         }
         long highest = highestHeardOf.get();
@@ -200,8 +200,15 @@ public final class NodeRun {
         LOG.info("Peers know of a later run of this node. It will recover from them before it takes part.");
         // Two copies of one disk take different numbers, so that the note of one says nothing about the other.
         int disk = diskOf(highest) == diskOf(run) ? anotherDisk(highest, random) : diskOf(run);
-        begin(current.followedBy(above(highest, disk, random)));
+        giveUpFor(above(highest, disk, random));
         return true;
+    }
+
+    /// The disk may be slow to record the next run. If the note outlived a crash until then, the next process would
+    /// resume the run that was given up, and its status would say that it has nothing to catch up on.
+    private void giveUpFor(long next) {
+        log.stopVouching();
+        begin(current.followedBy(next));
     }
 
     void write(LogWriter writer) {

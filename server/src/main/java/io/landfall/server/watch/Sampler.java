@@ -107,11 +107,12 @@ public final class Sampler {
     }
 
     private Survey.Node.Builder describeNode(List<Groups.Status> held, int led) {
+        // A member that knows of no leader may be cut off, or be an older run that has yet to meet a peer.
         List<Integer> counted = held.stream()
-                .filter(group -> !group.catchingUp())
+                .filter(group -> !group.catchingUp() && group.leader() >= 0)
                 .map(Groups.Status::group)
                 .toList();
-        boolean counts = counted.size() == held.size() && !groups.isFenced();
+        boolean counts = held.stream().noneMatch(Groups.Status::catchingUp) && !groups.isFenced();
         return Survey.Node.newBuilder()
                 .addAllGroupsCounted(counted)
                 .setOverview(NodeOverview.newBuilder()

@@ -222,6 +222,37 @@ class OldDiskRuleTest {
         assertThat(group.status().catchingUp()).isFalse();
     }
 
+    /// Seed 960027685. An operator who saw the old run resume would take the node for recovered.
+    @Test
+    void aRunThatWasGivenUpIsNotResumedAlthoughTheDiskHasNotRecordedThat() {
+        ScriptedGroup born = ScriptedGroup.born();
+        long givenUp = born.run();
+        born.slowDisk(1_000_000);
+        born.tell(1, OTHERS_RUN, new Note.FenceExchange(false), Fences.NONE.withRun(0, LATER_RUN));
+        born.runFor(Duration.ofSeconds(2));
+        assertThat(born.run()).isNotEqualTo(givenUp);
+
+        born.slowDisk(1);
+        born.restart();
+        assertThat(born.run()).isNotEqualTo(givenUp);
+        assertThat(born.status().catchingUp()).isTrue();
+    }
+
+    /// A crash would otherwise make a bad replica of one that the operator has seen recover.
+    @Test
+    void aMemberIsCatchingUpUntilItsConfirmationIsDurable() {
+        group.unborn();
+        group.runFor(Duration.ofMillis(100));
+        group.slowDisk(100_000);
+        confirmWith(LogEnd.EMPTY);
+        assertThat(group.count(Event.COLD_STARTS)).isOne();
+        assertThat(group.status().catchingUp()).isTrue();
+
+        group.slowDisk(1);
+        group.runFor(Duration.ofMinutes(2));
+        assertThat(group.status().catchingUp()).isFalse();
+    }
+
     @Test
     void anAppliedEntryThatIsInNoLogBlocksAColdStart() {
         for (int round = 0; round < 2; round++) {
