@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>landfall-api</artifactId>
-  <description>The public surface: the .proto files, the code generated from them, and the meters of a status.</description>
+  <description>The public surface: the .proto files, the code generated from them, the meters of a status, and the pace of a session.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>

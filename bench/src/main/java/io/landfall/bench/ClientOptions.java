@@ -38,7 +38,7 @@ final class ClientOptions {
     @Nullable
     Integer streams;
 
-    @Option(names = "--linger-us", paramLabel = "US", description = "The least time between two messages on a stream.")
+    @Option(names = "--linger-us", paramLabel = "US", description = "The least time between two messages on a stream (default: it follows the round trip).")
     @Nullable
     Long lingerUs;
 

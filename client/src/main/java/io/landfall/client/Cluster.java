@@ -42,7 +42,7 @@ final class Cluster implements Window.Host, AutoCloseable {
                 : new NioEventLoopGroup(threads, daemons);
         for (int i = 0; i < streams; i++) {
             EventLoop loop = loops.next();
-            links.add(new Link(addresses.get(i % addresses.size()), loop, settings.linger, this));
+            links.add(new Link(addresses.get(i % addresses.size()), loop, new Linger(settings.linger), this));
         }
         links.forEach(Link::start);
     }
@@ -53,7 +53,8 @@ final class Cluster implements Window.Host, AutoCloseable {
      * @param deadline on the clock of {@link System#nanoTime}
      * @param untilFinal whether to keep asking while the answer is a pending outcome
      */
-    CompletableFuture<Answer> call(Call.Builder call, long deadline, boolean untilFinal) {
+    CompletableFuture<Answer> call(Call.Builder builder, long deadline, boolean untilFinal) {
+        Call call = builder.build();
         Exchange exchange = new Exchange(this, call, deadline, untilFinal);
         if (!Unicode.isWellFormed(call)) {
             exchange.fail(new LandfallException(

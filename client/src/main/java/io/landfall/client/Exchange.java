@@ -1,9 +1,10 @@
 package io.landfall.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
-import io.landfall.api.CallOrBuilder;
 import io.landfall.api.Failure;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -28,7 +29,8 @@ final class Exchange {
     long queuedNanos;
 
     private final Cluster cluster;
-    private final Call.Builder call;
+    private final Call call;
+    private byte @Nullable [] request;
 
     private final boolean untilFinal;
     private long deadline;
@@ -40,7 +42,7 @@ final class Exchange {
     private String lastProblem = "no node answered";
     private @Nullable Answer lastPending;
 
-    Exchange(Cluster cluster, Call.Builder call, long deadline, boolean untilFinal) {
+    Exchange(Cluster cluster, Call call, long deadline, boolean untilFinal) {
         this.cluster = cluster;
         this.call = call;
         this.deadline = deadline;
@@ -48,7 +50,7 @@ final class Exchange {
         this.tryDeadline = deadline;
     }
 
-    CallOrBuilder call() {
+    Call call() {
         return call;
     }
 
@@ -63,13 +65,23 @@ final class Exchange {
         return expired;
     }
 
-    /** Builds the next copy to send. */
-    Call nextTry(long tag, long now) {
+    /** Not before it is first sent, so that a long queue of bulk calls is not held twice. */
+    void encode() {
+        if (request == null) {
+            request = call.toByteArray();
+        }
+    }
+
+    /** The encoded call, without a tag or a deadline. */
+    byte[] request() {
+        return requireNonNull(request);
+    }
+
+    /** Returns how many milliseconds the node has for the next copy. */
+    int startTry(long now) {
         long allowed = Math.min(deadline - now, FIRST_TRY_NANOS * Math.min(++tries, 3));
         tryDeadline = now + allowed;
-        return call.setTag(tag)
-                .setDeadlineMillis((int) Math.max(1, allowed / 1_000_000))
-                .build();
+        return (int) Math.max(1, allowed / 1_000_000);
     }
 
     boolean isTryOverdue(long now) {

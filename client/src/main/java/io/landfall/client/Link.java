@@ -6,8 +6,8 @@ import io.landfall.api.Answer;
 import io.landfall.api.Answers;
 import io.landfall.api.Call;
 import io.landfall.api.Calls;
+import io.landfall.api.Pacer;
 import io.landfall.api.Timing;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -17,7 +17,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,23 +42,21 @@ final class Link implements Session.Listener {
     private static final int MAX_CALL_BYTES = 2 << 20;
 
     /** A call without a request, which a node refuses at once without asking any other. */
-    private static final Calls PING =
-            Calls.newBuilder().addCalls(Call.newBuilder().setTag(0)).build();
+    private static final byte[] PING =
+            Calls.newBuilder().addCalls(Call.newBuilder().setTag(0)).build().toByteArray();
 
     private final String address;
     private final EventLoop loop;
-    private final long lingerNanos;
+    private final Linger linger;
+    private final Pacer pacer;
     private final Cluster cluster;
     private final Queue<Exchange> unsent = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean flushDue = new AtomicBoolean();
-    private final Runnable flush = this::flush;
     /** By tag. Not an open-addressed map, in which consecutive tags form one long run that each removal walks. */
     private final Map<Long, Exchange> unanswered = new HashMap<>();
 
     private @Nullable Session session;
     private long lastTag;
     private int idleTicks;
-    private long lastMessageAt = System.nanoTime();
     private boolean closed;
 
     /** The shortest way to the node and back, less the drift at its time. */
@@ -73,10 +70,11 @@ final class Link implements Session.Listener {
     private volatile String problem;
     private volatile boolean refused;
 
-    Link(String address, EventLoop loop, Duration linger, Cluster cluster) {
+    Link(String address, EventLoop loop, Linger linger, Cluster cluster) {
         this.address = address;
         this.loop = loop;
-        this.lingerNanos = linger.toNanos();
+        this.linger = linger;
+        pacer = new Pacer(loop, System::nanoTime, this::flush);
         this.cluster = cluster;
         this.problem = address + ": has not answered yet";
     }
@@ -87,62 +85,52 @@ final class Link implements Session.Listener {
     }
 
     void send(Exchange exchange) {
+        exchange.encode();
         exchange.queuedNanos = System.nanoTime();
         unsent.add(exchange);
-        if (!flushDue.get() && flushDue.compareAndSet(false, true)) {
-            try {
-                loop.execute(flush);
-            } catch (RejectedExecutionException stopped) {
-                flushDue.set(false);
-                handBackUnsent();
-            }
+        try {
+            pacer.request();
+        } catch (RejectedExecutionException stopped) {
+            handBackUnsent();
         }
     }
 
-    private void flush() {
+    /** Says whether it sent anything. */
+    private boolean flush() {
         long now = System.nanoTime();
-        long early = lastMessageAt + lingerNanos - now;
-        if (early > 0 && up) {
-            loop.schedule(flush, early, TimeUnit.NANOSECONDS);
-            return;
-        }
-        flushDue.set(false);
+        boolean sent = false;
         while (up && session != null && session.isReady() && !unsent.isEmpty()) {
-            lastMessageAt = now;
-            Calls message = nextMessage(now);
+            sent = true;
+            byte[] message = nextMessage(now);
             session.send(message);
         }
         if (!up) {
             handBackUnsent();
         }
+        return sent;
     }
 
-    private Calls nextMessage(long now) {
-        Calls.Builder message = Calls.newBuilder();
-        int bytes = 0;
+    private byte[] nextMessage(long now) {
+        EncodedCalls message = new EncodedCalls(linger.nanos());
         Exchange exchange;
-        while (bytes < FULL_MESSAGE_BYTES && (exchange = unsent.poll()) != null) {
+        while (message.length() < FULL_MESSAGE_BYTES && (exchange = unsent.poll()) != null) {
             if (exchange.isExpired(now)) {
                 exchange.expire();
-                continue;
-            }
-            Call call = exchange.nextTry(++lastTag, now);
-            if (call.getSerializedSize() > MAX_CALL_BYTES) {
+            } else if (exchange.request().length > MAX_CALL_BYTES) {
                 exchange.fail(new LandfallException(
                         Status.Code.INVALID_ARGUMENT, "A request may be 1 MiB at most. Split it into smaller ones."));
-                continue;
+            } else {
+                unanswered.put(++lastTag, exchange);
+                message.add(lastTag, exchange.startTry(now), exchange.request());
             }
-            unanswered.put(lastTag, exchange);
-            message.addCalls(call);
-            bytes += call.getSerializedSize();
         }
-        return message.build();
+        return message.toByteArray();
     }
 
     @Override
     public void onReady() {
-        if (!unsent.isEmpty() && flushDue.compareAndSet(false, true)) {
-            loop.execute(flush);
+        if (!unsent.isEmpty()) {
+            pacer.request();
         }
     }
 
@@ -180,6 +168,7 @@ final class Link implements Session.Listener {
                 Timing timing = answer.getTiming();
                 long transit = now - exchange.queuedNanos - 1_000L * timing.getNodeMicros() - drift;
                 shortestTransit = Math.min(shortestTransit, transit);
+                linger.observe(transit + drift);
                 count++;
                 took += now - exchange.queuedNanos;
                 delay += transit - shortestTransit + 1_000L * timing.getDelayMicros();
@@ -227,6 +216,8 @@ final class Link implements Session.Listener {
     }
 
     private void tick() {
+        linger.review();
+        pacer.setLinger(up ? linger.nanos() : 0);
         if (up
                 && silentTicks == 0
                 && unanswered.isEmpty()
@@ -278,7 +269,7 @@ final class Link implements Session.Listener {
         loop.execute(() -> {
             closed = true;
             onBroken("closed");
-            flushDue.set(false);
+            pacer.stop();
         });
     }
 

@@ -4,13 +4,13 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.epoll.Epoll;
 import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.landfall.api.Answers;
-import io.landfall.api.Calls;
 import io.landfall.api.LandfallGrpc;
 import java.util.Optional;
 
@@ -28,11 +28,15 @@ final class Session {
         void onRefused(String why);
     }
 
+    private static final MethodDescriptor<byte[], Answers> METHOD = LandfallGrpc.getSessionMethod().toBuilder(
+                    EncodedCalls.MARSHALLER, LandfallGrpc.getSessionMethod().getResponseMarshaller())
+            .build();
+
     private static final int MAX_ANSWERS_BYTES = 256 << 20;
     private static final int WINDOW_BYTES = 16 << 20;
 
     private final ManagedChannel channel;
-    private final ClientCall<Calls, Answers> stream;
+    private final ClientCall<byte[], Answers> stream;
     private boolean closed;
 
     Session(String address, Credentials credentials, EventLoop loop, Listener listener) {
@@ -45,7 +49,7 @@ final class Session {
                 .flowControlWindow(WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_ANSWERS_BYTES)
                 .build();
-        stream = channel.newCall(LandfallGrpc.getSessionMethod(), CallOptions.DEFAULT);
+        stream = channel.newCall(METHOD, CallOptions.DEFAULT);
         stream.start(
                 new ClientCall.Listener<>() {
                     @Override
@@ -97,7 +101,7 @@ final class Session {
         return stream.isReady();
     }
 
-    void send(Calls calls) {
+    void send(byte[] calls) {
         stream.sendMessage(calls);
     }
 

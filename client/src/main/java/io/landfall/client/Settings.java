@@ -37,7 +37,9 @@ public final class Settings implements Cloneable {
     boolean waitOutOverload = true;
     int maxOpenCalls = 400_000;
     int streamsPerNode = 1;
-    Duration linger = Duration.ofNanos(200_000);
+
+    @Nullable
+    Duration linger;
 
     private Settings() {}
 
@@ -124,7 +126,10 @@ public final class Settings implements Cloneable {
         return copy;
     }
 
-    /** The least time between two messages on a stream, so that a busy one fills them. 0.2 ms by default. */
+    /**
+     * The least time between two messages on a stream, so that a busy one fills them. The node does the same with its
+     * answers, up to 2 ms. By default it is a quarter of the measured trip to each node and back, and 1 ms at most.
+     */
     public Settings withLinger(Duration linger) {
         Settings copy = clone();
         copy.linger = linger;

@@ -13,15 +13,34 @@ import java.util.Arrays;
 /// decoded before its turn. Whatever is malformed is a [Refusal].
 final class EncodedCalls {
     private static final int CALL_TAG = Calls.CALLS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int LINGER_TAG = Calls.LINGER_MICROS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
 
     private final byte[] bytes;
     private final CodedInputStream in;
     private int offset;
     private int length;
+    private long lingerMicros;
 
     EncodedCalls(byte[] bytes) {
         this.bytes = bytes;
         in = CodedInputStream.newInstance(bytes);
+        readLinger();
+    }
+
+    /// Known once the last call has been passed, since an encoder may put it anywhere.
+    long lingerMicros() {
+        return lingerMicros;
+    }
+
+    private void readLinger() {
+        try {
+            if (hasNext() && bytes[in.getTotalBytesRead()] == LINGER_TAG) {
+                var _ = in.readTag();
+                lingerMicros = Integer.toUnsignedLong(in.readUInt32());
+            }
+        } catch (IOException e) {
+            throw Failures.malformed(e);
+        }
     }
 
     boolean hasNext() {
@@ -40,6 +59,7 @@ final class EncodedCalls {
         } catch (IOException e) {
             throw Failures.malformed(e);
         }
+        readLinger();
     }
 
     int length() {

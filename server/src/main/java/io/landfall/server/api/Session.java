@@ -8,6 +8,7 @@ import io.landfall.api.Answer;
 import io.landfall.api.Answers;
 import io.landfall.api.Call;
 import io.landfall.api.Failure;
+import io.landfall.api.Pacer;
 import io.landfall.server.CallRunner;
 import io.landfall.server.Limits;
 import io.landfall.server.Refusal;
@@ -22,7 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /// One client's stream of calls and answers. All but [#arrive] runs on the connection's thread.
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Session extends ServerCall.Listener<Encoded> {
     static final int SLICE_CALLS = 256;
     static final long PAUSE_AT_UNSENT_BYTES = 256 << 10;
+    static final long MOST_LINGER_MICROS = 2_000;
     private static final long CREDIT_BYTES = 64 << 10;
 
     /// The small calls of one slice. An answer does not say which call it is for, since tags may repeat. So each
@@ -70,7 +72,7 @@ final class Session extends ServerCall.Listener<Encoded> {
     private final FairScheduler scheduler;
     private final int client;
     private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean awake = new AtomicBoolean();
+    private final Pacer pacer;
     private final UnsentAnswers unsent;
 
     /// The message that has been read, and then the same once it has been inflated.
@@ -83,6 +85,7 @@ final class Session extends ServerCall.Listener<Encoded> {
     /// Charged in advance for the rest of a slice, because the budget's counters are shared by every thread.
     private long credit;
 
+    private boolean awake;
     private boolean reading;
     private boolean awaitingTurn;
     private boolean awaitingRoom;
@@ -101,6 +104,7 @@ final class Session extends ServerCall.Listener<Encoded> {
         this.exchange = exchange;
         this.intake = intake;
         this.thread = thread;
+        pacer = new Pacer(thread, System::nanoTime, this::takeArrivals);
         budget = intake.budget();
         scheduler = intake.schedulerOf(thread);
         client = exchange.requester.client();
@@ -148,18 +152,24 @@ final class Session extends ServerCall.Listener<Encoded> {
 
     private void arrive(Answer answer, @Nullable Slice slice) {
         arrivals.add(new Arrival(unsent.prepare(answer), slice));
-        wake();
+        pacer.request();
     }
 
-    /// However many answers arrive before the thread gets to them, it is woken once.
     private void wake() {
-        if (!awake.get() && awake.compareAndSet(false, true)) {
-            thread.execute(this::work);
+        if (!awake) {
+            awake = true;
+            thread.execute(() -> {
+                awake = false;
+                work(0);
+            });
         }
     }
 
-    private void work() {
-        awake.set(false);
+    /// Says whether there were any.
+    private boolean takeArrivals() {
+        if (arrivals.isEmpty()) {
+            return false;
+        }
         long released = 0;
         for (Arrival arrival = arrivals.poll(); arrival != null; arrival = arrivals.poll()) {
             unanswered--;
@@ -168,11 +178,16 @@ final class Session extends ServerCall.Listener<Encoded> {
             released += slice == null ? 0 : slice.charges[slice.answered++];
             unsent.add(arrival.answer);
         }
+        work(released);
+        return true;
+    }
+
+    private void work(long releasedBytes) {
         if (ended) {
             unsent.clear();
         }
         send();
-        unsent.settle(released);
+        unsent.settle(releasedBytes);
         decode();
         if (ended || hasUndecoded()) {
             return;
@@ -230,6 +245,7 @@ final class Session extends ServerCall.Listener<Encoded> {
             end(refusal);
         }
         if (undecoded != null && !undecoded.hasNext()) {
+            pacer.setLinger(TimeUnit.MICROSECONDS.toNanos(Math.min(undecoded.lingerMicros(), MOST_LINGER_MICROS)));
             undecoded = null;
             exchange.finishedMessage(receivedLength);
         }
