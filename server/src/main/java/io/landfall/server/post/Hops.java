@@ -2,6 +2,7 @@ package io.landfall.server.post;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import com.google.protobuf.ByteString;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Hop;
@@ -31,13 +32,14 @@ public final class Hops {
 
     private static final String PREFIX = "traced-";
     private static final Bytes PREFIX_BYTES = Bytes.of(PREFIX);
+    private static final ByteString PREFIX_TEXT = ByteString.copyFromUtf8(PREFIX);
     /// An answer is charged to its caller's share of the memory, which all the hops together would not fit in.
     private static final int PAGE_HOPS = 1_024;
 
     private static final int MOST_HOPS = PAGES * PAGE_HOPS;
     private static final int MOST_TICKETS = 1_024;
     /// A call with a longer ID is about to be refused.
-    private static final int MOST_ID_CHARS = 400;
+    private static final int MOST_ID_BYTES = 400;
 
     private final Loop loop;
     private final Queue<Hop> kept = new ArrayDeque<>();
@@ -55,11 +57,12 @@ public final class Hops {
     /// @param arrivedNanos when the connection's thread had decoded it
     public Consumer<Answer> started(Call call, int group, long arrivedNanos, Consumer<Answer> answers) {
         boolean isRead = call.hasRead();
-        String id =
-                isRead ? call.getRead().getTurn().getName() : call.getSubmit().getId();
-        if (!id.startsWith(PREFIX) || id.length() > MOST_ID_CHARS) {
+        ByteString text =
+                isRead ? call.getRead().getTurn().getNameBytes() : call.getSubmit().getIdBytes();
+        if (!text.startsWith(PREFIX_TEXT) || text.size() > MOST_ID_BYTES) {
             return answers;
         }
+        String id = text.toStringUtf8();
         note(id, isRead ? Place.READ_ARRIVED : Place.SUBMIT_ARRIVED, group, arrivedNanos);
         note(id, isRead ? Place.READ_STARTED : Place.SUBMIT_STARTED, group, loop.nanoTime());
         return answer -> {

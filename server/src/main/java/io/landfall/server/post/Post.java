@@ -9,6 +9,8 @@ import io.landfall.core.wire.Encoder;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /// Sends and opens the protocol's messages on one loop.
@@ -21,6 +23,8 @@ public final class Post {
     public interface Local {
         void deliver(Loop loop, int fromNode, int inbox, Letter letter);
     }
+
+    private record OwnLetter(int inbox, Letter letter) {}
 
     private static final int INCOMING_BUFFER_BYTES = 64 << 10;
 
@@ -36,6 +40,7 @@ public final class Post {
     private final Consumer<ByteBuf> writer = this::writeOutgoing;
     private volatile Local local = (_, _, _, _) -> {};
     private final Encoder outgoing = new Encoder();
+    private List<OwnLetter> ownLetters = new ArrayList<>();
 
     public Post(int self, Loop loop, int loops, Network network, Detours detours, Routes routes, Stalls stalls) {
         this.self = self;
@@ -124,7 +129,10 @@ public final class Post {
         hops.sent(inbox, message);
         if (node == self && Math.floorMod(inbox, loops) == loop.index()) {
             // A frame would wait for the end of the turn. Messages are immutable, so this one can be passed as it is.
-            loop.execute(() -> local.deliver(loop, self, inbox, new Letter(from, forwarded, message)));
+            if (ownLetters.isEmpty()) {
+                loop.execute(this::deliverOwnLetters);
+            }
+            ownLetters.add(new OwnLetter(inbox, new Letter(from, forwarded, message)));
             return;
         }
         outgoing.clear()
@@ -138,6 +146,16 @@ public final class Post {
             network.send(loop, node, Network.Channel.APPLICATION, inbox, writer);
         }
         outgoing.recycle();
+    }
+
+    /// One task takes them all, as with a frame from the network. A long turn puts off most of the tasks that it has
+    /// made, and a call would then reach its leader a whole turn after it reached the gateway on the same loop.
+    private void deliverOwnLetters() {
+        List<OwnLetter> present = ownLetters;
+        ownLetters = new ArrayList<>();
+        for (OwnLetter each : present) {
+            local.deliver(loop, self, each.inbox, each.letter);
+        }
     }
 
     private void writeOutgoing(ByteBuf frame) {

@@ -6,13 +6,18 @@ import io.landfall.core.directory.Catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /// This node's best guess at each group's leader. A wrong guess costs time and nothing else. Any thread may call.
 public final class Routes {
     private static final long GUESS_AGAIN_NANOS = MILLISECONDS.toNanos(300);
 
+    private static final int RECENT_SLOTS = 1 << 10;
+
     private static final class Route {
+        final int group;
         /// Where to send, or -1 to pick a member.
         volatile int target = -1;
         /// Rises when another leader becomes known.
@@ -24,10 +29,18 @@ public final class Routes {
 
         int guesses;
         long guessedNanos;
+
+        Route(int group) {
+            this.group = group;
+        }
     }
 
     private final Supplier<Catalog> catalog;
     private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
+    /// The same routes by the low bits of their groups. Every message asks for one, and the map costs it three cache
+    /// misses.
+    private final AtomicReferenceArray<@Nullable Route> recent = new AtomicReferenceArray<>(RECENT_SLOTS);
+
     private volatile Runnable groupIsUnknown = () -> {};
 
     public Routes(Supplier<Catalog> catalog) {
@@ -135,7 +148,12 @@ public final class Routes {
     }
 
     private Route route(int group) {
-        Route route = routes.get(group);
-        return route != null ? route : routes.computeIfAbsent(group, _ -> new Route());
+        int slot = group & (RECENT_SLOTS - 1);
+        Route route = recent.get(slot);
+        if (route == null || route.group != group) {
+            route = routes.computeIfAbsent(group, Route::new);
+            recent.set(slot, route);
+        }
+        return route;
     }
 }
