@@ -38,7 +38,10 @@ final class ClientOptions {
     @Nullable
     Integer streams;
 
-    @Option(names = "--linger-us", paramLabel = "US", description = "The least time between two messages on a stream (default: it follows the round trip).")
+    @Option(
+            names = "--linger-us",
+            paramLabel = "US",
+            description = "The least time between two messages on a stream (default: it follows the round trip).")
     @Nullable
     Long lingerUs;
 

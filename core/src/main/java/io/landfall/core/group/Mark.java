@@ -19,6 +19,8 @@ public enum Mark {
     READ_MICROS,
     SUBMIT,
     SUBMIT_MICROS,
+    /// A call came to a node that does not lead its group.
+    FORWARDED,
     /// A coordinator's wait from PEND until it sends COMMIT, and from then until every part is final.
     STAGE,
     STAGE_MICROS,

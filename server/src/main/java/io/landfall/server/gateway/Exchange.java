@@ -116,6 +116,7 @@ final class Exchange {
         int leader = group == Catalog.DIRECTORY ? -1 : gateway.leaderOf(group);
         if (leader >= 0 && leader != gateway.post().self()) {
             answer.setRoute(routeTo(leader));
+            gateway.marks().count(Mark.FORWARDED, 1);
         }
         answers.accept(answer.setTag(call.getTag()).build());
     }

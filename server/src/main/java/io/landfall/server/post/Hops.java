@@ -57,8 +57,9 @@ public final class Hops {
     /// @param arrivedNanos when the connection's thread had decoded it
     public Consumer<Answer> started(Call call, int group, long arrivedNanos, Consumer<Answer> answers) {
         boolean isRead = call.hasRead();
-        ByteString text =
-                isRead ? call.getRead().getTurn().getNameBytes() : call.getSubmit().getIdBytes();
+        ByteString text = isRead
+                ? call.getRead().getTurn().getNameBytes()
+                : call.getSubmit().getIdBytes();
         if (!text.startsWith(PREFIX_TEXT) || text.size() > MOST_ID_BYTES) {
             return answers;
         }

@@ -81,6 +81,27 @@ class SessionTest {
     }
 
     @Test
+    void theLingerThatAClientAsksForIsReadBeforeOrAfterItsCallsAndIsCapped() {
+        ByteString call = Calls.newBuilder().addCalls(READ).build().toByteString();
+        ByteString linger = Calls.newBuilder().setLingerMicros(-1).build().toByteString();
+        for (ByteString message : List.of(call.concat(linger), linger.concat(call))) {
+            run();
+            session.onMessage(new Encoded(message.toByteArray()));
+            thread.longestDelayNanos = 0;
+            // Only an answer that comes soon after another has to wait, and this thread may be held up at any time.
+            for (int tries = 0; thread.longestDelayNanos == 0 && tries < 10_000; tries++) {
+                answerAll(SMALL);
+                run();
+                session.onMessage(new Encoded(message.toByteArray()));
+            }
+            assertThat(thread.longestDelayNanos).isBetween(1L, 1_000 * Session.MOST_LINGER_MICROS);
+            answerAll(SMALL);
+            run();
+            session.onMessage(new Encoded(call.toByteArray()));
+        }
+    }
+
+    @Test
     void largeAnswersAreSplitUnderTheClientsLimit() {
         receive(9);
         answerAll(ONE_MIB);
@@ -219,6 +240,7 @@ class SessionTest {
     /// Runs what is due within a second as if it were due at once, and the rest never.
     private static final class ManualThread extends ScheduledThreadPoolExecutor {
         final Queue<Runnable> tasks = new ArrayDeque<>();
+        long longestDelayNanos;
 
         ManualThread() {
             super(0, Thread.ofPlatform().daemon().factory());
@@ -228,6 +250,7 @@ class SessionTest {
         public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
             if (unit.toSeconds(delay) == 0) {
                 tasks.add(task);
+                longestDelayNanos = Math.max(longestDelayNanos, unit.toNanos(delay));
             }
             return super.schedule(() -> {}, 1, TimeUnit.DAYS);
         }
