@@ -16,6 +16,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [The shared log](shared-log.md) | One log, a few loops and the peer network for all groups |
 | [Replicating for each link](link-batches.md) | One batch and one acknowledgement for all groups, a fast path beside MicroRaft, and the end of the pace |
 | [One network thread](network-thread.md) | Packets, the beat, pinned and spinning loops, and three collectors compared |
+| [From the client to a leader and back](client-path.md) | A linger that follows the round trip, and where a call's CPU goes |
 | [Storage](storage.md) | Every group's state in one RocksDB |
 | [Where a value is stored](values.md) | Rows, blob files and a pointer compared; the leader's cache of rows |
 | [The API and the process](api.md) | How a node is started and spoken to |
