@@ -1,5 +1,6 @@
 package io.landfall.checker.promises;
 
+import io.landfall.api.Check;
 import io.landfall.api.Outcome;
 import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
@@ -11,8 +12,11 @@ import io.landfall.checker.facts.Dossier;
 import io.landfall.checker.facts.Facts;
 import io.landfall.checker.facts.Rivals;
 import io.landfall.checker.facts.Rules;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 final class RefusalsWereTrue extends Promise {
@@ -66,6 +70,9 @@ final class RefusalsWereTrue extends Promise {
                         dossier.parts().stream().allMatch(part -> checksHeld(facts, dossier, part)),
                         "a loss that ends the request rests on a read that did not hold: %s",
                         outcome);
+                for (Part part : dossier.parts()) {
+                    requireWritersSeenWhole(facts, dossier, part, findings);
+                }
             }
             if (ABOUT_DATA.contains(outcome.getReason()) || outcome.getReason() == Reason.OVERTAKEN) {
                 findings.require(
@@ -109,6 +116,59 @@ final class RefusalsWereTrue extends Promise {
         CommitOrder order = facts.order(part.getCollection());
         return facts.statesBetween(checks, dossier.submittedNanos(), dossier.finalNanos())
                 .anyMatch(state -> Rules.valid(checks, order, state));
+    }
+
+    /// The checks must also have held together. So if this part checks a rival's write, no other part may rest on a
+    /// state that the same rival ended. That goes for a failed add too if the write was read while it was staged.
+    ///
+    /// Two things are not promised. An add need not count a credit that has landed only elsewhere. And once the
+    /// rival's hold has run out, a check may pass by revoking its part, which can still land after the loser.
+    private static void requireWritersSeenWhole(Facts facts, Dossier dossier, Part part, Findings findings) {
+        CommitOrder order = facts.order(part.getCollection());
+        List<Check> checks = new ArrayList<>(part.getChecksList());
+        if (part.hasRevision()) {
+            checks.add(Check.newBuilder().setRevision(part.getRevision()).build());
+        }
+        for (Check check : checks) {
+            long seen = order.revisionMeant(check);
+            if (seen < 1 || seen > order.last()) {
+                continue;
+            }
+            String writer = order.change(seen).getTransaction();
+            boolean wasStaged = check.getRevision() > TentativeReads.NO_REVISION;
+            Dossier rival = facts.dossier(writer);
+            if (!wasStaged && (rival == null || facts.safeUntilNanos(rival) <= dossier.finalNanos())) {
+                continue;
+            }
+            for (Part other : dossier.parts()) {
+                findings.require(
+                        other.equals(part) || !restsOnStateBefore(facts, dossier, other, writer, wasStaged),
+                        "a loss that ends the request saw the write of %s in %s, and not in %s: %s",
+                        writer,
+                        part.getCollection(),
+                        other.getCollection(),
+                        dossier.outcome());
+            }
+        }
+    }
+
+    /// Whether what the part claims was ended by the writer, and did not hold again in the transaction's life.
+    private static boolean restsOnStateBefore(
+            Facts facts, Dossier dossier, Part part, String writer, boolean withItsRefusal) {
+        CommitOrder order = facts.order(part.getCollection());
+        long landed = order.revisionOf(writer);
+        Part checks = part.toBuilder().clearActions().build();
+        PartOutcome refusal = dossier.outcomeOf(part);
+        var claimed = new Rules.Objection(refusal.getReason(), refusal.getKey());
+        boolean claimsRefusal = withItsRefusal && FINAL.contains(refusal.getReason());
+        LongPredicate holds = state -> Rules.valid(checks, order, state)
+                && (!claimsRefusal || Rules.objections(part, order, state).contains(claimed));
+        return landed > 0
+                && holds.test(landed - 1)
+                && !holds.test(landed)
+                && facts.statesBetween(part, dossier.submittedNanos(), dossier.finalNanos())
+                        .filter(state -> state > landed)
+                        .noneMatch(holds);
     }
 
     private static boolean otherAttemptStoodInTheWay(Facts facts, Dossier dossier) {
