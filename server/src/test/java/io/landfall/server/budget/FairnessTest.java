@@ -40,6 +40,24 @@ class FairnessTest {
     void tenantsShareALoopByTimeHoweverLongTheirTasksAre() {
         flood(1_000, 0, MILLISECONDS.toNanos(10));
         assertThat(smallTasksDoneInASecond(MODEST)).isCloseTo(100 * greedyDone, within(200));
+        // The loop rests for at most half of its time.
+        assertThat(greedyDone).isBetween(25, 50);
+    }
+
+    @Test
+    void bulkWorkGetsNoMoreOfALoopThanAnotherBusyTenant() {
+        flood(1_000, BULK, MILLISECONDS.toNanos(10));
+        assertThat(smallTasksDoneInASecond(MODEST)).isCloseTo(100 * greedyDone, within(200));
+        assertThat(greedyDone).isBetween(25, 40);
+    }
+
+    @Test
+    void bulkWorkLeavesHalfOfALoopFreeBesideAModestTenant() {
+        flood(1_000, BULK, MILLISECONDS.toNanos(5));
+        runBesideModestClient(1_000);
+        // It gets the first 16 tasks without a rest, until the other tenant counts as active.
+        assertThat(greedyDone).isBetween(100, 108);
+        assertThat(longestWaitNanos).as("at most one bulk task").isLessThanOrEqualTo(MILLISECONDS.toNanos(5));
     }
 
     @Test
