@@ -35,6 +35,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [Planted bugs](planted-bugs.md) | 39 mistakes put into the real code, which check caught each, and the ten that none did at first |
 | [Security and shipping](security.md) | Signed tokens, who may see an outcome, web pages, the tarball, and five full disks |
 | [Tests that were changed](test-changes.md) | Each fault test that was changed after it failed, and a second opinion |
+| [Raft's rules in the simulator](raft-rules.md) | Why seeds missed an acknowledgement before the fsync, the rules on messages and records that now catch it, and three checks made strict again |
 | [Bugs](bugs.md) | What fault tests, models and simulations found: symptom, cause, fix and test |
 | [Hosting the Raft groups](groups.md) | Catching up from the shared log, elections, and the fault simulation |
 | [Several rounds in flight](pipelining.md) | Overlapping slow rounds, and sending entries ahead of their acknowledgements |

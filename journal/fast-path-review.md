@@ -30,7 +30,7 @@ script. One gave a wrong answer. The fast path gave none, but had four defects t
   second it got 17.9 MB where the others got 0.12. Before the fast path it got 15.5 MB. The leader does not know why the follower took nothing.
 - **A staged credit helps no `add`,** by design. So a booking that reads one part of a restocking that has committed can still be sold out before the other
   part lands. Making it wait was tried, and undone: that changes a rule which is older than both changes. It is now among [what is not promised](../docs/concepts/not-promised.md).
-- `true-refusals` asks that each part's checks held, and not that they held together. So the checker would not have seen the first defect.
+- `true-refusals` asked that each part's checks held, and not that they held together, so the checker would not have seen the first defect. [It now does.](raft-rules.md#sold-out-answers)
 
 ## Wrong guesses
 

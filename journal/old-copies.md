@@ -92,4 +92,4 @@ We first suspected the simulator, which trusts a node again once it has seen it 
 
 The simulator had a like gap of its own: it trusted an old disk with a matching note once *any* process had been seen catching up on it. It must now be the process that then reports having caught up.
 
-The seeds are weak evidence for [the fast path](fast-path-review.md): the first 300 miss six of eight bugs planted in it, which only scripted tests catch.
+That campaign was weak evidence for [the fast path](fast-path-review.md). The simulator has since been given [Raft's rules](raft-rules.md).

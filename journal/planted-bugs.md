@@ -142,7 +142,7 @@ Each `BUG_` of `fast-path.pml` has a patch, and eight more are about what that m
 `tentative-refused-beside-a-staged-writer` and `tentative-sold-out-before-the-writer-arrives` put back the two defects that [the review](fast-path-review.md)
 found in sold-out answers. `TentativeReadsTest` and `CoordinatorTest` catch them, and the three older `tentative-` patches on the same lines.
 
-**The simulator's seeds are weak evidence for the fast path.** Eight of these patches were also run against seeds 0 to 299, and only two were caught:
+**The simulator's seeds were weak evidence for the fast path.** Eight of these patches were also run against seeds 0 to 299, and only two were caught:
 `row-of-an-older-term-is-taken` by 13 seeds, all for not finishing, and `all-that-was-taken-is-applied` by one. No seed failed with
 `acknowledged-before-the-fsync`, `leader-counts-its-unsynced-log`, `majority-of-six-is-three`, `answer-to-an-earlier-check-counts`,
-`batch-is-not-fenced` or `acknowledgement-is-not-fenced`. For those, CI relies on the scripted tests.
+`batch-is-not-fenced` or `acknowledgement-is-not-fenced`. [They now catch most of those.](raft-rules.md)

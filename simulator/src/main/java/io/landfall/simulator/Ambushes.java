@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.landfall.api.Faults;
 import io.landfall.api.Faults.Stall.Step;
 import io.landfall.simulator.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,6 +33,30 @@ final class Ambushes {
             });
         }
         after(3000, world.wires()::heal);
+    }
+
+    /// The host's leaders ask their followers to confirm a read, and are paused. They wake to a second read after
+    /// they have been replaced, just before the answers about the first arrive. Nearly any other fault or call
+    /// would spoil that, so this runs the world itself, and needs a quiet cluster.
+    void confirmLate(Host host) {
+        var process = host.machine.process();
+        List<Host> others =
+                cluster.members().stream().filter(other -> !other.equals(host)).toList();
+        // A leader does without its majority for longer than this.
+        others.forEach(other -> world.wires().delay(other.site(), host.site(), Duration.ofMillis(1500)));
+        workload.readEverythingAt(host);
+        world.runFor(Duration.ofMillis(3));
+        process.pause();
+        others.forEach(other -> world.wires().hintDisconnected(other.site(), host.site()));
+        world.wires().isolate(host.site());
+        world.runFor(Duration.ofMillis(700));
+        workload.writeEverywhereAt(world.pick(others));
+        world.runFor(Duration.ofMillis(790));
+        workload.readEverythingAt(host);
+        world.runFor(Duration.ofMillis(5));
+        process.resume();
+        world.runFor(Duration.ofMillis(100));
+        world.wires().heal();
     }
 
     /// See [Fault#OVERSLEEP].

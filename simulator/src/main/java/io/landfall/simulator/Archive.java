@@ -41,6 +41,11 @@ final class Archive implements World.StoreWatcher {
         }
     }
 
+    /// The directory and the ledger's shards are there from the start, so no row names them.
+    String nameOf(int group) {
+        return names.getOrDefault(group, group == Catalog.DIRECTORY ? "directory/0" : "ledger/" + (group - 1));
+    }
+
     /// Each row, as if it had just been read from some member's own copy. So rows that disagree break a promise.
     List<Operation> asOperations(long nowNanos) {
         List<Operation> operations = new ArrayList<>();

@@ -4,6 +4,7 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
+import io.landfall.simulator.raft.RaftRules;
 import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
@@ -43,6 +44,7 @@ final class Cluster implements Host.Observer {
         this.world = world;
         this.plan = plan;
         invariants = new Invariants(world);
+        RaftRules.enforceIn(world);
         for (int id = 0; id < plan.nodes(); id++) {
             add(newAddresses().toBuilder().setId(id).build());
         }
@@ -170,6 +172,13 @@ final class Cluster implements Host.Observer {
         return voters;
     }
 
+    Set<String> groupsWithALeader() {
+        return groupsOfMembers()
+                .filter(GroupStatus::hasLeader)
+                .map(GroupStatus::getName)
+                .collect(Collectors.toSet());
+    }
+
     /// The nodes that any member's status says that it waits for.
     Set<Integer> awaitedIds() {
         return groupsOfMembers()
@@ -280,11 +289,7 @@ final class Cluster implements Host.Observer {
 
     /// Which node holds which group.
     Set<String> holdings() {
-        return holdings(members);
-    }
-
-    Set<String> holdings(List<Host> hosts) {
-        return hosts.stream()
+        return members.stream()
                 .flatMap(host -> host.status().getGroupsList().stream().map(group -> host.id() + " " + group.getName()))
                 .collect(Collectors.toSet());
     }

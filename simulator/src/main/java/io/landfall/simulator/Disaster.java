@@ -54,10 +54,10 @@ final class Disaster {
     private final Workload workload;
     private final Outages outages;
     private final GroupAmbushes ambushes;
-    private final Operator operator;
+    private final Archive archive;
     private final Diary diary;
     private final Map<Host, Machine.Image> taken = new LinkedHashMap<>();
-    private final Map<Integer, Integer> rottenMembers = new HashMap<>();
+    private final Map<String, Set<Host>> rottenMembers = new HashMap<>();
 
     /// The voters of each group when it last had a leader. An empty member knows only the founders.
     private final Map<String, List<Host>> votersOf = new TreeMap<>();
@@ -65,12 +65,19 @@ final class Disaster {
     /// The victims that have taken part in each group since the strike.
     private final Map<String, Set<Host>> tookPart = new HashMap<>();
 
-    Disaster(World world, Cluster cluster, Workload workload, Outages outages, Operator operator, Diary diary) {
+    Disaster(
+            World world,
+            Cluster cluster,
+            Workload workload,
+            Outages outages,
+            Operator operator,
+            Archive archive,
+            Diary diary) {
         this.world = world;
         this.cluster = cluster;
         this.workload = workload;
         this.outages = outages;
-        this.operator = operator;
+        this.archive = archive;
         this.diary = diary;
         ambushes = new GroupAmbushes(world, cluster, workload, outages, operator, diary, () -> false);
     }
@@ -90,7 +97,6 @@ final class Disaster {
             keepOneSoundMemberBeside(victims);
         }
         List<Host> rottenLogs = rottenLogs();
-        Set<String> holdings = cluster.holdings();
         boolean othersLag = kind == Kind.EMPTY_DISKS && victims.size() == 3 && world.chance(0.7);
         if (othersLag) {
             workload.resume();
@@ -113,9 +119,7 @@ final class Disaster {
             }
         }
         workload.stop();
-        boolean mayRefuse = kind != Kind.ROTTEN_STORES
-                || rottenMembers.values().stream()
-                        .anyMatch(count -> count + rottenLogs.size() > FaultBudget.MAX_BAD_DISKS);
+        boolean mayRefuse = kind != Kind.ROTTEN_STORES || hasTooManyRottenMembers(rottenLogs);
         if (world.runUntilSeen(cluster::isWhole, TO_RECOVER) || !mayRefuse) {
             return true;
         }
@@ -131,21 +135,38 @@ final class Disaster {
         cluster.running().forEach(Host::refreshStatus);
         world.runFor(FOR_A_STATUS);
         Optional<List<Host>> mending = subsetsOf(victims)
-                .filter(some -> leavesFewBadDisks(some, rottenLogs))
+                .filter(some -> votersOf.keySet().stream().allMatch(group -> hasFewBadDisks(group, some, rottenLogs)))
                 .findFirst();
         if (mending.isEmpty()) {
             diary.count("disaster_beyond_repair");
-            return holdings.containsAll(cluster.holdings(victims)) && recoversFromOldDisks(victims);
+            return recoversFromOldDisks(victims, rottenLogs);
         }
         diary.count(mending.get().equals(victims) ? "put_all_disks_back" : "put_some_disks_back");
         putDisksBack(mending.get());
         return true;
     }
 
-    /// These disks are by now a second disaster for some group, which may therefore refuse.
-    private boolean recoversFromOldDisks(List<Host> victims) {
+    /// These disks are by now a second disaster for some group, which may refuse. Every other must recover.
+    private boolean recoversFromOldDisks(List<Host> victims, List<Host> rottenLogs) {
+        List<String> sound = votersOf.keySet().stream()
+                .filter(group -> hasFewBadDisks(group, victims, rottenLogs))
+                .toList();
         putDisksBack(victims);
-        return world.runUntilSeen(cluster::isWhole, TO_RECOVER) || !saysThatItWaits();
+        if (world.runUntilSeen(cluster::isWhole, TO_RECOVER) || !saysThatItWaits()) {
+            return true;
+        }
+        if (!world.runUntilSeen(() -> cluster.groupsWithALeader().containsAll(sound), Simulation.PATIENCE)) {
+            throw new AssertionError("a group with at most two bad disks refuses, of " + sound);
+        }
+        return false;
+    }
+
+    private boolean hasTooManyRottenMembers(List<Host> rottenLogs) {
+        return rottenMembers.entrySet().stream().anyMatch(group -> {
+            Stream<Host> logs = rottenLogs.stream()
+                    .filter(host -> cluster.groupsEverOn(host).contains(group.getKey()));
+            return Stream.concat(group.getValue().stream(), logs).distinct().count() > FaultBudget.MAX_BAD_DISKS;
+        });
     }
 
     /// A quiet cluster has no other bad disks. A node finds the rot when it next starts.
@@ -176,21 +197,17 @@ final class Disaster {
 
     /// An earlier disk is bad for a group in which its node has taken part since. A struck disk is bad for a group
     /// until it has caught up there.
-    private boolean leavesFewBadDisks(List<Host> putBack, List<Host> rottenLogs) {
-        for (Map.Entry<String, List<Host>> group : votersOf.entrySet()) {
-            Set<Host> wentOn = tookPart.getOrDefault(group.getKey(), Set.of());
-            Predicate<Host> isBad = host -> putBack.contains(host)
-                    ? wentOn.contains(host) || rottenLogs.contains(host)
-                    : (taken.containsKey(host) || rottenLogs.contains(host))
-                            && !groupsCaughtUpOn(host).contains(group.getKey());
-            // A learner may be promoted at any moment.
-            Stream<Host> members = Stream.concat(
-                    group.getValue().stream(), wentOn.stream().filter(host -> holds(host, group.getKey())));
-            if (members.distinct().filter(isBad).count() > FaultBudget.MAX_BAD_DISKS) {
-                return false;
-            }
-        }
-        return true;
+    private boolean hasFewBadDisks(String group, List<Host> putBack, List<Host> rottenLogs) {
+        Set<Host> wentOn = tookPart.getOrDefault(group, Set.of());
+        Predicate<Host> isBad = host -> putBack.contains(host)
+                ? wentOn.contains(host) || rottenLogs.contains(host)
+                : (taken.containsKey(host) || rottenLogs.contains(host))
+                        && !groupsCaughtUpOn(host).contains(group);
+        // A learner may be promoted at any moment.
+        Stream<Host> members = Stream.concat(
+                Objects.requireNonNull(votersOf.get(group)).stream(),
+                wentOn.stream().filter(host -> holds(host, group)));
+        return members.distinct().filter(isBad).count() <= FaultBudget.MAX_BAD_DISKS;
     }
 
     private static boolean holds(Host host, String group) {
@@ -246,7 +263,11 @@ final class Disaster {
                 case OLD_DISKS -> host.machine.restoreDisk(outages.oldDisk(host));
                 case ROTTEN_STORES -> {
                     host.machine.rotStore();
-                    host.machine.rottenGroups().forEach(group -> rottenMembers.merge(group, 1, Integer::sum));
+                    host.machine
+                            .rottenGroups()
+                            .forEach(group -> rottenMembers
+                                    .computeIfAbsent(archive.nameOf(group), _ -> new HashSet<>())
+                                    .add(host));
                 }
             }
             cluster.restartLater(host);

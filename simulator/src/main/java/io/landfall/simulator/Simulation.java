@@ -35,9 +35,10 @@ public final class Simulation {
     private static final Duration BETWEEN_VISITS = Duration.ofSeconds(4);
     private static final int REPAIRERS = 2;
 
-    /// The promises that need no collection's commit order: no outcome changes or is forgotten, and no read
-    /// goes back.
-    private static final Set<String> JUDGED_BY_ANSWERS_ALONE = Set.of("one-outcome", "one-attempt", "linearizable");
+    /// The promises that need the final outcome of every ID, which a group that refuses cannot give. The others need
+    /// only the commit orders, and the [Archive] has those.
+    private static final Set<String> NEED_A_CENSUS =
+            Set.of("finishes", "partials-listed", "partials-feed", "closed-once", "expiry");
 
     /// @param trace equal for two runs only if they did the same things at the same times
     /// @param counts how often each fault was injected, and each notable path was reached
@@ -115,6 +116,10 @@ public final class Simulation {
         if (cluster.voters().values().stream().flatMap(List::stream).distinct().count() >= 10) {
             diary.count("several_cells");
         }
+        if (world.chance(0.2)) {
+            diary.count("confirmed_late");
+            new Ambushes(world, cluster, workload).confirmLate(world.pick(cluster.members()));
+        }
 
         world.after(
                 world.random().nextLong(plan.length().toNanos() / 2),
@@ -133,8 +138,8 @@ public final class Simulation {
         awaitQuiet();
         if (life.disaster() != null) {
             awaitEndOfMoves();
-            if (!new Disaster(world, cluster, workload, outages, operator, diary).play(life.disaster())) {
-                judgeWithoutTheFinalState();
+            if (!new Disaster(world, cluster, workload, outages, operator, archive, diary).play(life.disaster())) {
+                judgeWithoutACensus();
                 return;
             }
             awaitQuiet();
@@ -252,10 +257,12 @@ public final class Simulation {
                         result -> census.answered(question, result).forEach(next -> ask(census, next))));
     }
 
-    private void judgeWithoutTheFinalState() {
+    private void judgeWithoutACensus() {
         diary.count("left_waiting_for_the_operator");
+        world.runFor(AFTERMATH);
+        archive.asOperations(world.nowNanos()).forEach(diary.history::add);
         List<Verdict> broken = Checker.check(diary.history.build()).broken().stream()
-                .filter(verdict -> JUDGED_BY_ANSWERS_ALONE.contains(verdict.promise()))
+                .filter(verdict -> !NEED_A_CENSUS.contains(verdict.promise()))
                 .toList();
         if (!broken.isEmpty()) {
             throw new AssertionError(new Report(broken, Map.of()).toString());

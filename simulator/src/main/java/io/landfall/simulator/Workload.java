@@ -177,6 +177,19 @@ final class Workload {
         }
     }
 
+    void writeEverywhereAt(Host host) {
+        for (String collection : collections) {
+            String name = nextName();
+            Transaction.Builder write = Transaction.newBuilder().setId(name);
+            write.addPartsBuilder()
+                    .setCollection(collection)
+                    .addActionsBuilder()
+                    .setPut(Put.newBuilder().setKey("own/" + name).setText(name));
+            remember(write.build());
+            calls.send(host, Call.newBuilder().setSubmit(write), _ -> {});
+        }
+    }
+
     /// Does what clients do when a node comes back: asks it for everything at once, and about earlier transactions.
     void askAgainAt(Host host) {
         readEverythingAt(host);

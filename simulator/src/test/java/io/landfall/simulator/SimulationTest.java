@@ -46,6 +46,7 @@ class SimulationTest {
             "addresses_reused",
             "moved_back_to_an_old_folder",
             "runs_superseded",
+            "confirmed_late",
             "proceeded_without",
             "members_set_aside",
             "waited_for_the_operator",

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// leader confirms its leadership for reads.
 final class LinkBatches {
     private static final int BATCH = 0;
-    private static final int ACKNOWLEDGEMENT = 1;
+    static final int ACKNOWLEDGEMENT = 1;
 
     /// A batch of this size is sent without waiting for the end of the turn.
     private static final int FULL_BYTES = 256 << 10;
@@ -45,7 +45,7 @@ final class LinkBatches {
         /// Null in a heartbeat.
         byte @Nullable [] entry;
 
-        private boolean read(ByteBuf in) {
+        boolean read(ByteBuf in) {
             try {
                 group = Wire.readInt(in);
                 term = Wire.readInt(in);

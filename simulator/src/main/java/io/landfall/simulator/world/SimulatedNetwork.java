@@ -88,6 +88,7 @@ public final class SimulatedNetwork implements Network {
     }
 
     private void carry(Loop from, int toNode, List<Message> frame) {
+        frame.forEach(message -> process.watcher().sent(toNode, message.channel, message.key, message.bytes));
         if (toNode == self()) {
             frame.forEach(message -> loopFor(message).execute(() -> handle(self(), message)));
         } else if (address != null) {
@@ -140,7 +141,7 @@ public final class SimulatedNetwork implements Network {
         handshakes.inviteIf(mayInvite);
     }
 
-    int self() {
+    public int self() {
         return handshakes.self();
     }
 
@@ -195,6 +196,7 @@ public final class SimulatedNetwork implements Network {
     private void handle(int fromNode, Message message) {
         Receiver receiver = receivers.get(message.channel);
         if (receiver != null) {
+            process.watcher().received(fromNode, message.channel, message.key, message.bytes);
             ByteBuf buffer = Unpooled.wrappedBuffer(message.bytes);
             receiver.receive(loopFor(message), fromNode, message.key, buffer);
             buffer.release(); // so that a receiver that keeps it fails

@@ -28,6 +28,7 @@ public final class SimulatedProcess {
     private long clockOriginNanos;
     private final List<SimulatedLoop> loops = new ArrayList<>();
     private final SimulatedNetwork network;
+    private final ProcessWatcher watcher;
     private @Nullable SharedLog log;
     private @Nullable SimulatedStore store;
     private Predicate<Throwable> isOrderlyStop = _ -> false;
@@ -51,6 +52,7 @@ public final class SimulatedProcess {
             loops.add(new SimulatedLoop(world, this, index));
         }
         network = new SimulatedNetwork(world, this, machine.node(), address, loops);
+        watcher = world.processWatchers.apply(this);
     }
 
     public List<Loop> loops() {
@@ -74,7 +76,8 @@ public final class SimulatedProcess {
     public SharedLog log(int node) {
         if (log == null) {
             PositionNote note = machine.note(node);
-            log = new FileSharedLog(machine.disk(), note, new LogWorkers(), random(), machine.segmentBytes);
+            log = new WatchedLog(
+                    new FileSharedLog(machine.disk(), note, new LogWorkers(), random(), machine.segmentBytes), watcher);
         }
         return log;
     }
@@ -145,6 +148,10 @@ public final class SimulatedProcess {
     /// Runs the task within this process, after that much true time.
     public void after(long delayNanos, Runnable task) {
         world.after(delayNanos, () -> run(task));
+    }
+
+    ProcessWatcher watcher() {
+        return watcher;
     }
 
     SimulatedNetwork endpoint() {

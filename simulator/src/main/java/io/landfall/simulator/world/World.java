@@ -8,6 +8,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,8 @@ public final class World {
 
     StoreWatcher storeWatcher = (_, _, _, _) -> {};
 
+    Function<SimulatedProcess, ProcessWatcher> processWatchers = _ -> ProcessWatcher.NOBODY;
+
     public World(long seed) {
         random = new SplittableRandom(seed);
     }
@@ -56,6 +59,11 @@ public final class World {
     /// Hears of every row that any store writes.
     public void watchStores(StoreWatcher watcher) {
         storeWatcher = watcher;
+    }
+
+    /// Gives each process that starts from now on a watcher.
+    public void watchProcesses(Function<SimulatedProcess, ProcessWatcher> watchers) {
+        processWatchers = watchers;
     }
 
     public Wires wires() {

@@ -6,6 +6,7 @@ import io.landfall.replication.Groups;
 import io.landfall.replication.RaftGroups;
 import io.landfall.replication.RaftSettings;
 import io.landfall.replication.member.NodeRun;
+import io.landfall.simulator.raft.RaftRules;
 import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
@@ -55,6 +56,7 @@ final class Cluster {
         this.groupCount = groupCount;
         this.settings = settings;
         world = new World(seed);
+        RaftRules.enforceIn(world);
     }
 
     Cluster bootAll() {
