@@ -57,4 +57,4 @@ identity it reads as zeros or as nothing, so that the checksums find it and no s
 but it may be a last copy. So the node waits for room, and says how much.
 
 While writing the test of a halt on RocksDB's own thread, we first made a flush fail, and nothing happened. RocksDB's Java binding throws on the reason for a failed flush without a write-ahead log, before it
-calls our listener. The node hears of that error only from the call that asked for the flush, or from its next write. The test fails a compaction instead.
+calls our listener. So the store now listens for each table and each compaction that ends, and looks at its status. An error in the manifest is still heard of only at the next flush or write.

@@ -22,10 +22,10 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractEventListener.EnabledEventCallback;
-import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.KeyMayExist;
 import org.rocksdb.KeyMayExist.KeyMayExistEnum;
@@ -34,6 +34,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
+import org.rocksdb.TableFileCreationInfo;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -140,6 +141,8 @@ final class Database implements AutoCloseable {
         try {
             StoreFailure earlier = failure;
             if (earlier != null) {
+                // The first thread is still stopping the node, and this one must not report a failure of its own.
+                stop.accept(earlier);
                 throw new StoreFailure(earlier.kind(), String.valueOf(earlier.getMessage()), earlier);
             }
             if (closed) {
@@ -276,14 +279,28 @@ final class Database implements AutoCloseable {
         }
     }
 
+    /// RocksDB has a callback for just this. But its Java binding knows only some of the reasons, and throws on
+    /// that of a flush without a write-ahead log before it calls the listener.
     private final class BackgroundErrors extends AbstractEventListener {
         BackgroundErrors() {
-            super(EnabledEventCallback.ON_BACKGROUND_ERROR);
+            super(EnabledEventCallback.ON_TABLE_FILE_CREATED, EnabledEventCallback.ON_COMPACTION_COMPLETED);
         }
 
         @Override
-        public void onBackgroundError(BackgroundErrorReason reason, Status status) {
-            var _ = fail(StoreFailure.of(folder, status));
+        public void onTableFileCreated(TableFileCreationInfo table) {
+            hear(table.getStatus());
+        }
+
+        @Override
+        public void onCompactionCompleted(RocksDB database, CompactionJobInfo compaction) {
+            hear(compaction.status());
+        }
+
+        /// The other codes are of work that was cancelled, or had nothing to write.
+        private void hear(Status status) {
+            if (status.getCode() == Status.Code.IOError || status.getCode() == Status.Code.Corruption) {
+                var _ = fail(StoreFailure.of(folder, status));
+            }
         }
     }
 }

@@ -15,9 +15,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -339,6 +341,39 @@ class RocksStoreTest {
         damageLargest(suffix);
         open();
         assertThat(stopped.get(60, TimeUnit.SECONDS).kind()).isEqualTo(StoreFailure.Kind.DAMAGED);
+    }
+
+    /// The handler ends a node. An exception that got past it would be reported as a bug of whoever looked up.
+    @Test
+    void whoeverMeetsAFailedStoreIsStoppedWithItsReason() {
+        store.close();
+        Set<Thread> stoppedThreads = ConcurrentHashMap.newKeySet();
+        store = RocksStore.open(folder, _ -> stoppedThreads.add(Thread.currentThread()));
+        store.write(1, rows -> rows.put(Table.KEYS, bytes("a"), bytes("1"))).join();
+        assertThat(store.write(1, _ -> {
+                    throw new IllegalStateException("the first failure");
+                }))
+                .failsWithin(60, TimeUnit.SECONDS);
+
+        assertThatThrownBy(() -> store.glimpse(1, bytes("a"))).hasMessageContaining("the first failure");
+        assertThat(stoppedThreads).contains(Thread.currentThread());
+    }
+
+    @Test
+    void aFlushThatFailsIsHeardOfOnRocksDbsOwnThread() throws Exception {
+        store.close();
+        Path state = folder.resolve("moved away");
+        store = RocksStore.open(state, failure -> {
+            // RocksDB also flushes unasked, and then no thread of ours gets an error.
+            if (!Thread.currentThread().getName().startsWith("store-")) {
+                stopped.complete(failure);
+            }
+        });
+        store.write(1, rows -> rows.put(Table.KEYS, bytes("a"), bytes("1"))).join();
+        Files.move(state, folder.resolve("elsewhere"));
+        var _ = store.flush();
+
+        assertThat(stopped.get(10, TimeUnit.SECONDS)).hasMessageContaining(".sst");
     }
 
     @Test
