@@ -1,7 +1,11 @@
 package io.landfall.local;
 
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeStatus;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,11 +37,42 @@ public final class Formation {
             form.addNodes(founder.getSelf().toBuilder().setId(form.getNodesCount()));
         }
         FormRequest request = form.build();
+        if (!isAccepted(admins, arbiterAmong(founders), request)) {
+            return false;
+        }
         List<CompletableFuture<NodeStatus>> answers = founders.keySet().stream()
                 .map(address -> CompletableFuture.supplyAsync(
                         () -> admins.at(address).form(request), Thread::startVirtualThread))
                 .toList();
         answers.forEach(CompletableFuture::join);
         return true;
+    }
+
+    /// A node takes only the first cluster that it is offered. So if every caller asks the same node first, and
+    /// goes on only if that accepts, callers that race cannot divide the nodes between them. The choice depends
+    /// neither on the order of the founders nor on the addresses by which a caller knows them.
+    private static String arbiterAmong(Map<String, NodeStatus> founders) {
+        return Collections.min(
+                        founders.entrySet(),
+                        Comparator.comparing(
+                                founder -> founder.getValue().getSelf().getPeer()))
+                .getKey();
+    }
+
+    /// Returns false if the node has meanwhile joined a cluster that someone else is forming.
+    private static boolean isAccepted(Admins admins, String address, FormRequest request) {
+        try {
+            var _ = admins.at(address).form(request);
+            return true;
+        } catch (StatusRuntimeException refused) {
+            boolean isTaken = refused.getStatus().getCode() == Status.Code.FAILED_PRECONDITION
+                    && admins.status(address, false)
+                            .filter(status -> status.getState() != NodeStatus.State.EMPTY)
+                            .isPresent();
+            if (!isTaken) {
+                throw refused;
+            }
+            return false;
+        }
     }
 }

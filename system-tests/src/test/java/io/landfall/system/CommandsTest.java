@@ -4,9 +4,13 @@ import static io.landfall.system.Command.landfall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.landfall.api.NodeStatus;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
+import io.landfall.local.Admins;
+import io.landfall.local.Formation;
 import io.landfall.local.FreePorts;
+import io.landfall.local.Health;
 import io.landfall.local.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,8 +18,11 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +123,38 @@ class CommandsTest {
         for (int i = 0; i < 5; i++) {
             Files.deleteIfExists(
                     Path.of("/dev/shm/landfall-" + formed.path("cluster").asText() + "@" + i));
+        }
+    }
+
+    /// All three have seen five empty nodes, and each has its own name for the cluster and its own order.
+    @Test
+    void ofThreeInitsAtOnceOneFormsTheCluster() throws IOException {
+        List<String> addresses =
+                IntStream.range(0, 5).mapToObj(i -> "127.0.0.1:" + (port + i)).toList();
+        addresses.forEach(api -> running.add(Command.start("node", "--data", temp.resolve(api), "--api", api)));
+        try (Admins admins = new Admins()) {
+            assertThat(admins.awaitAll(addresses, Await.LIMIT, _ -> true)).isTrue();
+            List<Map<String, NodeStatus>> views = new ArrayList<>();
+            for (int init = 0; init < 3; init++) {
+                List<String> order = new ArrayList<>(addresses);
+                Collections.rotate(order, 2 * init);
+                views.add(admins.statuses(order, false));
+            }
+            List<CompletableFuture<Boolean>> inits = views.stream()
+                    .map(view -> CompletableFuture.supplyAsync(
+                            () -> Formation.formIfEmpty(
+                                    admins, view, UUID.randomUUID().toString(), 1),
+                            Thread::startVirtualThread))
+                    .toList();
+
+            assertThat(inits).map(CompletableFuture::join).containsExactlyInAnyOrder(true, false, false);
+            assertThat(admins.awaitAll(addresses, Await.LIMIT, status -> status.getState() == NodeStatus.State.SERVING))
+                    .isTrue();
+            String cluster = Health.ask(admins, addresses).cluster().orElseThrow();
+            running.forEach(Command::close);
+            for (int i = 0; i < 5; i++) {
+                Files.deleteIfExists(Path.of("/dev/shm/landfall-" + cluster + "@" + i));
+            }
         }
     }
 
