@@ -10,6 +10,7 @@ import io.landfall.core.group.RecentRows;
 import io.landfall.core.group.Replica;
 import io.landfall.core.group.Rows;
 import io.landfall.core.group.Settings;
+import io.landfall.core.group.SpareBuffers;
 import io.landfall.core.group.Term;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
@@ -59,6 +60,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     long budgetBytes = Long.MAX_VALUE;
 
     private final RecentRows recentRows = new RecentRows(1 << 20);
+    private final SpareBuffers spareBuffers = new SpareBuffers(1 << 20);
     private final int group;
     private final Map<Table, TreeMap<Bytes, byte[]>> tables = new EnumMap<>(Table.class);
     private final PriorityQueue<Timer> timers =
@@ -222,6 +224,11 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     @Override
     public RecentRows recentRows() {
         return recentRows;
+    }
+
+    @Override
+    public SpareBuffers spareBuffers() {
+        return spareBuffers;
     }
 
     @Override

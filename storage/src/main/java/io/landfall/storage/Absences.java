@@ -84,10 +84,10 @@ final class Absences implements Runnable {
         }
 
         /// Call before the key is written.
-        void add(byte[] key) {
+        void add(byte[] bytes, int keyAt, int keyBytes) {
             KeyFilter keys = filter;
             if (keys != null) {
-                keys.add(key);
+                keys.add(bytes, keyAt, keyBytes);
                 fillDebt--;
                 if (!isFillWanted && isWorn(keys)) {
                     isFillWanted = true;
@@ -95,7 +95,7 @@ final class Absences implements Runnable {
                 }
             }
             if (next != null) {
-                next.add(key);
+                next.add(bytes, keyAt, keyBytes);
             }
         }
 
@@ -121,7 +121,7 @@ final class Absences implements Runnable {
             int[] taken = {0};
             try (Moment rows = Moment.now(database, generations, prefix.group())) {
                 rows.scan(Table.KEYS, fillFrom, (key, row) -> {
-                    filling.add(key);
+                    filling.add(key, 0, key.length);
                     fillDebt++;
                     taken[0] += 1 + row.length / ROW_BYTES_LIKE_A_KEY;
                     if (taken[0] >= STEP_KEYS) {

@@ -53,11 +53,11 @@ final class KeyFilter implements AutoCloseable {
 
     /// True as well once it is closed.
     synchronized boolean mayHold(byte[] key) {
-        return closed || mayHold(hash(key));
+        return closed || mayHold(hash(key, 0, key.length));
     }
 
-    void add(byte[] key) {
-        long hash = hash(key);
+    void add(byte[] bytes, int keyAt, int keyBytes) {
+        long hash = hash(bytes, keyAt, keyBytes);
         if (!mayHold(hash)) {
             if (keys++ >= capacity()) {
                 var _ = grow(words);
@@ -125,15 +125,16 @@ final class KeyFilter implements AutoCloseable {
         return (1L << low) | (1L << (low >>> 6)) | (1L << (low >>> 12)) | (1L << (low >>> 18)) | (1L << (low >>> 24));
     }
 
-    private static long hash(byte[] key) {
-        long hash = key.length;
-        int at = 0;
-        for (; at + Long.BYTES <= key.length; at += Long.BYTES) {
-            hash = mix(hash ^ (long) LONGS.get(key, at));
+    private static long hash(byte[] bytes, int keyAt, int keyBytes) {
+        long hash = keyBytes;
+        int at = keyAt;
+        int end = keyAt + keyBytes;
+        for (; at + Long.BYTES <= end; at += Long.BYTES) {
+            hash = mix(hash ^ (long) LONGS.get(bytes, at));
         }
         long tail = 0;
-        for (; at < key.length; at++) {
-            tail = (tail << 8) | (key[at] & 0xFF);
+        for (; at < end; at++) {
+            tail = (tail << 8) | (bytes[at] & 0xFF);
         }
         return mix(mix(hash ^ tail));
     }

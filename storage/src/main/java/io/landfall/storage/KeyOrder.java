@@ -1,7 +1,6 @@
 package io.landfall.storage;
 
 import java.util.Arrays;
-import java.util.List;
 
 /// Sorts keys as unsigned bytes, four bytes at a time, by sorting numbers that hold those bytes and the key's index.
 ///
@@ -16,13 +15,21 @@ final class KeyOrder {
     /// Marks a key that is given again later.
     private static final long REPEATED = -1;
 
-    private KeyOrder() {}
+    private final byte[] bytes;
+    private final int[] starts;
+    private final int[] lengths;
 
-    /// The keys' indexes, in the order of the keys. Of equal keys, only the last is included.
-    static int[] of(List<byte[]> keys) {
-        long[] order = new long[keys.size()];
+    private KeyOrder(byte[] bytes, int[] starts, int[] lengths) {
+        this.bytes = bytes;
+        this.starts = starts;
+        this.lengths = lengths;
+    }
+
+    /// The indexes of keys that lie in one array, in the order of the keys. Of equal keys, only the last is included.
+    static int[] of(byte[] bytes, int[] starts, int[] lengths, int keys) {
+        long[] order = new long[keys];
         Arrays.setAll(order, index -> index);
-        sort(keys, order, 0, order.length, 0);
+        new KeyOrder(bytes, starts, lengths).sort(order, 0, order.length, 0);
         int[] indexes = new int[order.length];
         int count = 0;
         for (long entry : order) {
@@ -34,10 +41,10 @@ final class KeyOrder {
     }
 
     /// The keys in the range agree in their first `depth` bytes.
-    private static void sort(List<byte[]> keys, long[] order, int from, int to, int depth) {
+    private void sort(long[] order, int from, int to, int depth) {
         for (int i = from; i < to; i++) {
             int index = (int) (order[i] & INDEX_MASK);
-            order[i] = digit(keys.get(index), depth) << INDEX_BITS | index;
+            order[i] = digit(index, depth) << INDEX_BITS | index;
         }
         Arrays.sort(order, from, to);
         for (int start = from, end; start < to; start = end) {
@@ -47,7 +54,7 @@ final class KeyOrder {
                 end++;
             }
             if (end - start > 1 && (digit & ((1 << LENGTH_BITS) - 1)) == DIGIT_BYTES) {
-                sort(keys, order, start, end, depth + DIGIT_BYTES);
+                sort(order, start, end, depth + DIGIT_BYTES);
             } else {
                 Arrays.fill(order, start, end - 1, REPEATED);
             }
@@ -55,11 +62,11 @@ final class KeyOrder {
     }
 
     /// The next bytes, padded with zeros, and then how many there were. So a key sorts before those that extend it.
-    private static long digit(byte[] key, int depth) {
-        int length = Math.min(DIGIT_BYTES, key.length - depth);
+    private long digit(int index, int depth) {
+        int length = Math.min(DIGIT_BYTES, lengths[index] - depth);
         long digit = 0;
         for (int i = 0; i < DIGIT_BYTES; i++) {
-            digit = digit << Byte.SIZE | (i < length ? key[depth + i] & 0xFF : 0);
+            digit = digit << Byte.SIZE | (i < length ? bytes[starts[index] + depth + i] & 0xFF : 0);
         }
         return digit << LENGTH_BITS | length;
     }

@@ -41,6 +41,9 @@ public final class RocksStore implements Store {
     private final List<ExecutorService> lanes =
             Stream.generate(() -> threads("write", 1)).limit(4).toList();
 
+    /// One for each lane.
+    private final List<Batch> batches;
+
     /// These mostly wait for the disk, which serves many reads at once.
     private final ExecutorService lookups = threads("lookup", Math.clamp(2L * CORES, 2, 32));
 
@@ -56,6 +59,7 @@ public final class RocksStore implements Store {
     private RocksStore(Database database, Generations generations, long filterBytes) {
         this.database = database;
         this.generations = generations;
+        batches = lanes.stream().map(_ -> new Batch(database)).toList();
         absences = new Absences(database, generations, this::laneOf, filterBytes);
         upkeep.execute(absences);
         upkeep.execute(new Scrubber(database));
@@ -107,7 +111,7 @@ public final class RocksStore implements Store {
     public CompletableFuture<Void> write(int group, Consumer<Writer> writes) {
         return run(laneOf(group), () -> {
             Prefix prefix = generations.live().of(group);
-            Batch batch = new Batch(database, prefix);
+            Batch batch = batchFor(prefix);
             try {
                 writes.accept(batch);
             } catch (RuntimeException | Error e) {
@@ -116,7 +120,7 @@ public final class RocksStore implements Store {
             }
             Absences.Known known = absences.toTell(prefix);
             if (known != null) {
-                batch.forEachKey(known::add);
+                batch.tellKeys(known);
             }
             batch.write();
         });
@@ -248,6 +252,11 @@ public final class RocksStore implements Store {
         return lanes.get(Math.floorMod(group, lanes.size()));
     }
 
+    /// Call in the group's lane.
+    private Batch batchFor(Prefix prefix) {
+        return batches.get(Math.floorMod(prefix.group(), lanes.size())).begin(prefix);
+    }
+
     private static CompletableFuture<Void> run(ExecutorService threads, Runnable task) {
         return CompletableFuture.runAsync(task, threads);
     }
@@ -322,7 +331,7 @@ public final class RocksStore implements Store {
         @Override
         public CompletableFuture<Void> add(byte[] page) {
             return step(() -> {
-                Batch batch = new Batch(database, prefix);
+                Batch batch = batchFor(prefix);
                 try {
                     Pages.read(page, batch::put);
                 } catch (IllegalArgumentException e) {

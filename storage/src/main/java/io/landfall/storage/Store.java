@@ -1,5 +1,6 @@
 package io.landfall.storage;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,14 @@ public interface Store extends AutoCloseable {
     /// Nothing that it is given can be read until the whole write takes effect. It may keep the arrays until then.
     interface Writer {
         void put(Table table, byte[] key, byte[] value);
+
+        /// Puts a copy of parts of two arrays, which the caller may then change.
+        default void put(Table table, byte[] key, int keyAt, int keyBytes, byte[] value, int valueAt, int valueBytes) {
+            put(
+                    table,
+                    Arrays.copyOfRange(key, keyAt, keyAt + keyBytes),
+                    Arrays.copyOfRange(value, valueAt, valueAt + valueBytes));
+        }
 
         void delete(Table table, byte[] key);
 

@@ -92,7 +92,7 @@ public final class CollectionReplica extends Replica {
         super(host, saved);
         open = new SavedSet<>('o', saved, OpenPart::read, OpenPart::write);
         receipts = new Receipts(saved);
-        history = new History(saved);
+        history = new History(saved, host.spareBuffers());
         ages = new Ages(saved);
         open.items().values().forEach(part -> openBytes += part.body.length);
         applied();
@@ -117,18 +117,17 @@ public final class CollectionReplica extends Replica {
         switch (decision) {
             case STAGE -> {
                 OpenPart part = new OpenPart(Header.read(entry), entry.array(), false, null);
-                open.items().put(ticket, part);
+                open.put(ticket, part);
                 openBytes += part.body.length;
             }
             case REVOKE, RESTAGE, OVERTAKE -> {
                 OpenPart part = requireNonNull(open.items().get(ticket));
                 Bytes overtakenAt = decision == Decision.OVERTAKE ? entry.bytes() : null;
-                open.items()
-                        .put(ticket, new OpenPart(part.header, part.body, decision != Decision.RESTAGE, overtakenAt));
+                open.put(ticket, new OpenPart(part.header, part.body, decision != Decision.RESTAGE, overtakenAt));
             }
             case COMMIT -> commit(ticket, entry.number(), entry.array());
             default -> {
-                OpenPart part = open.items().remove(ticket);
+                OpenPart part = open.remove(ticket);
                 openBytes -= part == null ? 0 : part.body.length;
                 receipts.add(ticket, Standing.read(entry));
             }
@@ -136,7 +135,7 @@ public final class CollectionReplica extends Replica {
     }
 
     private void commit(Ticket ticket, long revision, byte[] sums) {
-        OpenPart part = requireNonNull(open.items().remove(ticket));
+        OpenPart part = requireNonNull(open.remove(ticket));
         openBytes -= part.body.length;
         if (revision > 0) {
             willSave(part.body.length + (long) SAVED_KEY_BYTES * Part.keys(part.body));
@@ -165,6 +164,11 @@ public final class CollectionReplica extends Replica {
                 .andThen(receipts.takeUnsaved())
                 .andThen(history.takeUnsaved())
                 .andThen(ages.takeUnsaved());
+    }
+
+    @Override
+    protected void saveFinished() {
+        history.saved();
     }
 
     @Override

@@ -2,13 +2,12 @@ package io.landfall.core.collection;
 
 import io.landfall.core.group.PageBudget;
 import io.landfall.core.group.Rows;
+import io.landfall.core.group.SpareBuffers;
+import io.landfall.core.group.UnsavedRecords;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
-import io.landfall.core.model.Action;
 import io.landfall.core.model.Change;
-import io.landfall.core.model.Part;
 import io.landfall.core.model.TransactionId;
-import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
@@ -23,24 +22,23 @@ import org.jspecify.annotations.Nullable;
 /// copies its bytes; they are taken apart into keys when they are saved, off the group's thread.
 final class History {
     static final Bytes REVISION_ROW = Bytes.of("revision");
-    private static final int FULL_ROW_BYTES = 16 << 10;
 
     /// Counts against a page for each write, since a megabyte of tiny ones would take twenty once decoded.
     private static final int WRITE_BYTES = 48;
 
     /// About the most that a reader is given from memory, since that takes time on the group's thread.
-    private static final int MOST_UNSAVED_BYTES = 64 << 10;
+    private static final int MOST_UNSAVED_BYTES = 80 << 10;
 
-    private record Row(long lastRevision, byte[] commits) {}
+    /// As [AppliedCommits] reads them. Each buffer becomes one row.
+    private final UnsavedRecords unsaved;
 
-    private List<Row> unsaved = new ArrayList<>();
-    private final Encoder openRow = new Encoder();
     private long revision;
 
-    /// The commits after this one are all in [#unsaved] and [#openRow].
+    /// The commits after this one are all in the fresh part of [#unsaved].
     private long takenThrough;
 
-    History(Rows.View saved) {
+    History(Rows.View saved, SpareBuffers spares) {
+        unsaved = new UnsavedRecords(spares);
         revision = revision(saved);
         takenThrough = revision;
     }
@@ -55,22 +53,26 @@ final class History {
             throw new IllegalStateException("revision " + nextRevision + " cannot follow " + revision);
         }
         revision = nextRevision;
-        openRow.number(revision).bytes(id.bytes()).array(body).array(sums);
-        if (openRow.size() >= FULL_ROW_BYTES) {
-            closeRow();
-        }
+        Bytes transaction = id.bytes();
+        unsaved.add(transaction.array().length + body.length + sums.length)
+                .number(revision)
+                .bytes(transaction)
+                .array(body)
+                .array(sums);
     }
 
     Consumer<Rows.Writer> takeUnsaved() {
-        closeRow();
-        List<Row> taken = unsaved;
-        unsaved = new ArrayList<>();
+        List<Encoder> taken = unsaved.take();
         takenThrough = revision;
         byte[] revisionRow = new Encoder().number(revision).toArray();
         return rows -> {
             taken.forEach(row -> save(row, rows));
             rows.put(Rows.Table.STATE, REVISION_ROW.array(), revisionRow);
         };
+    }
+
+    void saved() {
+        unsaved.saved();
     }
 
     static long revision(Rows.View rows) {
@@ -88,7 +90,8 @@ final class History {
         rows.scan(
                 Rows.Table.HISTORY,
                 key(request.after() + 1),
-                (_, commits) -> addChanges(new Decoder(commits), request.after(), changes, budget));
+                (_, commits) ->
+                        addChanges(new AppliedCommits(commits, commits.length), request.after(), changes, budget));
         return new ToGateway.Changes(revision(rows), changes);
     }
 
@@ -98,36 +101,34 @@ final class History {
         if (request.after() < takenThrough) {
             return null;
         }
-        int first = unsaved.size();
-        for (long bytes = 0; first > 0 && unsaved.get(first - 1).lastRevision > request.after(); first--) {
-            bytes += unsaved.get(first - 1).commits.length;
+        List<Encoder> buffers = unsaved.fresh();
+        int first = buffers.size();
+        long bytes = 0;
+        for (long before = revision; before > request.after(); ) {
+            Encoder earlier = buffers.get(--first);
+            before = new Decoder(earlier.buffer()).number() - 1;
+            bytes += earlier.size();
             if (bytes > MOST_UNSAVED_BYTES) {
                 return null;
             }
         }
         List<Change> changes = new ArrayList<>();
         PageBudget budget = new PageBudget(request.limit());
-        for (Row row : unsaved.subList(first, unsaved.size())) {
-            addChanges(new Decoder(row.commits), request.after(), changes, budget);
+        for (Encoder commits : buffers.subList(first, buffers.size())) {
+            addChanges(new AppliedCommits(commits.buffer(), commits.size()), request.after(), changes, budget);
         }
-        addChanges(new Decoder(openRow.buffer(), openRow.size()), request.after(), changes, budget);
         return new ToGateway.Changes(revision, changes);
     }
 
-    /// Adds a row's commits after the revision, and says whether the page has room for more.
-    private static boolean addChanges(Decoder in, long after, List<Change> changes, PageBudget budget) {
-        while (in.hasMore() && !budget.isSpent()) {
-            int start = in.position();
-            long next = in.number();
-            if (next > after) {
-                Change change = readCommit(next, in);
+    /// Adds the commits after the revision, and says whether the page has room for more.
+    private static boolean addChanges(AppliedCommits commits, long after, List<Change> changes, PageBudget budget) {
+        for (int start = 0; !budget.isSpent() && commits.next(); start = commits.position()) {
+            if (commits.revision > after) {
+                Change change = commits.toChange();
                 changes.add(change);
-                budget.spend(
-                        in.position() - start + WRITE_BYTES * change.writes().size());
-            } else {
-                in.skipArray();
-                in.skipArray();
-                in.skipArray();
+                budget.spend(commits.position()
+                        - start
+                        + WRITE_BYTES * change.writes().size());
             }
         }
         return !budget.isSpent();
@@ -138,37 +139,21 @@ final class History {
         return rows -> rows.deleteRange(Rows.Table.HISTORY, key(after + 1), key(through + 1));
     }
 
-    private void closeRow() {
-        if (openRow.size() > 0) {
-            unsaved.add(new Row(revision, openRow.toArray()));
-            openRow.recycle();
-        }
-    }
-
-    private static void save(Row row, Rows.Writer rows) {
-        rows.put(Rows.Table.HISTORY, key(row.lastRevision), row.commits);
-        forEachCommit(row.commits, change -> Keys.save(change, rows));
-    }
-
-    static void forEachCommit(byte[] commits, Consumer<Change> visitor) {
-        for (Decoder in = new Decoder(commits); in.hasMore(); ) {
-            visitor.accept(readCommit(in.number(), in));
-        }
-    }
-
-    private static Change readCommit(long revision, Decoder in) {
-        Bytes transaction = in.bytes();
-        Part part = Part.decode(in.array());
-        Decoder sums = new Decoder(in.array());
-        List<Change.Write> writes = new ArrayList<>(part.touches().size());
-        for (Part.Touch touch : part.touches()) {
-            switch (touch.action()) {
-                case Action.None _ -> {}
-                case Action.Put(Value value) -> writes.add(new Change.Write(touch.key(), value));
-                case Action.Add _ -> writes.add(new Change.Write(touch.key(), new Value.Int(sums.signed())));
+    private static void save(Encoder buffer, Rows.Writer rows) {
+        AppliedCommits commits = new AppliedCommits(buffer.buffer(), buffer.size());
+        Encoder scratch = new Encoder(Keys.HEAD_BYTES);
+        while (commits.next()) {
+            while (commits.nextWrite()) {
+                Keys.save(commits, scratch, rows);
             }
         }
-        return new Change(revision, transaction, writes);
+        rows.put(Rows.Table.HISTORY, key(commits.revision), buffer);
+    }
+
+    static void forEachCommit(byte[] row, Consumer<Change> visitor) {
+        for (AppliedCommits commits = new AppliedCommits(row, row.length); commits.next(); ) {
+            visitor.accept(commits.toChange());
+        }
     }
 
     static byte[] key(long revision) {

@@ -4,13 +4,13 @@ import io.landfall.core.group.PageBudget;
 import io.landfall.core.group.Rows;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
-import io.landfall.core.model.Change;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +28,14 @@ final class Keys {
 
     private Keys() {}
 
-    static void save(Change change, Rows.Writer rows) {
-        for (Change.Write write : change.writes()) {
-            byte[] row = row(change.state(write));
-            if (row == null) {
-                rows.delete(Rows.Table.KEYS, write.key().array());
-            } else {
-                rows.put(Rows.Table.KEYS, write.key().array(), row);
-            }
+    /// Saves the write that `write` is at, as [#row] would encode it.
+    static void save(AppliedCommits write, Encoder scratch, Rows.Writer rows) {
+        if (write.deletes()) {
+            rows.delete(Rows.Table.KEYS, Arrays.copyOfRange(write.bytes, write.keyAt, write.keyAt + write.keyBytes));
+        } else {
+            scratch.clear().number(write.revision).number(write.idBytes).raw(write.bytes, write.idAt, write.idBytes);
+            write.writeValue(scratch);
+            rows.put(Rows.Table.KEYS, write.bytes, write.keyAt, write.keyBytes, scratch.buffer(), 0, scratch.size());
         }
     }
 

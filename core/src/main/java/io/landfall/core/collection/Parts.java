@@ -18,7 +18,6 @@ import io.landfall.core.model.Watermark;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 /// The leader's record of where each part stands, and the only way to change that. Each change is logged as it is
 /// made, and the part's asker is told once it has committed.
 final class Parts {
-    private record Receipt(Standing standing, boolean inherited) {}
-
     private static final byte[] NOTHING = new byte[0];
 
     private final Host host;
@@ -35,7 +32,7 @@ final class Parts {
     private final RowCache<Slot> cache;
     private final Slot whole;
     private final Map<Ticket, LivePart> live = new LinkedHashMap<>();
-    private final Map<Integer, Map<Ticket, Receipt>> receiptsByShard = new HashMap<>();
+    private final FinishedParts receipts = new FinishedParts();
     private final RevokedParts revoked = new RevokedParts();
     private final Watermarks watermarks = new Watermarks();
 
@@ -48,7 +45,7 @@ final class Parts {
         this.cache = cache;
         this.whole = whole;
         replica.receipts().watermarks().forEach(watermarks::raise);
-        replica.receipts().forEach((ticket, standing) -> receipts(ticket).put(ticket, new Receipt(standing, true)));
+        replica.receipts().forEach((ticket, standing) -> receipts.add(ticket, standing, true));
         open = replica.openParts().size();
         replica.openParts().forEach((ticket, logged) -> {
             LivePart part = add(ticket, logged.header(), logged.body());
@@ -84,13 +81,13 @@ final class Parts {
 
     /// Where a part that is not live stands.
     Standing finished(Ticket ticket) {
-        Receipt receipt = receipts(ticket).get(ticket);
-        return receipt == null ? Standing.absent() : receipt.standing;
+        FinishedParts.Receipt receipt = receipts.get(ticket);
+        return receipt == null ? Standing.absent() : receipt.standing();
     }
 
     boolean finishedUnderAnEarlierLeader(Ticket ticket) {
-        Receipt receipt = receipts(ticket).get(ticket);
-        return receipt != null && receipt.inherited;
+        FinishedParts.Receipt receipt = receipts.get(ticket);
+        return receipt != null && receipt.inherited();
     }
 
     boolean isForgotten(Ticket ticket) {
@@ -175,7 +172,7 @@ final class Parts {
     Standing shutOut(Ticket ticket, Reason reason) {
         Standing refused = new Standing.Refused(reason, Bytes.EMPTY);
         refused.write(CollectionReplica.Decision.BAR.of(ticket, rounds));
-        receipts(ticket).put(ticket, new Receipt(refused, false));
+        receipts.add(ticket, refused, false);
         return refused;
     }
 
@@ -183,7 +180,7 @@ final class Parts {
     void forget(Watermark watermark) {
         watermark.write(rounds.decide().choice(CollectionReplica.Decision.FORGET));
         watermarks.raise(watermark);
-        receipts(watermark.floor()).keySet().removeIf(watermark::covers);
+        receipts.forget(watermark);
     }
 
     void tell(Address to, Ticket ticket, long question, Standing standing) {
@@ -218,7 +215,7 @@ final class Parts {
         part.slots.forEach(cache::unpin);
         live.remove(part.ticket);
         releaseMemory(part);
-        receipts(part.ticket).put(part.ticket, new Receipt(standing, false));
+        receipts.add(part.ticket, standing, false);
         tellAsker(part, standing);
     }
 
@@ -229,9 +226,5 @@ final class Parts {
                     new ToLedger.Stands(part.ticket, host.group(), part.question, standing, part.blockedOnce));
             part.asker = null;
         }
-    }
-
-    private Map<Ticket, Receipt> receipts(Ticket ofShard) {
-        return receiptsByShard.computeIfAbsent(ofShard.shard(), _ -> new HashMap<>());
     }
 }

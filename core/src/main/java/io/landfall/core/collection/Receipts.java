@@ -19,7 +19,7 @@ final class Receipts {
     private static final Bytes ROW = Bytes.of("finished");
 
     private final Watermarks watermarks = new Watermarks();
-    private Encoder receipts = new Encoder();
+    private final Encoder receipts = new Encoder();
 
     Receipts(Rows.View saved) {
         byte[] row = saved.get(Rows.Table.STATE, ROW.array());
@@ -53,14 +53,20 @@ final class Receipts {
         }
     }
 
+    /// Drops those that are forgotten, too.
     Consumer<Rows.Writer> takeUnsaved() {
-        Encoder kept = new Encoder(receipts.size() + 64);
-        forEach((ticket, standing) -> standing.write(ticket.write(kept)));
-        receipts = kept;
-        byte[] row = new Encoder(kept.size() + 256)
-                .list(watermarks.all(), Watermark::write)
-                .raw(kept.buffer(), 0, kept.size())
-                .toArray();
+        Encoder row = new Encoder(receipts.size() + 256).list(watermarks.all(), Watermark::write);
+        int first = row.size();
+        for (Decoder in = new Decoder(receipts.buffer(), receipts.size()); in.hasMore(); ) {
+            int start = in.position();
+            boolean isForgotten = watermarks.cover(in.integer(), in.integer(), in.number());
+            var _ = Standing.read(in);
+            if (!isForgotten) {
+                row.raw(receipts.buffer(), start, in.position() - start);
+            }
+        }
+        receipts.recycle();
+        receipts.raw(row.buffer(), first, row.size() - first);
         return rows -> rows.put(Rows.Table.STATE, ROW.array(), row);
     }
 }

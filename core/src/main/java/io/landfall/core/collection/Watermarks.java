@@ -19,6 +19,11 @@ final class Watermarks {
         return watermark != null && watermark.covers(ticket);
     }
 
+    boolean cover(int shard, int term, long sequence) {
+        Watermark watermark = byShard.get(shard);
+        return watermark != null && watermark.covers(term, sequence);
+    }
+
     Collection<Watermark> all() {
         return byShard.values();
     }

@@ -17,6 +17,11 @@ public interface Host {
         return RecentRows.NONE;
     }
 
+    /// The buffers that the replicas on this thread share.
+    default SpareBuffers spareBuffers() {
+        return SpareBuffers.NONE;
+    }
+
     default Memory memory() {
         return Memory.UNLIMITED;
     }

@@ -71,8 +71,11 @@ public abstract class Replica {
     /// Carries out the next decision in an entry.
     protected abstract void applyDecision(Decoder entry);
 
-    /// What has changed since the last call, as writes that share nothing mutable with this object.
+    /// What has changed since the last call, as writes that use nothing which changes before [#saveFinished].
     protected abstract Consumer<Rows.Writer> takeUnsaved();
+
+    /// Called once for each [#takeUnsaved], when its writes are over.
+    protected void saveFinished() {}
 
     /// Called after each entry.
     protected void applied() {}
@@ -203,6 +206,7 @@ public abstract class Replica {
         host.rows().write(changes.andThen(rows -> rows.put(Rows.Table.STATE, APPLIED_ROW.array(), index)), () -> {
             savedEntries = Math.max(savedEntries, entries);
             unsaved.saved(bytes);
+            saveFinished();
             savesInFlight.remove().forEach(Runnable::run);
             startAwaitedSave();
         });

@@ -3,6 +3,8 @@ package io.landfall.core.group;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -21,6 +23,18 @@ public interface Rows {
 
     interface Writer {
         void put(Table table, byte[] key, byte[] value);
+
+        /// Puts a copy of parts of two arrays, which the caller may then change.
+        default void put(Table table, byte[] key, int keyAt, int keyBytes, byte[] value, int valueAt, int valueBytes) {
+            put(
+                    table,
+                    Arrays.copyOfRange(key, keyAt, keyAt + keyBytes),
+                    Arrays.copyOfRange(value, valueAt, valueAt + valueBytes));
+        }
+
+        default void put(Table table, byte[] key, Encoder value) {
+            put(table, key, 0, key.length, value.buffer(), 0, value.size());
+        }
 
         void delete(Table table, byte[] key);
 

@@ -3,21 +3,31 @@ package io.landfall.core.group;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/// Keeps a changing set of short-lived items in [Rows.Table#STATE], a row for each. Most come and go between two
-/// saves, and so are never written.
+/// Keeps a changing set of short-lived, immutable items in [Rows.Table#STATE], a row for each. Most come and go between
+/// two saves, and so are never written. Of one that has gone, no object is kept until the next save.
 public final class SavedSet<V> {
     private final byte prefix;
     private final BiConsumer<V, Encoder> writer;
     private final Map<Ticket, V> items = new LinkedHashMap<>();
-    /// What the rows hold. Items are immutable, so one that has changed is another object.
-    private Map<Ticket, V> saved;
+    private final Map<Ticket, V> view = Collections.unmodifiableMap(items);
+
+    /// The items that the rows hold as they are now.
+    private final Set<Ticket> saved = new HashSet<>();
+
+    /// The tickets whose rows are out of date.
+    private final Encoder outdated = new Encoder();
 
     public SavedSet(char prefix, Rows.View rows, Function<Decoder, V> reader, BiConsumer<V, Encoder> writer) {
         this.prefix = (byte) prefix;
@@ -30,32 +40,49 @@ public final class SavedSet<V> {
             items.put(Ticket.read(in), reader.apply(in));
             return true;
         });
-        saved = new HashMap<>(items);
+        saved.addAll(items.keySet());
     }
 
     public Map<Ticket, V> items() {
-        return items;
+        return view;
     }
 
-    @SuppressWarnings("ReferenceEquality")
+    public void put(Ticket ticket, V item) {
+        if (items.put(ticket, item) != null) {
+            outdate(ticket);
+        }
+    }
+
+    public @Nullable V remove(Ticket ticket) {
+        outdate(ticket);
+        return items.remove(ticket);
+    }
+
     public Consumer<Rows.Writer> takeUnsaved() {
-        Map<Ticket, V> before = saved;
-        Map<Ticket, V> after = new HashMap<>(items);
-        saved = after;
+        byte[] gone = outdated.toArray();
+        outdated.recycle();
+        List<Map.Entry<Ticket, V>> added = new ArrayList<>();
+        items.forEach((ticket, item) -> {
+            if (saved.add(ticket)) {
+                added.add(Map.entry(ticket, item));
+            }
+        });
         return rows -> {
-            before.keySet().forEach(ticket -> {
-                if (!after.containsKey(ticket)) {
-                    rows.delete(Rows.Table.STATE, key(ticket));
-                }
-            });
-            after.forEach((ticket, item) -> {
-                if (before.get(ticket) != item) {
-                    Encoder row = ticket.write(new Encoder());
-                    writer.accept(item, row);
-                    rows.put(Rows.Table.STATE, key(ticket), row.toArray());
-                }
-            });
+            for (Decoder in = new Decoder(gone); in.hasMore(); ) {
+                rows.delete(Rows.Table.STATE, key(Ticket.read(in)));
+            }
+            for (Map.Entry<Ticket, V> item : added) {
+                Encoder row = item.getKey().write(new Encoder());
+                writer.accept(item.getValue(), row);
+                rows.put(Rows.Table.STATE, key(item.getKey()), row.toArray());
+            }
         };
+    }
+
+    private void outdate(Ticket ticket) {
+        if (!saved.isEmpty() && saved.remove(ticket)) {
+            ticket.write(outdated);
+        }
     }
 
     private byte[] key(Ticket ticket) {

@@ -8,6 +8,7 @@ import io.landfall.core.group.Replica;
 import io.landfall.core.group.Rounds;
 import io.landfall.core.group.Rows;
 import io.landfall.core.group.SavedSet;
+import io.landfall.core.group.UnsavedRecords;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Decoder;
@@ -40,13 +41,14 @@ public final class LedgerReplica extends Replica {
     private final SavedSet<Binding> open;
     private final PartialRows partials;
     private final ExpiredRows expired;
-    private Encoder unsavedRows = new Encoder();
+    private final UnsavedRecords unsavedRows;
     private @Nullable Ticket lastBegun;
 
     public LedgerReplica(Host host, Rows.View saved, Coordinators coordinators) {
         super(host, saved);
         this.coordinators = coordinators;
         open = new SavedSet<>('o', saved, Binding::read, Binding::write);
+        unsavedRows = new UnsavedRecords(host.spareBuffers());
         partials = new PartialRows(saved);
         expired = new ExpiredRows(saved);
     }
@@ -55,12 +57,21 @@ public final class LedgerReplica extends Replica {
     protected void applyDecision(Decoder entry) {
         switch (entry.choice(Decision.ALL)) {
             case BEGIN -> begin(Ticket.read(entry), Binding.read(entry));
-            case CLOSE -> requireNonNull(open.items().remove(Ticket.read(entry)));
-            case PUT -> unsavedRows.array(entry.array()).array(entry.array());
+            case CLOSE -> requireNonNull(open.remove(Ticket.read(entry)));
+            case PUT -> put(entry);
             case OPEN_PARTIAL -> partials.opened(TransactionId.read(entry));
             case CLOSE_PARTIAL -> partials.closed(TransactionId.read(entry));
             case HORIZON -> expired.advance(entry.number());
         }
+    }
+
+    /// The row's key and value are copied as they are encoded, and taken apart when they are saved.
+    private void put(Decoder entry) {
+        int start = entry.position();
+        entry.skipArray();
+        entry.skipArray();
+        int bytes = entry.position() - start;
+        unsavedRows.add(bytes).raw(entry.buffer(), start, bytes);
     }
 
     /// Tickets begin in order, which is what lets a watermark speak for all those below it.
@@ -69,21 +80,30 @@ public final class LedgerReplica extends Replica {
             throw new IllegalStateException(ticket + " cannot begin after " + lastBegun);
         }
         lastBegun = ticket;
-        open.items().put(ticket, binding);
+        open.put(ticket, binding);
     }
 
     @Override
     protected Consumer<Rows.Writer> takeUnsaved() {
-        Encoder taken = unsavedRows;
-        unsavedRows = new Encoder(Math.min(taken.size(), 64 << 10));
+        List<Encoder> taken = unsavedRows.take();
         return open.takeUnsaved()
                 .andThen(partials.takeUnsaved())
                 .andThen(expired.takeUnsaved())
-                .andThen(rows -> {
-                    for (Decoder in = new Decoder(taken.buffer(), taken.size()); in.hasMore(); ) {
-                        rows.put(Rows.Table.KEYS, in.array(), in.array());
-                    }
-                });
+                .andThen(rows -> taken.forEach(puts -> save(puts, rows)));
+    }
+
+    private static void save(Encoder puts, Rows.Writer rows) {
+        for (Decoder in = new Decoder(puts.buffer(), puts.size()); in.hasMore(); ) {
+            int keyBytes = in.skipArray();
+            int keyAt = in.position() - keyBytes;
+            int rowBytes = in.skipArray();
+            rows.put(Rows.Table.KEYS, in.buffer(), keyAt, keyBytes, in.buffer(), in.position() - rowBytes, rowBytes);
+        }
+    }
+
+    @Override
+    protected void saveFinished() {
+        unsavedRows.saved();
     }
 
     @Override

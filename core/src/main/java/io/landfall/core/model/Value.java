@@ -6,6 +6,13 @@ import io.landfall.core.wire.Encoder;
 
 /// What a key holds.
 public sealed interface Value {
+    /// The number that an encoded value starts with.
+    int ABSENT = 0;
+
+    int INT = 1;
+    int TEXT = 2;
+    int BINARY = 3;
+
     record Absent() implements Value {
         private static final Absent ONE = new Absent();
     }
@@ -31,19 +38,28 @@ public sealed interface Value {
 
     default void write(Encoder out) {
         switch (this) {
-            case Absent _ -> out.number(0);
-            case Int(long number) -> out.number(1).signed(number);
-            case Text(Bytes utf8) -> out.number(2).bytes(utf8);
-            case Binary(Bytes bytes) -> out.number(3).bytes(bytes);
+            case Absent _ -> out.number(ABSENT);
+            case Int(long number) -> out.number(INT).signed(number);
+            case Text(Bytes utf8) -> out.number(TEXT).bytes(utf8);
+            case Binary(Bytes bytes) -> out.number(BINARY).bytes(bytes);
+        }
+    }
+
+    static void skip(Decoder in) {
+        switch (in.integer()) {
+            case ABSENT -> {}
+            case INT -> in.signed();
+            case TEXT, BINARY -> in.skipArray();
+            default -> throw new Decoder.Malformed("unknown kind of value");
         }
     }
 
     static Value read(Decoder in) {
         return switch (in.integer()) {
-            case 0 -> absent();
-            case 1 -> new Int(in.signed());
-            case 2 -> new Text(in.bytes());
-            case 3 -> new Binary(in.bytes());
+            case ABSENT -> absent();
+            case INT -> new Int(in.signed());
+            case TEXT -> new Text(in.bytes());
+            case BINARY -> new Binary(in.bytes());
             default -> throw new Decoder.Malformed("unknown kind of value");
         };
     }

@@ -3,6 +3,7 @@ package io.landfall.core.model;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /// What one ledger shard's applied state says about its tickets: those below the floor are closed for good, except
@@ -12,10 +13,19 @@ public record Watermark(Ticket floor, Set<Ticket> open) {
         return ticket.isBefore(floor) && !open.contains(ticket);
     }
 
+    /// The same, for a ticket of its shard.
+    public boolean covers(int term, long sequence) {
+        boolean isBelow = term != floor.term() ? term < floor.term() : sequence < floor.sequence();
+        return isBelow && (open.isEmpty() || !open.contains(new Ticket(floor.shard(), term, sequence)));
+    }
+
     /// Covers all that either covers, so watermarks may arrive in any order.
     public Watermark and(Watermark other) {
         if (floor.isBefore(other.floor)) {
             return other.and(this);
+        }
+        if (open.isEmpty()) {
+            return this;
         }
         Set<Ticket> stillOpen = new LinkedHashSet<>(open);
         stillOpen.removeIf(other::covers);
@@ -27,6 +37,8 @@ public record Watermark(Ticket floor, Set<Ticket> open) {
     }
 
     public static Watermark read(Decoder in) {
-        return new Watermark(Ticket.read(in), new LinkedHashSet<>(in.list(Ticket::read)));
+        Ticket floor = Ticket.read(in);
+        List<Ticket> open = in.list(Ticket::read);
+        return new Watermark(floor, open.isEmpty() ? Set.of() : new LinkedHashSet<>(open));
     }
 }

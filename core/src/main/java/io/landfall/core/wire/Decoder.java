@@ -17,7 +17,7 @@ public final class Decoder {
     }
 
     private final byte[] buffer;
-    private final int end;
+    private int end;
     private int position;
 
     public Decoder(byte[] buffer) {
@@ -25,7 +25,12 @@ public final class Decoder {
     }
 
     public Decoder(byte[] buffer, int end) {
+        this(buffer, 0, end);
+    }
+
+    public Decoder(byte[] buffer, int start, int end) {
         this.buffer = buffer;
+        this.position = start;
         this.end = end;
     }
 
@@ -96,8 +101,22 @@ public final class Decoder {
         return Arrays.copyOfRange(buffer, start, position);
     }
 
-    public void skipArray() {
-        take(integer());
+    /// Returns its length.
+    public int skipArray() {
+        int length = integer();
+        take(length);
+        return length;
+    }
+
+    /// Skips an array, and has the other decoder read its content in place. Both must be over the same buffer.
+    public void enterArray(Decoder content) {
+        content.position = take(integer());
+        content.end = position;
+    }
+
+    /// The bytes that it reads, for copying what it has skipped.
+    public byte[] buffer() {
+        return buffer;
     }
 
     public Bytes bytes() {

@@ -6,6 +6,7 @@ import io.landfall.core.group.Memory;
 import io.landfall.core.group.RecentRows;
 import io.landfall.core.group.Rows;
 import io.landfall.core.group.Settings;
+import io.landfall.core.group.SpareBuffers;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.wire.Bytes;
@@ -23,6 +24,7 @@ final class LoopHost implements Host {
     private final Marks marks;
     private final Rows rows;
     private final RecentRows recentRows;
+    private final SpareBuffers spareBuffers;
     private final OpenRequests requests;
     private final Memory memory;
     private final Settings settings;
@@ -35,6 +37,7 @@ final class LoopHost implements Host {
             LoopServices services,
             Rows rows,
             RecentRows recentRows,
+            SpareBuffers spareBuffers,
             OpenRequests requests,
             Settings settings,
             LongSupplier wallMicros) {
@@ -45,6 +48,7 @@ final class LoopHost implements Host {
         marks = services.marks();
         this.rows = rows;
         this.recentRows = recentRows;
+        this.spareBuffers = spareBuffers;
         this.requests = requests;
         memory = services.budget();
         this.settings = settings;
@@ -69,6 +73,11 @@ final class LoopHost implements Host {
     @Override
     public RecentRows recentRows() {
         return recentRows;
+    }
+
+    @Override
+    public SpareBuffers spareBuffers() {
+        return spareBuffers;
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.landfall.core.group.RecentRows;
 import io.landfall.core.group.Replica;
 import io.landfall.core.group.Rows;
 import io.landfall.core.group.Settings;
+import io.landfall.core.group.SpareBuffers;
 import io.landfall.core.ledger.LedgerReplica;
 import io.landfall.core.message.Address;
 import io.landfall.core.model.Retention;
@@ -33,6 +34,7 @@ public final class Members implements StateMachine.Factory {
     private final List<LoopServices> loops;
     private final List<Lookups> lookups;
     private final List<RecentRows> recentRows;
+    private final List<SpareBuffers> spareBuffers;
     private final Store store;
     private final StoreReads reads;
     private final Settings settings;
@@ -56,6 +58,7 @@ public final class Members implements StateMachine.Factory {
                 .toList();
         int cacheBytes = (int) Math.min(store.rowCacheBytes() / loops.size(), 1 << 30);
         recentRows = loops.stream().map(_ -> new RecentRows(cacheBytes)).toList();
+        spareBuffers = loops.stream().map(_ -> new SpareBuffers(cacheBytes / 2)).toList();
         this.store = store;
         reads = new StoreReads(store);
         this.settings = settings;
@@ -69,7 +72,8 @@ public final class Members implements StateMachine.Factory {
         LoopServices services = loops.get(loop);
         OpenRequests requests = new OpenRequests(group, services);
         StoredRows rows = new StoredRows(group, services.loop(), store, lookups.get(loop), reads, requests);
-        LoopHost host = new LoopHost(group, services, rows, recentRows.get(loop), requests, settings, wallMicros);
+        LoopHost host = new LoopHost(
+                group, services, rows, recentRows.get(loop), spareBuffers.get(loop), requests, settings, wallMicros);
         Member member =
                 new Member(group, services, host, store.readNow(group, view -> load(host, StoredRows.view(view))));
         byGroup.put(group, member);

@@ -94,6 +94,12 @@ public final class StoredRows implements Rows {
             }
 
             @Override
+            public void put(
+                    Table table, byte[] key, int keyAt, int keyBytes, byte[] value, int valueAt, int valueBytes) {
+                rows.put(stored(table), key, keyAt, keyBytes, value, valueAt, valueBytes);
+            }
+
+            @Override
             public void delete(Table table, byte[] key) {
                 rows.delete(stored(table), key);
             }
