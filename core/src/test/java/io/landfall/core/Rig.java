@@ -1,5 +1,6 @@
 package io.landfall.core;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.core.group.Host;
@@ -366,6 +367,11 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
     @Override
     public void put(Table table, byte[] key, byte[] value) {
         table(table).put(new Bytes(key), value);
+    }
+
+    @Override
+    public void copyToHistory(byte[] key, byte[] historyKey) {
+        put(Table.HISTORY, historyKey, requireNonNull(get(Table.KEYS, key)));
     }
 
     @Override

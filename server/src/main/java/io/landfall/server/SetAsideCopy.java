@@ -5,8 +5,13 @@ import io.landfall.core.collection.SavedChanges;
 import io.landfall.core.group.Rows;
 import io.landfall.core.message.ToGateway;
 import io.landfall.server.gateway.Responses;
+import io.landfall.server.member.StoredRows;
+import io.landfall.server.process.FileTree;
+import io.landfall.storage.RocksStore;
 import io.landfall.storage.SetAsideFile;
+import io.landfall.storage.Store;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,12 +20,29 @@ import java.util.function.Consumer;
 ///
 /// @param hasLaterEntries whether log entries follow the changes
 public record SetAsideCopy(boolean isCollection, boolean hasLaterEntries) {
-    /// Shows the visitor each change in the file, oldest first.
+    private static final int GROUP = 0;
+
+    /// Shows the visitor each change in the file, oldest first. A change may need its key's row, so the file is first
+    /// loaded into a store in the temporary folder.
     public static SetAsideCopy read(Path file, Consumer<Change> visitor) throws IOException {
-        SavedChanges changes = new SavedChanges(change -> visitor.accept(
-                Responses.changes(new ToGateway.Changes(0, List.of(change))).getChanges(0)));
-        byte[] entries =
-                SetAsideFile.read(file, (table, key, row) -> changes.read(Rows.Table.valueOf(table.name()), key, row));
-        return new SetAsideCopy(changes.isCollection(), entries.length > 0);
+        Path scratch = Files.createTempDirectory("landfall-set-aside");
+        try (Store store = RocksStore.open(scratch, _ -> {})) {
+            byte[] entries = SetAsideFile.load(file, store.startImport(GROUP));
+            boolean isCollection = store.readNow(GROUP, stored -> show(StoredRows.view(stored), visitor));
+            return new SetAsideCopy(isCollection, entries.length > 0);
+        } finally {
+            new FileTree.Local().delete(scratch);
+        }
+    }
+
+    private static boolean show(Rows.View rows, Consumer<Change> visitor) {
+        boolean isCollection = SavedChanges.isCollection(rows);
+        if (isCollection) {
+            SavedChanges.forEach(
+                    rows,
+                    change -> visitor.accept(Responses.changes(new ToGateway.Changes(0, List.of(change)))
+                            .getChanges(0)));
+        }
+        return isCollection;
     }
 }

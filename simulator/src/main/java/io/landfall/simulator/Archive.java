@@ -1,16 +1,16 @@
 package io.landfall.simulator;
 
-import com.google.protobuf.ByteString;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
 import io.landfall.checker.Operation;
-import io.landfall.core.collection.CollectionReplica;
+import io.landfall.core.collection.SavedChanges;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Change;
 import io.landfall.core.wire.Decoder;
 import io.landfall.server.gateway.Responses;
+import io.landfall.server.member.StoredRows;
 import io.landfall.simulator.world.World;
 import io.landfall.storage.Store;
 import java.util.ArrayList;
@@ -28,12 +28,14 @@ final class Archive implements World.StoreWatcher {
     private static final byte EVENT_ROW = 'e';
 
     private final Map<Integer, String> names = new HashMap<>();
-    private final Map<Integer, Set<ByteString>> rows = new TreeMap<>();
+    private final Map<Integer, Set<List<Change>>> rows = new TreeMap<>();
 
     @Override
-    public void put(int group, Store.Table table, byte[] key, byte[] value) {
+    public void put(int group, Store.Table table, byte[] key, byte[] value, Store.View saved) {
         if (table == Store.Table.HISTORY) {
-            rows.computeIfAbsent(group, _ -> new LinkedHashSet<>()).add(ByteString.copyFrom(value));
+            List<Change> changes = new ArrayList<>();
+            SavedChanges.forEachIn(key, value, StoredRows.view(saved), changes::add);
+            rows.computeIfAbsent(group, _ -> new LinkedHashSet<>()).add(changes);
         } else if (group == Catalog.DIRECTORY
                 && key[0] == EVENT_ROW
                 && Catalog.Event.read(new Decoder(value)) instanceof Catalog.Group placed) {
@@ -49,9 +51,7 @@ final class Archive implements World.StoreWatcher {
     /// Each row, as if it had just been read from some member's own copy. So rows that disagree break a promise.
     List<Operation> asOperations(long nowNanos) {
         List<Operation> operations = new ArrayList<>();
-        rows.forEach((group, saved) -> saved.forEach(row -> {
-            List<Change> changes = new ArrayList<>();
-            CollectionReplica.forEachCommit(row.toByteArray(), changes::add);
+        rows.forEach((group, saved) -> saved.forEach(changes -> {
             var request = ChangesRequest.newBuilder()
                     .setCollection(names.get(group))
                     .setAfter(changes.getFirst().revision() - 1)

@@ -2,7 +2,9 @@ package io.landfall.storage;
 
 import io.landfall.storage.Store.Table;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.WriteBatch;
 
@@ -20,7 +22,7 @@ final class Batch implements Store.Writer {
     /// A tag and three lengths at their longest.
     private static final int ROW_OVERHEAD_BYTES = 16;
 
-    private static final int FIRST_BUFFER_BYTES = 16 << 10;
+    private static final int FIRST_BUFFER_BYTES = 1 << 10;
     private static final int KEPT_BUFFER_BYTES = 2 << 20;
 
     private final Database database;
@@ -35,6 +37,8 @@ final class Batch implements Store.Writer {
 
     private final EncodedRows others = new EncodedRows();
 
+    private final List<RowCopies.Copy> copies = new ArrayList<>();
+
     Batch(Database database) {
         this.database = database;
     }
@@ -44,6 +48,7 @@ final class Batch implements Store.Writer {
         prefix = rows;
         keys.clear();
         others.clear();
+        copies.clear();
         if (rowStarts.length * Integer.BYTES > KEPT_BUFFER_BYTES) {
             resize(0);
         }
@@ -58,6 +63,16 @@ final class Batch implements Store.Writer {
     @Override
     public void put(Table table, byte[] key, int keyAt, int keyBytes, byte[] value, int valueAt, int valueBytes) {
         add(PUT, table, key, keyAt, keyBytes, value, valueAt, valueBytes);
+    }
+
+    @Override
+    public void copyToHistory(byte[] key, byte[] historyKey) {
+        copies.add(new RowCopies.Copy(key, historyKey));
+    }
+
+    /// The caller makes these before it calls [#write].
+    List<RowCopies.Copy> copies() {
+        return copies;
     }
 
     @Override

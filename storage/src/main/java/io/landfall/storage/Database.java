@@ -168,9 +168,13 @@ final class Database implements AutoCloseable {
     ///
     /// @param cut gives the length to return for a row's length
     byte @Nullable [] get(Prefix prefix, byte[] key, IntUnaryOperator cut) {
+        return get(Table.KEYS, latest, prefix, key, cut);
+    }
+
+    byte @Nullable [] get(Table table, ReadOptions options, Prefix prefix, byte[] key, IntUnaryOperator cut) {
         if (Prefix.BYTES + key.length <= BUFFERED_KEY_BYTES) {
             Buffers buffers = buffersFor(prefix, key);
-            int length = call(open -> open.get(family(Table.KEYS), latest, buffers.key, buffers.row.clear()));
+            int length = call(open -> open.get(family(table), options, buffers.key, buffers.row.clear()));
             if (length == RocksDB.NOT_FOUND) {
                 return null;
             } else if (cut.applyAsInt(length) <= BUFFERED_ROW_BYTES) {
@@ -179,7 +183,7 @@ final class Database implements AutoCloseable {
                 return row;
             }
         }
-        byte[] row = call(open -> Optional.ofNullable(open.get(family(Table.KEYS), prefix.before(key))))
+        byte[] row = call(open -> Optional.ofNullable(open.get(family(table), options, prefix.before(key))))
                 .orElse(null);
         int kept = row == null ? 0 : cut.applyAsInt(row.length);
         return row == null || kept == row.length ? row : Arrays.copyOf(row, kept);

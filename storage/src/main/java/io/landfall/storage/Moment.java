@@ -17,12 +17,14 @@ final class Moment implements Store.View, AutoCloseable {
     private final Database database;
     private final Prefix prefix;
     private final Snapshot snapshot;
+    private final ReadOptions forGets;
     private volatile boolean closed;
 
     private Moment(Database database, Prefix prefix) {
         this.database = database;
         this.prefix = prefix;
         this.snapshot = database.call(RocksDB::getSnapshot);
+        forGets = options();
     }
 
     static Moment now(Database database, Generations generations, int group) {
@@ -38,11 +40,8 @@ final class Moment implements Store.View, AutoCloseable {
 
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
-        return database.call(rocks -> {
-            try (ReadOptions options = options()) {
-                return rocks.get(database.family(table), options, prefix.before(key));
-            }
-        });
+        requireOpen();
+        return database.get(table, forGets, prefix, key, length -> length);
     }
 
     /// Leaves the cache alone, so that a long scan does not push out the filters that lookups need.
@@ -77,10 +76,14 @@ final class Moment implements Store.View, AutoCloseable {
         }
     }
 
-    private ReadOptions options() {
+    private void requireOpen() {
         if (closed) {
             throw new IllegalStateException("this view of the store is closed");
         }
+    }
+
+    private ReadOptions options() {
+        requireOpen();
         return new ReadOptions().setSnapshot(snapshot);
     }
 
@@ -88,6 +91,7 @@ final class Moment implements Store.View, AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
+            forGets.close();
             database.run(rocks -> rocks.releaseSnapshot(snapshot));
         }
     }

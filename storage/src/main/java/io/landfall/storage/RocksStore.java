@@ -52,6 +52,7 @@ public final class RocksStore implements Store {
     /// One more than readers may use, so that they cannot hold up a copy.
     private final ExecutorService slowReads = threads("read", readThreads() + 1);
 
+    private final ExecutorService copying = threads("copy", RowCopies.THREADS);
     private final ExecutorService flushes = threads("flush", 1);
     private final ExecutorService settingAside = threads("set-aside", 1);
     private final ExecutorService upkeep = threads("upkeep", 4);
@@ -117,6 +118,9 @@ public final class RocksStore implements Store {
             } catch (RuntimeException | Error e) {
                 throw database.fail(
                         new StoreFailure(StoreFailure.Kind.OTHER, "group " + group + " failed to save: " + e, e));
+            }
+            if (!batch.copies().isEmpty()) {
+                new RowCopies(database, copying).make(prefix, batch.copies());
             }
             Absences.Known known = absences.toTell(prefix);
             if (known != null) {
@@ -229,7 +233,8 @@ public final class RocksStore implements Store {
             database.reclaimer().cancel();
         }
         lanes.forEach(ExecutorService::close);
-        List.of(lookups, slowLookups, slowReads, flushes, settingAside, upkeep).forEach(ExecutorService::close);
+        List.of(copying, lookups, slowLookups, slowReads, flushes, settingAside, upkeep)
+                .forEach(ExecutorService::close);
         absences.close();
         database.close();
     }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /// One member's copy of its group, kept for the operator after the group went on without it.
 ///
@@ -49,10 +50,25 @@ public final class SetAsideFile {
 
     /// Passes every row to the visitor, and returns the log entries.
     public static byte[] read(Path file, RowVisitor rows) throws IOException {
+        return readPages(file, page -> Pages.read(page, rows));
+    }
+
+    /// Finishes the import with the file's rows, and returns the log entries.
+    public static byte[] load(Path file, Store.Import into) throws IOException {
+        byte[] entries = readPages(file, page -> {
+            // This throws here for a malformed page, and not on the store's thread.
+            Pages.read(page, (_, _, _) -> {});
+            into.add(page).join();
+        });
+        into.finish().join();
+        return entries;
+    }
+
+    private static byte[] readPages(Path file, Consumer<byte[]> pages) throws IOException {
         try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             byte[] entries = in.readNBytes(in.readInt());
             for (int length = in.readInt(); length > 0; length = in.readInt()) {
-                Pages.read(in.readNBytes(length), rows);
+                pages.accept(in.readNBytes(length));
             }
             return entries;
         } catch (EOFException | IllegalArgumentException e) {

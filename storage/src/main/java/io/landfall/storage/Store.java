@@ -44,6 +44,11 @@ public interface Store extends AutoCloseable {
                     Arrays.copyOfRange(value, valueAt, valueAt + valueBytes));
         }
 
+        /// Puts into [Table#HISTORY] a copy of a row that [Table#KEYS] had before this write. Call it before that row
+        /// is
+        /// put or deleted. The copy may take effect earlier than the rest, so a crash may leave it alone.
+        void copyToHistory(byte[] key, byte[] historyKey);
+
         void delete(Table table, byte[] key);
 
         /// Deletes from `start` up to but not including `end`. The same write must put nothing there.

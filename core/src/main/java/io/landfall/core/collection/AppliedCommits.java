@@ -12,7 +12,7 @@ import java.util.List;
 
 /// Steps through commits as a replica applied them, and through each one's writes, without copying or allocating.
 ///
-/// A commit is its revision, its transaction's ID, its part's body, and the result of each `add` in that body.
+/// A commit is its revision, its transaction's ID, its part's body, and its [WriteNotes].
 final class AppliedCommits {
     final byte[] bytes;
 
@@ -25,7 +25,7 @@ final class AppliedCommits {
 
     private final Decoder commits;
     private final Decoder body;
-    private final Decoder sums;
+    private final Decoder notes;
     private int touchesLeft;
 
     /// Where a put's encoded [Value] is, or an add's sum.
@@ -33,12 +33,14 @@ final class AppliedCommits {
 
     private int valueBytes;
     private boolean isSum;
+    private long note;
+    private boolean mayDisplace;
 
-    AppliedCommits(byte[] bytes, int size) {
-        this.bytes = bytes;
-        commits = new Decoder(bytes, size);
+    AppliedCommits(Encoder buffer) {
+        bytes = buffer.buffer();
+        commits = new Decoder(bytes, buffer.size());
         body = new Decoder(bytes, 0);
-        sums = new Decoder(bytes, 0);
+        notes = new Decoder(bytes, 0);
     }
 
     /// Moves to the next commit, and says whether there is one.
@@ -50,15 +52,16 @@ final class AppliedCommits {
         idBytes = commits.skipArray();
         idAt = commits.position() - idBytes;
         commits.enterArray(body);
-        commits.enterArray(sums);
+        commits.enterArray(notes);
+        mayDisplace = notes.flag();
         var _ = body.signed();
         touchesLeft = body.integer();
         return true;
     }
 
-    /// How many bytes the commits up to this one take.
-    int position() {
-        return commits.position();
+    /// False if none of the commit's writes displaces a value.
+    boolean mayDisplace() {
+        return mayDisplace;
     }
 
     /// Moves to the commit's next write, and says whether there is one.
@@ -71,10 +74,11 @@ final class AppliedCommits {
             int action = Action.skipToValue(body);
             if (action != Action.NONE) {
                 isSum = action == Action.ADD;
-                Decoder source = isSum ? sums : body;
+                note = isSum ? WriteNotes.ORDINARY : notes.number();
+                Decoder source = isSum ? notes : body;
                 valueAt = source.position();
                 if (isSum) {
-                    var _ = sums.signed();
+                    var _ = notes.signed();
                 } else {
                     Value.skip(body);
                 }
@@ -83,6 +87,25 @@ final class AppliedCommits {
             }
         }
         return false;
+    }
+
+    Bytes key() {
+        return copy(keyAt, keyBytes);
+    }
+
+    /// Where in the write's key the commit's ID is, or -1.
+    int findIdInKey() {
+        return ShortIds.find(bytes, idAt, idBytes, bytes, keyAt, keyBytes);
+    }
+
+    /// Whether the write creates its key, with a value that the history leaves out.
+    boolean isFirstValue() {
+        return note == WriteNotes.FIRST_VALUE;
+    }
+
+    /// The revision of the value that the write displaces, or 0.
+    long displacedRevision() {
+        return Math.max(0, note - 1);
     }
 
     boolean deletes() {
@@ -99,8 +122,7 @@ final class AppliedCommits {
         List<Change.Write> writes = new ArrayList<>(touchesLeft);
         while (nextWrite()) {
             Decoder value = new Decoder(bytes, valueAt, valueAt + valueBytes);
-            writes.add(
-                    new Change.Write(copy(keyAt, keyBytes), isSum ? new Value.Int(value.signed()) : Value.read(value)));
+            writes.add(new Change.Write(key(), isSum ? new Value.Int(value.signed()) : Value.read(value)));
         }
         return new Change(revision, copy(idAt, idBytes), writes);
     }

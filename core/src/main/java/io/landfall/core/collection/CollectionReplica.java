@@ -11,7 +11,6 @@ import io.landfall.core.group.SavedSet;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
-import io.landfall.core.model.Change;
 import io.landfall.core.model.Header;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.Standing;
@@ -134,12 +133,12 @@ public final class CollectionReplica extends Replica {
         }
     }
 
-    private void commit(Ticket ticket, long revision, byte[] sums) {
+    private void commit(Ticket ticket, long revision, byte[] notes) {
         OpenPart part = requireNonNull(open.remove(ticket));
         openBytes -= part.body.length;
         if (revision > 0) {
             willSave(part.body.length + (long) SAVED_KEY_BYTES * Part.keys(part.body));
-            history.append(revision, part.header.id(), part.body, sums);
+            history.append(revision, part.header.id(), part.body, notes);
         }
         receipts.add(ticket, new Standing.Committed(revision));
     }
@@ -162,7 +161,7 @@ public final class CollectionReplica extends Replica {
     protected Consumer<Rows.Writer> takeUnsaved() {
         return open.takeUnsaved()
                 .andThen(receipts.takeUnsaved())
-                .andThen(history.takeUnsaved())
+                .andThen(history.takeUnsaved(ages.prunedThrough()))
                 .andThen(ages.takeUnsaved());
     }
 
@@ -179,7 +178,8 @@ public final class CollectionReplica extends Replica {
     /// Only what a save has recorded as pruned may be dropped, or a crash could leave a gap that nobody is told of.
     private void drop(long savedThrough) {
         if (savedThrough > droppedThrough && !isClosed()) {
-            host.rows().write(History.drop(droppedThrough, savedThrough), () -> {});
+            long after = droppedThrough;
+            host.rows().write(rows -> HistoryRows.drop(after, savedThrough, rows), () -> {});
             droppedThrough = savedThrough;
         }
     }
@@ -206,11 +206,6 @@ public final class CollectionReplica extends Replica {
         } else {
             answerFromRows(to, rows -> History.changes(rows, request));
         }
-    }
-
-    /// The commits in one row of the history, for tools that watch a store.
-    public static void forEachCommit(byte[] historyRow, Consumer<Change> visitor) {
-        History.forEachCommit(historyRow, visitor);
     }
 
     public long revision() {

@@ -18,18 +18,22 @@ import org.jspecify.annotations.Nullable;
 
 /// A collection's commit order, and the keys that follow from it.
 ///
-/// Commits are stored many to a row of [Rows.Table#HISTORY], under the last one's revision. Applying a commit only
-/// copies its bytes; they are taken apart into keys when they are saved, off the group's thread.
+/// Applying a commit only copies its bytes. They are taken apart into [HistoryRows] and [Keys] when they are saved, off
+/// the group's thread.
 final class History {
     static final Bytes REVISION_ROW = Bytes.of("revision");
 
     /// Counts against a page for each write, since a megabyte of tiny ones would take twenty once decoded.
     private static final int WRITE_BYTES = 48;
 
+    /// The least that a value counts for if it may have been looked up, so that a page waits for the disk only so
+    /// often.
+    private static final int LOOKED_UP_BYTES = 512;
+
     /// About the most that a reader is given from memory, since that takes time on the group's thread.
     private static final int MOST_UNSAVED_BYTES = 80 << 10;
 
-    /// As [AppliedCommits] reads them. Each buffer becomes one row.
+    /// As [AppliedCommits] reads them.
     private final UnsavedRecords unsaved;
 
     private long revision;
@@ -47,26 +51,27 @@ final class History {
         return revision;
     }
 
-    /// @param sums the result of each `add` in the body
-    void append(long nextRevision, TransactionId id, byte[] body, byte[] sums) {
+    /// @param notes its [WriteNotes]
+    void append(long nextRevision, TransactionId id, byte[] body, byte[] notes) {
         if (nextRevision != revision + 1) {
             throw new IllegalStateException("revision " + nextRevision + " cannot follow " + revision);
         }
         revision = nextRevision;
         Bytes transaction = id.bytes();
-        unsaved.add(transaction.array().length + body.length + sums.length)
+        unsaved.add(transaction.array().length + body.length + notes.length)
                 .number(revision)
                 .bytes(transaction)
                 .array(body)
-                .array(sums);
+                .array(notes);
     }
 
-    Consumer<Rows.Writer> takeUnsaved() {
+    Consumer<Rows.Writer> takeUnsaved(long prunedThrough) {
+        long savedThrough = takenThrough;
         List<Encoder> taken = unsaved.take();
         takenThrough = revision;
         byte[] revisionRow = new Encoder().number(revision).toArray();
         return rows -> {
-            taken.forEach(row -> save(row, rows));
+            HistoryRows.save(taken, savedThrough, prunedThrough, rows);
             rows.put(Rows.Table.STATE, REVISION_ROW.array(), revisionRow);
         };
     }
@@ -87,11 +92,7 @@ final class History {
         }
         List<Change> changes = new ArrayList<>();
         PageBudget budget = new PageBudget(request.limit());
-        rows.scan(
-                Rows.Table.HISTORY,
-                key(request.after() + 1),
-                (_, commits) ->
-                        addChanges(new AppliedCommits(commits, commits.length), request.after(), changes, budget));
+        HistoryRows.scan(rows, request.after(), change -> add(change, changes, budget));
         return new ToGateway.Changes(revision(rows), changes);
     }
 
@@ -114,49 +115,26 @@ final class History {
         }
         List<Change> changes = new ArrayList<>();
         PageBudget budget = new PageBudget(request.limit());
-        for (Encoder commits : buffers.subList(first, buffers.size())) {
-            addChanges(new AppliedCommits(commits.buffer(), commits.size()), request.after(), changes, budget);
+        for (Encoder buffer : buffers.subList(first, buffers.size())) {
+            for (AppliedCommits commit = new AppliedCommits(buffer); !budget.isSpent() && commit.next(); ) {
+                if (commit.revision > request.after()) {
+                    add(commit.toChange(), changes, budget);
+                }
+            }
         }
         return new ToGateway.Changes(revision, changes);
     }
 
-    /// Adds the commits after the revision, and says whether the page has room for more.
-    private static boolean addChanges(AppliedCommits commits, long after, List<Change> changes, PageBudget budget) {
-        for (int start = 0; !budget.isSpent() && commits.next(); start = commits.position()) {
-            if (commits.revision > after) {
-                Change change = commits.toChange();
-                changes.add(change);
-                budget.spend(commits.position()
-                        - start
-                        + WRITE_BYTES * change.writes().size());
-            }
+    /// Says whether the page has room for more.
+    private static boolean add(Change change, List<Change> page, PageBudget budget) {
+        int bytes = change.transaction().array().length;
+        for (Change.Write write : change.writes()) {
+            int valueBytes = write.value().size();
+            bytes += WRITE_BYTES + write.key().array().length;
+            bytes += WriteNotes.mayBeLeftOut(write.value()) ? Math.max(LOOKED_UP_BYTES, valueBytes) : valueBytes;
         }
+        page.add(change);
+        budget.spend(bytes);
         return !budget.isSpent();
-    }
-
-    /// Deletes the rows that end after one revision, and at or before another.
-    static Consumer<Rows.Writer> drop(long after, long through) {
-        return rows -> rows.deleteRange(Rows.Table.HISTORY, key(after + 1), key(through + 1));
-    }
-
-    private static void save(Encoder buffer, Rows.Writer rows) {
-        AppliedCommits commits = new AppliedCommits(buffer.buffer(), buffer.size());
-        Encoder scratch = new Encoder(Keys.HEAD_BYTES);
-        while (commits.next()) {
-            while (commits.nextWrite()) {
-                Keys.save(commits, scratch, rows);
-            }
-        }
-        rows.put(Rows.Table.HISTORY, key(commits.revision), buffer);
-    }
-
-    static void forEachCommit(byte[] row, Consumer<Change> visitor) {
-        for (AppliedCommits commits = new AppliedCommits(row, row.length); commits.next(); ) {
-            visitor.accept(commits.toChange());
-        }
-    }
-
-    static byte[] key(long revision) {
-        return new Encoder(Long.BYTES).fixed(revision).toArray();
     }
 }

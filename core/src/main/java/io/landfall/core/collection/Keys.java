@@ -10,14 +10,16 @@ import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// A collection's present values, one row of [Rows.Table#KEYS] for each key that exists.
 ///
 /// A row holds the whole value, whatever its size, so reading a key never needs the [History], and pruning that never
-/// touches a key. `journal/values.md` has what the second copy costs, and the alternatives.
+/// touches a key. `journal/values.md` has the alternatives.
+///
+/// A row starts with twice its revision, plus one if [HistoryRows] has no copy of its value. Then come the writer's ID
+/// and the value.
 final class Keys {
     /// A leader loads no more of a row than this, which is more than an integer's row can be. So the memory that a
     /// request needs follows from the number of its keys, whatever they hold.
@@ -29,35 +31,59 @@ final class Keys {
     private Keys() {}
 
     /// Saves the write that `write` is at, as [#row] would encode it.
-    static void save(AppliedCommits write, Encoder scratch, Rows.Writer rows) {
+    ///
+    /// @param idInKey where in the key the commit's ID is, or -1
+    /// @param id that ID as [ShortIds] writes it by itself
+    static void save(AppliedCommits write, int idInKey, Encoder id, Encoder scratch, Rows.Writer rows) {
         if (write.deletes()) {
-            rows.delete(Rows.Table.KEYS, Arrays.copyOfRange(write.bytes, write.keyAt, write.keyAt + write.keyBytes));
-        } else {
-            scratch.clear().number(write.revision).number(write.idBytes).raw(write.bytes, write.idAt, write.idBytes);
-            write.writeValue(scratch);
-            rows.put(Rows.Table.KEYS, write.bytes, write.keyAt, write.keyBytes, scratch.buffer(), 0, scratch.size());
+            rows.delete(Rows.Table.KEYS, write.key().array());
+            return;
         }
+        scratch.clear().number(2 * write.revision + (write.isFirstValue() ? 1 : 0));
+        if (idInKey < 0) {
+            scratch.raw(id.buffer(), 0, id.size());
+        } else {
+            ShortIds.writeInKey(idInKey, write.idBytes, scratch);
+        }
+        write.writeValue(scratch);
+        rows.put(Rows.Table.KEYS, write.bytes, write.keyAt, write.keyBytes, scratch.buffer(), 0, scratch.size());
     }
 
     /// Null for a key that does not exist.
-    static byte @Nullable [] row(KeyState state) {
+    static byte @Nullable [] row(Bytes key, KeyState state, boolean isOnlyCopy) {
         if (state.value() instanceof Value.Absent) {
             return null;
         }
-        Encoder row = new Encoder(state.size() + 32);
-        state.write(row);
+        Encoder row = new Encoder(state.size() + 32).number(2 * state.revision() + (isOnlyCopy ? 1 : 0));
+        byte[] id = state.transaction().array();
+        int idInKey = ShortIds.find(id, 0, id.length, key.array(), 0, key.array().length);
+        if (idInKey < 0) {
+            ShortIds.write(id, 0, id.length, row);
+        } else {
+            ShortIds.writeInKey(idInKey, id.length, row);
+        }
+        state.value().write(row);
         return row.toArray();
     }
 
-    static KeyState state(byte @Nullable [] row) {
-        return row == null ? KeyState.ABSENT : KeyState.read(new Decoder(row));
+    static KeyState state(Bytes key, byte @Nullable [] row) {
+        if (row == null) {
+            return KeyState.ABSENT;
+        }
+        Decoder in = new Decoder(row);
+        return new KeyState(in.number() / 2, ShortIds.read(in, key.array()), Value.read(in));
     }
 
     /// As [#state], but of a row of [#HEAD_BYTES] or more it takes only the revision, which is all that a check needs.
-    static KeyState stateOfHead(byte @Nullable [] row) {
+    static KeyState stateOfHead(Bytes key, byte @Nullable [] row) {
         return row == null || row.length < HEAD_BYTES
-                ? state(row)
-                : new KeyState(new Decoder(row).number(), Bytes.EMPTY, NOT_LOADED);
+                ? state(key, row)
+                : new KeyState(new Decoder(row).number() / 2, Bytes.EMPTY, NOT_LOADED);
+    }
+
+    /// Whether the history has left the row's value out.
+    static boolean isOnlyCopy(byte @Nullable [] row) {
+        return row != null && new Decoder(row).number() % 2 == 1;
     }
 
     /// Whether the state lacks its value and its transaction, because only the head of its row was loaded.
@@ -79,7 +105,7 @@ final class Keys {
             if (budget.isSpent()) {
                 return false;
             }
-            states.add(state(row));
+            states.add(state(key, row));
             budget.spend(stored.length + states.getLast().size());
             return true;
         });

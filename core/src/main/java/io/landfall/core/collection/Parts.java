@@ -137,20 +137,21 @@ final class Parts {
         }
         long revision = part.writes ? whole.state.revision() + 1 : 0;
         CollectionReplica.Decision.COMMIT.of(part.ticket, decision).number(revision);
-        Encoder sums = new Encoder(0);
+        WriteNotes notes = new WriteNotes();
         Bytes transaction = part.header.id().bytes();
         for (Need need : part.needs) {
             if (need.touch.action() instanceof Action.Put(Value value)) {
+                notes.put(need.slot, value);
                 write(
                         need,
                         value instanceof Value.Absent ? KeyState.ABSENT : new KeyState(revision, transaction, value));
             } else if (need.touch.action() instanceof Action.Add add) {
                 long sum = Math.addExact(Escrow.number(need.slot.state.value()), add.delta());
-                sums.signed(sum);
+                notes.add(sum);
                 write(need, new KeyState(revision, transaction, new Value.Int(sum)));
             }
         }
-        decision.array(sums.toArray());
+        notes.write(decision);
         if (part.writes) {
             whole.state = new KeyState(revision, transaction, Value.absent());
         }

@@ -156,8 +156,8 @@ final class Reads {
         rounds.hold(() -> replica.answerFromRows(to, rows -> {
             List<KeyState> states = new ArrayList<>(keys.size());
             for (long bytes = 0; states.size() < keys.size() && bytes <= MAX_ANSWER_BYTES; ) {
-                states.add(Keys.state(
-                        rows.get(Rows.Table.KEYS, keys.get(states.size()).array())));
+                Bytes key = keys.get(states.size());
+                states.add(Keys.state(key, rows.get(Rows.Table.KEYS, key.array())));
                 bytes += states.getLast().size();
             }
             return withinLimit(History.revision(rows), states, contended);
@@ -175,7 +175,7 @@ final class Reads {
         long bytes = 0;
         for (int i = 0; i < states.size() && bytes <= MAX_ANSWER_BYTES; i++) {
             if (Keys.isElsewhere(heads.get(i))) {
-                states.set(i, Keys.state(source.apply(keys.get(i))));
+                states.set(i, Keys.state(keys.get(i), source.apply(keys.get(i))));
                 if (states.get(i).revision() != heads.get(i).revision()) {
                     return Optional.empty();
                 }

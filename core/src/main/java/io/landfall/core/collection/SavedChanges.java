@@ -2,27 +2,30 @@ package io.landfall.core.collection;
 
 import io.landfall.core.group.Rows;
 import io.landfall.core.model.Change;
-import java.util.Arrays;
 import java.util.function.Consumer;
 
-/// Finds a collection's changes among rows that have been copied out of a store, in the store's order.
+/// Finds a collection's changes in its rows, for tools that have no replica.
 public final class SavedChanges {
-    private final Consumer<Change> visitor;
-    private boolean isCollection;
+    private SavedChanges() {}
 
-    public SavedChanges(Consumer<Change> visitor) {
-        this.visitor = visitor;
+    /// False if the rows are the directory's or a ledger shard's.
+    public static boolean isCollection(Rows.View rows) {
+        return rows.get(Rows.Table.STATE, History.REVISION_ROW.array()) != null;
     }
 
-    public void read(Rows.Table table, byte[] key, byte[] row) {
-        isCollection |= table == Rows.Table.STATE && Arrays.equals(key, History.REVISION_ROW.array());
-        if (isCollection && table == Rows.Table.HISTORY) {
-            History.forEachCommit(row, visitor);
-        }
+    /// All that have not been pruned, oldest first.
+    public static void forEach(Rows.View rows, Consumer<Change> visitor) {
+        HistoryRows.scan(rows, new Ages(rows).prunedThrough(), change -> {
+            visitor.accept(change);
+            return true;
+        });
     }
 
-    /// False if the rows so far have been the directory's or a ledger shard's.
-    public boolean isCollection() {
-        return isCollection;
+    /// Those in a row of [Rows.Table#HISTORY] that the latest save has written.
+    public static void forEachIn(byte[] key, byte[] row, Rows.View rows, Consumer<Change> visitor) {
+        var _ = HistoryRows.read(key, row, rows, 0, change -> {
+            visitor.accept(change);
+            return true;
+        });
     }
 }

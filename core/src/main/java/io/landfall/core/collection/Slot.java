@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Slot extends CachedRow {
     KeyState state = KeyState.ABSENT;
 
+    /// Whether the history leaves its value out; see [HistoryRows].
+    boolean holdsOnlyCopy;
+
     /// The provisional revision under which a reader was shown this state before it committed, or 0.
     long provisionalRevision;
 
@@ -56,12 +59,13 @@ final class Slot extends CachedRow {
 
     @Override
     protected void load(byte @Nullable [] row) {
-        state = Keys.stateOfHead(row);
+        state = Keys.stateOfHead(key, row);
+        holdsOnlyCopy = Keys.isOnlyCopy(row);
     }
 
     @Override
     protected byte @Nullable [] encode() {
-        return Keys.row(state);
+        return Keys.row(key, state, holdsOnlyCopy);
     }
 
     @Nullable

@@ -36,6 +36,11 @@ public interface Rows {
             put(table, key, 0, key.length, value.buffer(), 0, value.size());
         }
 
+        /// Puts into [Table#HISTORY] a copy of a row that [Table#KEYS] had before this write. Call it before that row
+        /// is
+        /// put or deleted. The copy may take effect earlier than the rest, so a crash may leave it alone.
+        void copyToHistory(byte[] key, byte[] historyKey);
+
         void delete(Table table, byte[] key);
 
         /// Deletes from `start` up to but not including `end`. The same write must put nothing there.

@@ -101,6 +101,11 @@ public final class Decoder {
         return Arrays.copyOfRange(buffer, start, position);
     }
 
+    /// Returns where the skipped bytes start.
+    public int skip(int bytes) {
+        return take(bytes);
+    }
+
     /// Returns its length.
     public int skipArray() {
         int length = integer();

@@ -100,6 +100,11 @@ public final class StoredRows implements Rows {
             }
 
             @Override
+            public void copyToHistory(byte[] key, byte[] historyKey) {
+                rows.copyToHistory(key, historyKey);
+            }
+
+            @Override
             public void delete(Table table, byte[] key) {
                 rows.delete(stored(table), key);
             }

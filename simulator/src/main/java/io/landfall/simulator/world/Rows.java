@@ -19,9 +19,22 @@ import org.jspecify.annotations.Nullable;
 final class Rows {
     /// One group's rows. Each key starts with a byte for its table.
     static final class Group {
-        final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+        final NavigableMap<byte[], byte[]> rows;
         /// The keys of the rows whose checksums no longer match.
         final NavigableSet<byte[]> rotten = new TreeSet<>(Arrays::compareUnsigned);
+
+        Group() {
+            this(new TreeMap<>(Arrays::compareUnsigned));
+        }
+
+        private Group(NavigableMap<byte[], byte[]> rows) {
+            this.rows = rows;
+        }
+
+        /// The same rows, and not a copy.
+        Group undamaged() {
+            return new Group(rows);
+        }
 
         Group copy() {
             Group copy = new Group();

@@ -1,5 +1,7 @@
 package io.landfall.simulator.world;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.replication.loop.Halt;
 import io.landfall.storage.Store;
 import io.landfall.storage.StoreFailure;
@@ -242,6 +244,13 @@ final class SimulatedStore implements Store {
             changes.add(new Change(table, key, value));
         }
 
+        /// At once, and as a write of its own, so that a crash may keep it and undo the rest.
+        @Override
+        public void copyToHistory(byte[] key, byte[] historyKey) {
+            byte[] row = requireNonNull(new Moment(group, rows.group(group)).get(Table.KEYS, key));
+            rows.write(group, List.of(new Rows.Row(Rows.prefixed(Table.HISTORY, historyKey), row)));
+        }
+
         @Override
         public void delete(Table table, byte[] key) {
             changes.add(new Change(table, key, null));
@@ -259,12 +268,15 @@ final class SimulatedStore implements Store {
         void write() {
             for (Change change : changes) {
                 byte[] value = change.value == null ? null : change.value.clone();
-                if (value != null) {
-                    world.storeWatcher.put(group, change.table, change.key, value);
-                }
                 stored.add(new Rows.Row(Rows.prefixed(change.table, change.key), value));
             }
             rows.write(group, stored);
+            Moment written = new Moment(group, rows.group(group).undamaged());
+            for (Change change : changes) {
+                if (change.value != null) {
+                    world.storeWatcher.put(group, change.table, change.key, change.value, written);
+                }
+            }
         }
     }
 

@@ -38,10 +38,11 @@ public final class World {
     private Halt.@Nullable Halted halted;
 
     public interface StoreWatcher {
-        void put(int group, Store.Table table, byte[] key, byte[] value);
+        /// @param rows as the whole write left them, without any damage
+        void put(int group, Store.Table table, byte[] key, byte[] value, Store.View rows);
     }
 
-    StoreWatcher storeWatcher = (_, _, _, _) -> {};
+    StoreWatcher storeWatcher = (_, _, _, _, _) -> {};
 
     Function<SimulatedProcess, ProcessWatcher> processWatchers = _ -> ProcessWatcher.NOBODY;
 
