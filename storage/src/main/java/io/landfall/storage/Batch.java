@@ -79,7 +79,7 @@ final class Batch implements Store.Writer {
     public void delete(Table table, byte[] key) {
         add(DELETE, table, key, 0, key.length, null, 0, 0);
         if (table == Table.HISTORY) {
-            database.reclaimer().deleted(table, key, key);
+            database.reclaimer().deleted(table, prefix.group(), key, key);
         }
     }
 
@@ -87,7 +87,7 @@ final class Batch implements Store.Writer {
     public void deleteRange(Table table, byte[] start, byte[] end) {
         byte[] storedEnd = prefix.before(end);
         add(DELETE_RANGE, table, start, 0, start.length, storedEnd, 0, storedEnd.length);
-        database.reclaimer().deleted(table, prefix.before(start), storedEnd);
+        database.reclaimer().deleted(table, prefix.group(), prefix.before(start), storedEnd);
     }
 
     private void add(
@@ -104,7 +104,7 @@ final class Batch implements Store.Writer {
         ByteBuffer out = rows.add(ROW_OVERHEAD_BYTES + Prefix.BYTES + keyBytes + valueBytes);
         int start = out.position();
         out.put(tag);
-        putVarint(out, database.familyId(table));
+        putVarint(out, database.families().idOf(table, prefix.group()));
         putVarint(out, Prefix.BYTES + keyBytes);
         out.putInt(prefix.group()).putInt(prefix.generation());
         if (isSorted) {

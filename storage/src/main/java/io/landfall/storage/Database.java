@@ -1,7 +1,5 @@
 package io.landfall.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.landfall.storage.Store.Table;
 import java.io.File;
 import java.io.IOException;
@@ -12,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -22,7 +19,6 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractEventListener.EnabledEventCallback;
-import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionJobInfo;
@@ -70,10 +66,7 @@ final class Database implements AutoCloseable {
     private final ReadOptions latest = tuning.own(new ReadOptions());
     private final FlushOptions waiting =
             tuning.own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
-    /// The store's own rows, and then each table's.
-    private final List<ColumnFamilyHandle> families = new ArrayList<>();
-
-    private final int[] familyIds;
+    private final Families families;
     private final Reclaimer reclaimer;
     private final BackgroundRate backgroundRate = new BackgroundRate(this, tuning.limiter());
     private final RocksDB rocks;
@@ -83,28 +76,18 @@ final class Database implements AutoCloseable {
 
     Database(Path folder) {
         this.folder = folder;
-
+        List<ColumnFamilyHandle> handles = new ArrayList<>();
         try {
             requireCurrentFile(folder);
             FlushRecord.check(folder, tuning);
             var options = tuning.database().setListeners(List.of(tuning.own(new BackgroundErrors())));
-            rocks = RocksDB.open(options, folder.toString(), describeFamilies(tuning), families);
+            rocks = RocksDB.open(options, folder.toString(), Families.describe(tuning), handles);
         } catch (RocksDBException e) {
             tuning.close();
             throw StoreFailure.of(folder, e.getStatus());
         }
-        familyIds = families.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
+        families = new Families(handles);
         reclaimer = new Reclaimer(this, folder, tuning.own(new CompactRangeOptions()));
-    }
-
-    static List<ColumnFamilyDescriptor> describeFamilies(Tuning tuning) {
-        List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
-        descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuning.small()));
-        for (Table table : Table.values()) {
-            byte[] name = table.name().toLowerCase(Locale.ROOT).getBytes(UTF_8);
-            descriptors.add(new ColumnFamilyDescriptor(name, tuning.of(table)));
-        }
-        return descriptors;
     }
 
     Path folder() {
@@ -120,8 +103,8 @@ final class Database implements AutoCloseable {
         }
     }
 
-    ColumnFamilyHandle family(Table table) {
-        return families.get(table.ordinal() + 1);
+    Families families() {
+        return families;
     }
 
     BackgroundRate backgroundRate() {
@@ -130,10 +113,6 @@ final class Database implements AutoCloseable {
 
     Reclaimer reclaimer() {
         return reclaimer;
-    }
-
-    int familyId(Table table) {
-        return familyIds[table.ordinal() + 1];
     }
 
     <T extends @Nullable Object> T call(Operation<T> operation) {
@@ -172,9 +151,10 @@ final class Database implements AutoCloseable {
     }
 
     byte @Nullable [] get(Table table, ReadOptions options, Prefix prefix, byte[] key, IntUnaryOperator cut) {
+        ColumnFamilyHandle family = families.of(table, prefix.group());
         if (Prefix.BYTES + key.length <= BUFFERED_KEY_BYTES) {
             Buffers buffers = buffersFor(prefix, key);
-            int length = call(open -> open.get(family(table), options, buffers.key, buffers.row.clear()));
+            int length = call(open -> open.get(family, options, buffers.key, buffers.row.clear()));
             if (length == RocksDB.NOT_FOUND) {
                 return null;
             } else if (cut.applyAsInt(length) <= BUFFERED_ROW_BYTES) {
@@ -183,7 +163,7 @@ final class Database implements AutoCloseable {
                 return row;
             }
         }
-        byte[] row = call(open -> Optional.ofNullable(open.get(family(table), options, prefix.before(key))))
+        byte[] row = call(open -> Optional.ofNullable(open.get(family, options, prefix.before(key))))
                 .orElse(null);
         int kept = row == null ? 0 : cut.applyAsInt(row.length);
         return row == null || kept == row.length ? row : Arrays.copyOf(row, kept);
@@ -207,7 +187,8 @@ final class Database implements AutoCloseable {
             return Store.Glimpse.UNKNOWN;
         }
         Buffers buffers = buffersFor(prefix, key);
-        KeyMayExist found = call(open -> open.keyMayExist(family(Table.KEYS), buffers.key, buffers.row.clear()));
+        ColumnFamilyHandle family = families.of(Table.KEYS, prefix.group());
+        KeyMayExist found = call(open -> open.keyMayExist(family, buffers.key, buffers.row.clear()));
         if (found.exists == KeyMayExistEnum.kNotExist) {
             return Store.Glimpse.ABSENT;
         }
@@ -230,7 +211,7 @@ final class Database implements AutoCloseable {
     void flush() {
         run(open -> {
             long sequence = open.getLatestSequenceNumber();
-            open.flush(waiting, families);
+            open.flush(waiting, families.all());
             FlushRecord.write(folder, sequence);
         });
     }
@@ -248,7 +229,7 @@ final class Database implements AutoCloseable {
         try {
             if (!closed) {
                 closed = true;
-                families.forEach(ColumnFamilyHandle::close);
+                families.all().forEach(ColumnFamilyHandle::close);
                 rocks.close();
                 tuning.close();
             }

@@ -44,8 +44,8 @@ final class FlushRecord {
             return;
         }
         List<ColumnFamilyHandle> families = new ArrayList<>();
-        try (RocksDB rocks = RocksDB.openReadOnly(
-                tuning.database(), folder.toString(), Database.describeFamilies(tuning), families)) {
+        try (RocksDB rocks =
+                RocksDB.openReadOnly(tuning.database(), folder.toString(), Families.describe(tuning), families)) {
             families.forEach(ColumnFamilyHandle::close);
             if (rocks.getLatestSequenceNumber() < flushed) {
                 throw new RocksDBException(

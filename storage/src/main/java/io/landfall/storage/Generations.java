@@ -90,14 +90,14 @@ final class Generations {
         database.run(_ -> {
             try (WriteBatch batch = new WriteBatch()) {
                 for (Table table : Table.values()) {
-                    batch.deleteRange(database.family(table), spare.start(), spare.end());
+                    batch.deleteRange(database.families().of(table, spare.group()), spare.start(), spare.end());
                 }
                 batch.delete(mark(SPARE, spare));
                 database.write(batch);
             }
         });
         for (Table table : Table.values()) {
-            database.reclaimer().deleted(table, spare.start(), spare.end());
+            database.reclaimer().deleted(table, spare.group(), spare.start(), spare.end());
         }
     }
 

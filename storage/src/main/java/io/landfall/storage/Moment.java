@@ -49,7 +49,7 @@ final class Moment implements Store.View, AutoCloseable {
     public void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
         database.run(rocks -> {
             try (ReadOptions options = options()) {
-                scan(rocks, database.family(table), options, prefix, start, visitor);
+                scan(rocks, database.families().of(table, prefix.group()), options, prefix, start, visitor);
             }
         });
     }

@@ -1,11 +1,16 @@
 package io.landfall.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.storage.Store.Table;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
@@ -36,27 +41,30 @@ final class Reclaimer implements Runnable {
     private final Database database;
     private final Path folder;
     private final CompactRangeOptions everything;
-    private final AtomicLong deadKeyBytes = new AtomicLong();
+    private final Map<ColumnFamilyHandle, AtomicLong> deadKeyBytes = new IdentityHashMap<>();
+    private final ColumnFamilyHandle history;
     private final AtomicBoolean historyWasDeleted = new AtomicBoolean();
 
     Reclaimer(Database database, Path folder, CompactRangeOptions options) {
         this.database = database;
         this.folder = folder;
+        history = database.families().of(Table.HISTORY).getFirst();
+        database.families().of(Table.KEYS).forEach(family -> deadKeyBytes.put(family, new AtomicLong()));
         everything = options.setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
     }
 
     /// Call for every range that is deleted, and for single rows of the history.
-    void deleted(Table table, byte[] start, byte[] end) {
+    void deleted(Table table, int group, byte[] start, byte[] end) {
         if (table == Table.HISTORY) {
             historyWasDeleted.set(true);
         } else if (table == Table.KEYS) {
+            ColumnFamilyHandle family = database.families().of(table, group);
             try (Slice from = new Slice(start);
                     Slice to = new Slice(end)) {
-                deadKeyBytes.addAndGet(database.call(rocks -> rocks.getApproximateSizes(
-                                database.family(table),
-                                List.of(new Range(from, to)),
-                                SizeApproximationFlag.INCLUDE_FILES)[0]));
+                requireNonNull(deadKeyBytes.get(family))
+                        .addAndGet(database.call(rocks -> rocks.getApproximateSizes(
+                                        family, List.of(new Range(from, to)), SizeApproximationFlag.INCLUDE_FILES)[0]));
             }
         }
     }
@@ -78,15 +86,17 @@ final class Reclaimer implements Runnable {
     void reclaim() {
         // This rewrites only the keys, and so finds which blobs are dead. A file that holds no others goes at once.
         if (historyWasDeleted.getAndSet(false)) {
-            compact(Table.HISTORY);
+            compact(history);
         }
         for (int slice = 0; slice < SLICES && rewriteOldestHistory(); slice++) {}
-        long dead = deadKeyBytes.get();
-        long all = property(Table.KEYS, "live-sst-files-size");
-        if (dead > Math.max(LEAST_DEAD_BYTES, all * MOST_DEAD_KEYS) && hasRoomFor(all - dead)) {
-            compact(Table.KEYS);
-            deadKeyBytes.addAndGet(-dead);
-        }
+        deadKeyBytes.forEach((family, counted) -> {
+            long dead = counted.get();
+            long all = property(family, "live-sst-files-size");
+            if (dead > Math.max(LEAST_DEAD_BYTES / Families.OF_KEYS, all * MOST_DEAD_KEYS) && hasRoomFor(all - dead)) {
+                compact(family);
+                counted.addAndGet(-dead);
+            }
+        });
     }
 
     /// Ends the compaction that is running, and any later one.
@@ -96,14 +106,14 @@ final class Reclaimer implements Runnable {
 
     /// Says whether it was worth doing.
     private boolean rewriteOldestHistory() {
-        long all = property(Table.HISTORY, "live-blob-file-size");
-        long dead = property(Table.HISTORY, "live-blob-file-garbage-size");
+        long all = property(history, "live-blob-file-size");
+        long dead = property(history, "live-blob-file-garbage-size");
         long slice = Math.min(all, Math.max(LEAST_SLICE_BYTES, all / SLICES));
         if (dead < Math.max(LEAST_DEAD_BYTES, all * MOST_DEAD_HISTORY) || !hasRoomFor(slice)) {
             return false;
         }
         relocateBlobs((double) slice / all);
-        compact(Table.HISTORY);
+        compact(history);
         relocateBlobs(0);
         return true;
     }
@@ -113,13 +123,13 @@ final class Reclaimer implements Runnable {
                 .setEnableBlobGarbageCollection(oldestShare > 0)
                 .setBlobGarbageCollectionAgeCutoff(oldestShare)
                 .build();
-        database.run(rocks -> rocks.setOptions(database.family(Table.HISTORY), options));
+        database.run(rocks -> rocks.setOptions(history, options));
     }
 
-    private void compact(Table table) {
+    private void compact(ColumnFamilyHandle family) {
         database.run(rocks -> {
             try {
-                rocks.compactRange(database.family(table), null, null, everything);
+                rocks.compactRange(family, null, null, everything);
             } catch (RocksDBException e) {
                 if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
                     throw e;
@@ -133,7 +143,7 @@ final class Reclaimer implements Runnable {
         return folder.toFile().getUsableSpace() > bytes + bytes / 2;
     }
 
-    private long property(Table table, String name) {
-        return database.call(rocks -> rocks.getLongProperty(database.family(table), "rocksdb." + name));
+    private long property(ColumnFamilyHandle family, String name) {
+        return database.call(rocks -> rocks.getLongProperty(family, "rocksdb." + name));
     }
 }

@@ -28,9 +28,9 @@ public final class Salvage {
     }
 
     private final RocksDB rocks;
-    private final List<ColumnFamilyHandle> families;
+    private final Families families;
 
-    private Salvage(RocksDB rocks, List<ColumnFamilyHandle> families) {
+    private Salvage(RocksDB rocks, Families families) {
         this.rocks = rocks;
         this.families = families;
     }
@@ -47,10 +47,10 @@ public final class Salvage {
                 RocksDB rocks = RocksDB.openReadOnly(
                         tuning.database().setParanoidChecks(false),
                         damaged.toString(),
-                        Database.describeFamilies(tuning),
+                        Families.describe(tuning),
                         families)) {
             try {
-                return new Salvage(rocks, families).copyGroups(into, wanted);
+                return new Salvage(rocks, new Families(families)).copyGroups(into, wanted);
             } finally {
                 families.forEach(ColumnFamilyHandle::close);
             }
@@ -76,7 +76,7 @@ public final class Salvage {
         if (from > Integer.MAX_VALUE) {
             return from;
         }
-        try (RocksIterator rows = rocks.newIterator(family(Table.STATE))) {
+        try (RocksIterator rows = rocks.newIterator(families.of(Table.STATE, 0))) {
             rows.seek(new Prefix((int) from, 0).start());
             rows.status();
             return rows.isValid() ? ByteBuffer.wrap(rows.key()).getInt() : Long.MAX_VALUE;
@@ -107,13 +107,9 @@ public final class Salvage {
 
     private void scan(Prefix prefix, Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
         try (ReadOptions options = new ReadOptions()) {
-            Moment.scan(rocks, family(table), options, prefix, start, visitor);
+            Moment.scan(rocks, families.of(table, prefix.group()), options, prefix, start, visitor);
         } catch (RocksDBException e) {
             throw new Unreadable(e);
         }
-    }
-
-    private ColumnFamilyHandle family(Table table) {
-        return families.get(table.ordinal() + 1);
     }
 }

@@ -1,8 +1,8 @@
 package io.landfall.storage;
 
-import io.landfall.storage.Store.Table;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksIterator;
 
@@ -24,8 +24,8 @@ final class Scrubber implements Runnable {
     public void run() {
         try {
             while (true) {
-                for (Table table : Table.values()) {
-                    for (byte[] next = step(table, new byte[0]); next.length > 0; next = step(table, next)) {
+                for (ColumnFamilyHandle family : database.families().all()) {
+                    for (byte[] next = step(family, new byte[0]); next.length > 0; next = step(family, next)) {
                         Thread.sleep(BETWEEN_STEPS);
                     }
                 }
@@ -36,12 +36,12 @@ final class Scrubber implements Runnable {
         }
     }
 
-    /// Returns the key to go on from, or an empty one at the end of the table.
-    private byte[] step(Table table, byte[] start) {
+    /// Returns the key to go on from, or an empty one at the end of the family.
+    private byte[] step(ColumnFamilyHandle family, byte[] start) {
         return database.call(rocks -> {
             ByteBuffer ignored = ByteBuffer.allocate(1);
             try (ReadOptions options = new ReadOptions().setFillCache(false);
-                    RocksIterator rows = rocks.newIterator(database.family(table), options)) {
+                    RocksIterator rows = rocks.newIterator(family, options)) {
                 long bytes = 0;
                 for (rows.seek(start); rows.isValid() && bytes < STEP_BYTES; rows.next()) {
                     bytes += BYTES_CHARGED_PER_ROW + rows.value(ignored.clear());

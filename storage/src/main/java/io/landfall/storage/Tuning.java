@@ -1,7 +1,6 @@
 package io.landfall.storage;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.landfall.storage.Store.Table;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,13 +22,18 @@ import org.rocksdb.RateLimiter;
 
 /// RocksDB's options, and the native objects behind them. `journal/storage.md` has the measurements.
 ///
-/// Memory is taken only as it is used, and is at most the cache and three buffers for each table: about 1.3 GiB.
+/// Memory is taken only as it is used, and is at most the cache and three sets of buffers: about 1.6 GiB.
 /// A node with a heap under 3 GiB has a small share of its machine, and takes less in proportion.
 final class Tuning implements AutoCloseable {
     private static final long MIB = 1 << 20;
     private static final long SCALED_MIB = Math.min(MIB, Runtime.getRuntime().maxMemory() / 3072);
     private static final long CACHE_BYTES = 448 * SCALED_MIB;
     private static final long LARGE_BUFFER_BYTES = 128 * SCALED_MIB;
+
+    /// More than a usual load writes between two checkpoints of the log, each of which flushes. Every other flush would
+    /// make the runs smaller, and so add to the times that compaction rewrites each row.
+    private static final long ALL_BUFFERS_BYTES = 400 * SCALED_MIB;
+
     private static final long SMALL_BUFFER_BYTES = 32 * SCALED_MIB;
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
@@ -57,6 +61,7 @@ final class Tuning implements AutoCloseable {
                 .setCreateMissingColumnFamilies(true)
                 // With no log, this alone keeps the tables at one moment after a crash.
                 .setAtomicFlush(true)
+                .setDbWriteBufferSize(ALL_BUFFERS_BYTES)
                 .setAvoidFlushDuringShutdown(true)
                 // With only two compactions at once, two long ones let small files pile up until writes stalled.
                 .setMaxBackgroundJobs(6)
@@ -77,51 +82,43 @@ final class Tuning implements AutoCloseable {
                 .setStatsPersistPeriodSec(0);
     }
 
-    ColumnFamilyOptions of(Table table) {
-        return switch (table) {
-            case STATE -> small();
-            case KEYS -> keys();
-            case HISTORY -> history();
-        };
-    }
-
     ColumnFamilyOptions small() {
         return family(new ColumnFamilyOptions(), SMALL_BUFFER_BYTES).setTableFormatConfig(blocks());
     }
 
-    /// Tiered compaction rewrites each row far less often than levelled, the more so as it waits for eight runs.
-    /// The filters hide its many runs. They grow with the data, so they are cached in small pieces.
-    private ColumnFamilyOptions keys() {
+    /// The filters hide the many runs. They grow with the data, so they are cached in small pieces.
+    ColumnFamilyOptions keys() {
         Properties withoutSetters = new Properties();
+        // A save's keys are sorted, so each is inserted by searching on from the last. The hint in the write options
+        // does that only while several threads write at once.
+        withoutSetters.put("memtable_insert_with_hint_prefix_extractor", "rocksdb.FixedPrefix." + Prefix.BYTES);
+        return tiered(withoutSetters).setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.005);
+    }
+
+    /// Values go to blob files once, and compaction moves only their keys.
+    ColumnFamilyOptions history() {
+        return tiered(new Properties())
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(256)
+                // Keys and IDs repeat within a row.
+                .setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
+    }
+
+    /// Tiered compaction rewrites each row far less often than levelled, the more so as it waits for eight runs.
+    private ColumnFamilyOptions tiered(Properties withoutSetters) {
         // Without `max_read_amp`, more runs than the trigger would force uneven merges.
         withoutSetters.put(
                 "compaction_options_universal",
                 "{min_merge_width=8;max_read_amp=24;max_size_amplification_percent=400}");
-        // A save's keys are sorted, so each is inserted by searching on from the last. The hint in the write options
-        // does that only while several threads write at once.
-        withoutSetters.put("memtable_insert_with_hint_prefix_extractor", "rocksdb.FixedPrefix." + Prefix.BYTES);
         return family(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(withoutSetters), LARGE_BUFFER_BYTES)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 // A level for each run. In level 0 a run is one file however large, and its filter is pinned.
                 .setNumLevels(24)
                 .setLevel0FileNumCompactionTrigger(8)
                 .setTargetFileSizeBase(256 * MIB)
-                .setMemtableWholeKeyFiltering(true)
-                .setMemtablePrefixBloomSizeRatio(0.01)
                 .setTableFormatConfig(blocks().setFilterPolicy(own(new BloomFilter(10)))
                         .setPartitionFilters(true)
                         .setMetadataBlockSize(8 << 10));
-    }
-
-    /// Values go to blob files once, and compaction moves only their keys.
-    private ColumnFamilyOptions history() {
-        return family(new ColumnFamilyOptions(), LARGE_BUFFER_BYTES)
-                .setEnableBlobFiles(true)
-                .setMinBlobSize(256)
-                // Keys and IDs repeat within a row.
-                .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setLevel0FileNumCompactionTrigger(8)
-                .setTableFormatConfig(blocks());
     }
 
     private ColumnFamilyOptions family(ColumnFamilyOptions options, long bufferBytes) {

@@ -473,9 +473,11 @@ class RocksStoreTest {
         try (Database database = new Database(folder)) {
             return database.call(rocks -> {
                 int count = 0;
-                try (RocksIterator rows = rocks.newIterator(database.family(Table.KEYS))) {
-                    for (rows.seekToFirst(); rows.isValid(); rows.next()) {
-                        count++;
+                for (var family : database.families().of(Table.KEYS)) {
+                    try (RocksIterator rows = rocks.newIterator(family)) {
+                        for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+                            count++;
+                        }
                     }
                 }
                 return count;
