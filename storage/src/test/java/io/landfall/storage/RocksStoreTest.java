@@ -12,6 +12,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -285,6 +286,39 @@ class RocksStoreTest {
         assertThat(count).isNotNull();
         store.readNow(
                 1, view -> assertThat(view.get(Table.STATE, bytes("count"))).isEqualTo(count));
+    }
+
+    @Test
+    void noCrashKeepsAnOverwriteWithoutTheCopyThatWasMadeForIt() {
+        for (int round = 0; round < 8; round++) {
+            int group = round;
+            fill(group, "old", 2000);
+            store.flush().join();
+            var written = store.write(group, rows -> {
+                for (int i = 0; i < 2000; i++) {
+                    rows.copyToHistory(bytes("key-" + i), bytes("was-" + i));
+                    rows.put(Table.KEYS, bytes("key-" + i), bytes("new"));
+                }
+            });
+            // The flush falls among the copies, or, in every other round, just after the first sign of the overwrite.
+            Table table = round % 2 == 0 ? Table.HISTORY : Table.KEYS;
+            byte[] watched = bytes(round % 2 == 0 ? "was-0" : "key-0");
+            byte[] sign = bytes(round % 2 == 0 ? "old".repeat(100) : "new");
+            while (!written.isDone()
+                    && !store.<Boolean>readNow(group, rows -> Arrays.equals(rows.get(table, watched), sign))) {
+                Thread.onSpinWait();
+            }
+            store.flush().join();
+            crash();
+            List<String> found = rows(group);
+            long overwritten =
+                    found.stream().filter(row -> row.endsWith("=new")).count();
+            long copies =
+                    found.stream().filter(row -> row.startsWith("HISTORY was-")).count();
+            assertThat(overwritten == 0 || (overwritten == 2000 && copies == 2000))
+                    .as("%d overwritten, and %d copies", overwritten, copies)
+                    .isTrue();
+        }
     }
 
     @Test

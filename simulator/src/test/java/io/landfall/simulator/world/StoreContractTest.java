@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +115,35 @@ class StoreContractTest {
                 return text(rows.get(KEYS, KEY));
             });
             assertThat(rig.<String>await(seen)).isEqualTo("v199");
+        }
+
+        @Test
+        void aCopyIntoTheHistoryIsOfTheRowThatEarlierWritesLeft() {
+            List<String> names = IntStream.range(0, 300).mapToObj(i -> "k" + i).toList();
+            Function<String, String> old = name -> name.repeat(name.endsWith("00") ? 100_000 : 1);
+            var _ = rig.store().write(1, rows -> names.forEach(k -> rows.put(KEYS, bytes(k), bytes(old.apply(k)))));
+            rig.await(rig.store().write(1, rows -> {
+                for (String name : names) {
+                    rows.copyToHistory(bytes(name), bytes("was " + name));
+                    rows.delete(KEYS, bytes(name));
+                }
+            }));
+            assertThat(keys(1, KEYS)).isEmpty();
+            for (String name : names) {
+                String copy = rig.store().readNow(1, rows -> text(rows.get(HISTORY, bytes("was " + name))));
+                assertThat(copy).isEqualTo(old.apply(name));
+            }
+        }
+
+        @Test
+        void aPutOfPartsOfArraysKeepsWhatTheyHeldThen() {
+            rig.await(rig.store().write(1, rows -> {
+                byte[] scratch = bytes("-keyvalue-");
+                rows.put(KEYS, scratch, 1, 3, scratch, 4, 5);
+                Arrays.fill(scratch, (byte) 0);
+            }));
+            assertThat(rig.store().<String>readNow(1, rows -> text(rows.get(KEYS, bytes("key")))))
+                    .isEqualTo("value");
         }
 
         @Test
