@@ -29,11 +29,6 @@ public final class ProcessMeters {
                 .map(Duration::toMillis)
                 .ifPresent(used::setCpuMillis);
         used.setAllocatedBytes(Math.max(0, allocatedBytes()));
-        for (String line : lines("/proc/self/io")) {
-            if (line.startsWith("write_bytes:")) {
-                used.setWrittenBytes(Long.parseLong(fields(line)[1]));
-            }
-        }
         return used.build();
     }
 
@@ -67,6 +62,13 @@ public final class ProcessMeters {
                 String[] counts = fields(line.replace(':', ' '));
                 var sent = Machine.Sent.newBuilder().setBytes(sum(counts, 9)).setPackets(sum(counts, 10));
                 machine.putSent(counts[0], sent.build());
+            }
+        }
+        // A process's own count would be several times too high. It grows by a whole folio of the page cache, up to
+        // megabytes, whenever a log that has been synced is appended to.
+        for (String line : lines("/proc/vmstat")) {
+            if (line.startsWith("pgpgout ")) {
+                machine.setWrittenBytes(1024 * sum(fields(line), 1));
             }
         }
         // Virtual machines that were resumed from one image share a name and a boot ID, but not their addresses.

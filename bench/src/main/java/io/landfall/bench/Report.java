@@ -174,7 +174,7 @@ record Report(
                 benchCpuMsPerBooking);
         out.printf(
                 Locale.ROOT,
-                "It took %,.0f bytes in %.2f packets on the wire, and %.2f messages in %.2f frames between nodes. The nodes allocated %,.0f bytes and wrote %,.0f to disk, and the benchmark allocated %,.0f.%n",
+                "It took %,.0f bytes in %.2f packets on the wire, and %.2f messages in %.2f frames between nodes. The nodes allocated %,.0f bytes, the machines wrote %,.0f to disk, and the benchmark allocated %,.0f.%n",
                 perBooking.wireBytes(),
                 perBooking.packets(),
                 perBooking.peerMessages(),
@@ -230,13 +230,14 @@ record Report(
                 .limit(MACHINES_SHOWN)
                 .forEach(machine -> out.printf(
                         Locale.ROOT,
-                        "%s: steal %.2f cores, busy %.1f of %d, sent %.1f MB and %,.0f packets a second.%n",
+                        "%s: steal %.2f cores, busy %.1f of %d, sent %.1f MB and %,.0f packets a second, and wrote %.0f MB.%n",
                         machine.name(),
                         machine.stealCores(),
                         machine.busyCores(),
                         machine.cores(),
                         machine.sentBytesPerSecond() / 1e6,
-                        machine.sentPacketsPerSecond()));
+                        machine.sentPacketsPerSecond(),
+                        machine.writtenBytesPerSecond() / 1e6));
     }
 
     private static void printTimeline(PrintWriter out, List<Tally.Second> timeline) {

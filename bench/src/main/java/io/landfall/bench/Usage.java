@@ -29,18 +29,11 @@ record Usage(
         Map<Long, MachineUse> machinesById) {
 
     /// All but the connections are for each second.
-    record ProcessUse(
-            double cores,
-            double allocatedBytes,
-            double writtenBytes,
-            long connections,
-            double messages,
-            double frames) {
+    record ProcessUse(double cores, double allocatedBytes, long connections, double messages, double frames) {
         static ProcessUse between(NodeStatus before, NodeStatus after, double seconds) {
             return new ProcessUse(
                     (after.getCpuMillis() - before.getCpuMillis()) / 1e3 / seconds,
                     (after.getAllocatedBytes() - before.getAllocatedBytes()) / seconds,
-                    (after.getWrittenBytes() - before.getWrittenBytes()) / seconds,
                     count(after, "peer_connections_opened") - count(after, "peer_connections_closed"),
                     (count(after, "peer_messages") - count(before, "peer_messages")) / seconds,
                     (count(after, "peer_frames") - count(before, "peer_frames")) / seconds);
@@ -58,7 +51,8 @@ record Usage(
             double busyCores,
             double stealCores,
             double sentBytesPerSecond,
-            double sentPacketsPerSecond) {
+            double sentPacketsPerSecond,
+            double writtenBytesPerSecond) {
         static MachineUse between(String name, Machine before, Machine after, double seconds) {
             Machine.Sent sent = after.getSentMap().entrySet().stream()
                     .map(link -> minus(link.getValue(), before.getSentOrDefault(link.getKey(), link.getValue())))
@@ -70,7 +64,8 @@ record Usage(
                     rounded((after.getBusyMillis() - before.getBusyMillis()) / 1e3 / seconds),
                     rounded((after.getStealMillis() - before.getStealMillis()) / 1e3 / seconds),
                     Math.rint(sent.getBytes() / seconds),
-                    Math.rint(sent.getPackets() / seconds));
+                    Math.rint(sent.getPackets() / seconds),
+                    Math.rint((after.getWrittenBytes() - before.getWrittenBytes()) / seconds));
         }
 
         private static Machine.Sent minus(Machine.Sent after, Machine.Sent before) {
@@ -164,7 +159,7 @@ record Usage(
                 rounded(perBooking(nodes, ProcessUse::messages)),
                 rounded(perBooking(nodes, ProcessUse::frames)),
                 Math.rint(perBooking(nodes, ProcessUse::allocatedBytes)),
-                Math.rint(perBooking(nodes, ProcessUse::writtenBytes)),
+                Math.rint(perBooking(machines(), MachineUse::writtenBytesPerSecond)),
                 Math.rint(perBooking(generators, ProcessUse::allocatedBytes)));
     }
 
