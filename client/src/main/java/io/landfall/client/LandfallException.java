@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.landfall.api.Failure;
 import io.landfall.api.SaturatedKey;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 
 /** A call that was refused or got no answer. No error ever means that a transaction is lost. */
@@ -54,6 +55,11 @@ public final class LandfallException extends RuntimeException {
      */
     public Optional<SaturatedKey> saturatedKey() {
         return failure.hasSaturatedKey() ? Optional.of(failure.getSaturatedKey()) : Optional.empty();
+    }
+
+    /** For changes that are past their retention: the last revision that has been pruned. Those after it remain. */
+    public OptionalLong prunedThrough() {
+        return failure.getPrunedThrough() == 0 ? OptionalLong.empty() : OptionalLong.of(failure.getPrunedThrough());
     }
 
     /** Whether the call may have been carried out all the same. */

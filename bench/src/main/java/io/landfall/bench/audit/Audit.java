@@ -1,5 +1,6 @@
 package io.landfall.bench.audit;
 
+import io.landfall.api.Change;
 import io.landfall.bench.team.Team;
 import io.landfall.bench.traffic.Workload;
 import io.landfall.client.Landfall;
@@ -8,6 +9,7 @@ import io.landfall.client.Outcome;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,7 +62,7 @@ public final class Audit {
     }
 
     /// Counts the bookings without an outcome, and the landed parts, reads and conditions of collections that could
-    /// not be read back.
+    /// not be read back, or that a retention has left no evidence of.
     public Problems unchecked() {
         return unchecked;
     }
@@ -122,15 +124,39 @@ public final class Audit {
     }
 
     private void check(Claims claimed) {
-        Replay replay = new Replay(claimed, holdings.take(claimed.collection), problems);
+        KeyTable before = holdings.take(claimed.collection);
+        Totals totals = Totals.less(before);
+        Replay replay = new Replay(claimed, before, problems);
         try {
-            pages.forEachChange(claimed.collection, claimed.start, replay::follow);
+            if (followChanges(claimed, claimed.start, replay::follow).isPresent()) {
+                checkPruned(claimed, new PrunedReplay(claimed, before, totals, problems, unchecked));
+                return;
+            }
             replay.changesEnded();
             pages.forEachKey(claimed.collection, "", replay::compare);
             replay.keysEnded();
         } catch (LandfallException e) {
             unchecked.add(
                     claimed.collection + " could not be read back: " + e.getMessage(), Math.max(1, claimed.size()));
+        }
+    }
+
+    private void checkPruned(Claims claimed, PrunedReplay replay) {
+        pages.forEachKey(claimed.collection, "", replay::take);
+        replay.keysEnded();
+        for (OptionalLong pruned; (pruned = followChanges(claimed, replay.revision(), replay::follow)).isPresent(); ) {
+            replay.skipThrough(pruned.getAsLong());
+        }
+        replay.changesEnded();
+    }
+
+    /// Empty if it got to the end. Otherwise a retention has pruned the next changes, through the revision returned.
+    private OptionalLong followChanges(Claims claimed, long after, Consumer<Change> visitor) {
+        try {
+            pages.forEachChange(claimed.collection, after, visitor);
+            return OptionalLong.empty();
+        } catch (LandfallException e) {
+            return OptionalLong.of(e.prunedThrough().orElseThrow(() -> e));
         }
     }
 

@@ -35,6 +35,7 @@ final class Claims {
     /// The names of bookings that are still pending, and so may or may not have landed here.
     private final Set<String> undecided = new HashSet<>();
 
+    private final Totals totals = new Totals();
     private volatile long newest;
 
     Claims(String collection, long start, Problems problems) {
@@ -49,6 +50,9 @@ final class Claims {
         if (!claim(revision, fingerprint)) {
             problems.add(transaction + " claims revision " + revision + " of " + collection + ", which is not free");
             return;
+        }
+        synchronized (this) {
+            totals.landed(transaction, revision, ops);
         }
         for (Op op : ops) {
             if (op.kind() == Op.Kind.ADD && op.isBounded()) {
@@ -92,6 +96,15 @@ final class Claims {
         return undecided.contains(name);
     }
 
+    synchronized boolean hasUndecided() {
+        return !undecided.isEmpty();
+    }
+
+    /// Call once no more parts land.
+    synchronized Totals totals() {
+        return totals;
+    }
+
     /// How many landed parts and conditions there are to check.
     synchronized long size() {
         return newest - start + conditions.size() / CONDITION_LONGS;
@@ -123,6 +136,7 @@ final class Claims {
         for (long index = 0; index < conditions.size(); index++) {
             out.writeLong(conditions.get(index));
         }
+        totals.write(out);
         out.writeInt(undecided.size());
         for (String name : undecided) {
             out.writeUTF(name);
@@ -138,6 +152,7 @@ final class Claims {
         for (long left = in.readLong(); left > 0; left--) {
             conditions.add(in.readLong());
         }
+        totals.addFrom(in);
         for (int left = in.readInt(); left > 0; left--) {
             undecided.add(in.readUTF());
         }

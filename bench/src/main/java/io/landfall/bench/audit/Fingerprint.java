@@ -18,6 +18,11 @@ final class Fingerprint {
         sum = hash(transaction);
     }
 
+    /// Goes on from another's [#sum].
+    Fingerprint(long sum) {
+        this.sum = sum;
+    }
+
     static long of(String transaction, List<Op> ops) {
         Fingerprint fingerprint = new Fingerprint(transaction);
         long flag = ONLY_INSERTS;
@@ -47,6 +52,10 @@ final class Fingerprint {
 
     void deleted(long key) {
         sum += hash(key + 2, 0);
+    }
+
+    long sum() {
+        return sum;
     }
 
     boolean matches(long claimed) {

@@ -1,5 +1,7 @@
 package io.landfall.bench.audit;
 
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// What each of a collection's keys holds, by the key's hash. A collection may have tens of millions of keys, so they
@@ -40,6 +42,21 @@ final class KeyTable {
     /// How many keys exist.
     long present() {
         return present;
+    }
+
+    /// The keys that the visitor is given have their lowest bit set, which finds them all the same.
+    void forEach(BiConsumer<Long, Stored> visitor) {
+        for (int at = 0; at < slots.length; at += SLOT) {
+            if (slots[at] != 0) {
+                visitor.accept(slots[at], new Stored(slots[at + 1], slots[at + 2]));
+            }
+        }
+    }
+
+    long count(BiPredicate<Long, Stored> test) {
+        long[] count = {0};
+        forEach((key, stored) -> count[0] += test.test(key, stored) ? 1 : 0);
+        return count[0];
     }
 
     private void grow() {

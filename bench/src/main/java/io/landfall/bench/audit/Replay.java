@@ -2,6 +2,7 @@ package io.landfall.bench.audit;
 
 import static io.landfall.bench.traffic.Values.hash;
 
+import com.google.protobuf.ByteString;
 import io.landfall.api.Change;
 import io.landfall.api.Entry;
 import io.landfall.api.Write;
@@ -54,38 +55,47 @@ final class Replay {
 
     private void apply(Change change) {
         String transaction = change.getTransaction();
-        int attempt = transaction.indexOf('~');
-        String booking = attempt < 0 ? transaction : transaction.substring(0, attempt);
         long writer = Stored.writer(revision, transaction);
         long claimed = claims.fingerprintAt(revision);
         Fingerprint actual = new Fingerprint(transaction);
         for (Write write : change.getWritesList()) {
             long key = hash(write.getKey());
             Stored old = keys.get(key);
-            if (write.hasInt()) {
-                actual.delta(key, write.getInt() - old.asCounter());
-                store(key, Stored.integer(writer, write.getInt()));
-            } else if (write.hasDeleted()) {
-                actual.deleted(key);
-                store(key, Stored.ABSENT);
-            } else {
-                actual.bytes(key, hasItsValue(booking, write) ? write.getBytes().size() : -1);
-                store(key, Stored.bytes(writer, write.getBytes()));
-                if (old.exists() && Fingerprint.onlyInserts(claimed)) {
-                    report(transaction + " inserted " + write.getKey() + ", which existed");
-                }
+            store(key, effect(change, writer, write, old, actual));
+            if (!write.hasInt() && !write.hasDeleted() && old.exists() && Fingerprint.onlyInserts(claimed)) {
+                report(transaction + " inserted " + write.getKey() + ", which existed");
             }
         }
-        if (claimed == 0 && !claims.isUndecided(booking)) {
+        if (claimed == 0 && !claims.isUndecided(nameOf(transaction))) {
             report("revision " + revision + " holds effects of " + transaction + ", which no outcome reported");
         } else if (claimed != 0 && !actual.matches(claimed)) {
             report("revision " + revision + ", by " + transaction + ", is not what was reported to have landed there");
         }
     }
 
-    private static boolean hasItsValue(String booking, Write write) {
-        byte[] expected = Values.of(booking, write.getKey(), write.getBytes().size());
-        return write.hasBytes() && write.getBytes().asReadOnlyByteBuffer().equals(ByteBuffer.wrap(expected));
+    /// Adds a write to its change's fingerprint, and returns what it leaves in its key.
+    static Stored effect(Change change, long writer, Write write, Stored old, Fingerprint fingerprint) {
+        long key = hash(write.getKey());
+        if (write.hasInt()) {
+            fingerprint.delta(key, write.getInt() - old.asCounter());
+            return Stored.integer(writer, write.getInt());
+        }
+        if (write.hasDeleted()) {
+            fingerprint.deleted(key);
+            return Stored.ABSENT;
+        }
+        boolean hasItsValue = write.hasBytes() && isValueOf(change.getTransaction(), write.getKey(), write.getBytes());
+        fingerprint.bytes(key, hasItsValue ? write.getBytes().size() : -1);
+        return Stored.bytes(writer, write.getBytes());
+    }
+
+    static boolean isValueOf(String transaction, String key, ByteString value) {
+        return value.asReadOnlyByteBuffer().equals(ByteBuffer.wrap(Values.of(nameOf(transaction), key, value.size())));
+    }
+
+    static String nameOf(String transaction) {
+        int attempt = transaction.indexOf('~');
+        return attempt < 0 ? transaction : transaction.substring(0, attempt);
     }
 
     private void testConditions() {

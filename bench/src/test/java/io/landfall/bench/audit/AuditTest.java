@@ -1,5 +1,6 @@
 package io.landfall.bench.audit;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -20,10 +21,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Starts from a truthful history, in which booking "a" took 2 of a stock of 3, and adds one untruth in each test.
 class AuditTest {
     private final Problems problems = new Problems();
+    private final Problems unchecked = new Problems();
     private final Claims claims = new Claims("c", 10, problems);
     private final Answers answers = new Answers(Map.of("c", claims), problems, true);
     private final KeyTable before = new KeyTable();
@@ -221,6 +225,63 @@ class AuditTest {
         keys.remove("order/a");
         keys.remove("old");
         assertCaught("2 of its keys are missing");
+    }
+
+    @Test
+    void afterPruningRightAnswersPassAndOnlyWhatLeftNoEvidenceIsUnchecked() {
+        store("b", order("b", "order/b"));
+        answer(committed("b", 12), Op.insert("order/b", 20));
+        claims.saw(12, requireNonNull(keys.get("order/a")));
+        claims.saw(12, requireNonNull(keys.get("stock")));
+        for (int revision = 13; revision <= 14; revision++) {
+            store("c" + revision, stock(revision - 11));
+            answer(committed("c" + revision, revision), Op.count(Op.Kind.ADD, "stock", 1));
+        }
+        assertThat(checkPrunedThrough(12)).isEmpty();
+        // The parts are those at 11 and 13, and the conditions the bound at 11 and the read at 12: all on the stock.
+        assertThat(unchecked.examples())
+                .singleElement()
+                .asString()
+                .contains("Of 2 landed parts the effects add up", "and 2 reads");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12, 13})
+    void afterPruningALostUpdateIsStillCaught(int prunedThrough) {
+        store("b", stock(0));
+        answer(committed("b", 12), Op.take(Op.Kind.RMW, "stock", 1));
+        store("c", stock(0));
+        answer(committed("c", 13), Op.take(Op.Kind.RMW, "stock", 1));
+        assertThat(checkPrunedThrough(prunedThrough)).anyMatch(found -> found.contains("counters have not moved"));
+    }
+
+    @Test
+    void afterPruningMissingKeysAndWrongValuesAndReadsAreStillCaught() {
+        store("b", order("another", "order/b"));
+        answer(committed("b", 12), Op.insert("order/b", 20));
+        store("lost", order("lost", "order/lost"));
+        claims.saw(12, Entry.newBuilder().setKey("order/b").build());
+        keys.remove("order/a");
+        keys.remove("old");
+        assertThat(String.join("\n", checkPrunedThrough(13)))
+                .contains("other bytes", "no outcome reported", "1 of its keys", "its new keys", "read as absent");
+    }
+
+    @Test
+    void afterPruningAChangeThatRemainsIsCheckedWhereKeysAreOverwritten() {
+        store("b", order("b", "old"));
+        answer(committed("b", 12), Op.put("old", 21));
+        assertThat(checkPrunedThrough(11)).singleElement().asString().contains("is not what was reported");
+    }
+
+    private List<String> checkPrunedThrough(long pruned) {
+        PrunedReplay replay = new PrunedReplay(claims, before, Totals.less(before), problems, unchecked);
+        keys.values().forEach(replay::take);
+        replay.keysEnded();
+        replay.skipThrough(pruned);
+        changes.stream().filter(change -> change.getRevision() > pruned).forEach(replay::follow);
+        replay.changesEnded();
+        return problems.examples();
     }
 
     private void assertCaught(String problem) {
