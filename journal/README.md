@@ -19,6 +19,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [From the client to a leader and back](client-path.md) | A linger that follows the round trip, and where a call's CPU goes |
 | [Storage](storage.md) | Every group's state in one RocksDB |
 | [Where a value is stored](values.md) | Rows, blob files and a pointer compared; the leader's cache of rows |
+| [Storing a value once](values-once.md) | A history that leaves out first values, and what the collector really copies |
 | [The API and the process](api.md) | How a node is started and spoken to |
 | [Watching a cluster](console.md) | The console at 1,000 nodes, what counting costs, the demo, and a handover that loses nothing |
 | [The Java client](client.md) | Fail-over, resending and retrying |

@@ -146,3 +146,6 @@ found in sold-out answers. `TentativeReadsTest` and `CoordinatorTest` catch them
 `row-of-an-older-term-is-taken` by 13 seeds, all for not finishing, and `all-that-was-taken-is-applied` by one. No seed failed with
 `acknowledged-before-the-fsync`, `leader-counts-its-unsynced-log`, `majority-of-six-is-three`, `answer-to-an-earlier-check-counts`,
 `batch-is-not-fenced` or `acknowledgement-is-not-fenced`. [They now catch most of those.](raft-rules.md)
+
+Two patches break the copying of an overwritten value into the history. Of seeds 0 to 39, 20 catch `values-stored-row-is-not-displaced`, and one catches
+`values-nothing-is-displaced-under-a-retention`. `StoredValuesTest` catches both.

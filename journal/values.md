@@ -5,6 +5,8 @@ traffic which never reads a document back. Bookings that also read a stored reco
 30,000, and a page of 1,000 imported values could not be scanned in time: each key decoded a whole row of the history, which may be one
 import of a megabyte. A retention needed a second way of storing, and a mover between the two.
 
+Since this was written, [the history has stopped holding a second copy](values-once.md) of most values.
+
 ## Three candidates
 
 [`ValueLoad`](../experiments/values/ValueLoad.java) applies one node's share of Tidewell to real replicas on a real store, and then reads
