@@ -3,12 +3,14 @@
 
   tools/overload.py ceiling                  the most that this machine's five nodes commit in a second
   tools/overload.py surge --ceiling 55000    twice that for 30 s; without --ceiling, it is measured first
-  tools/overload.py surge -- --instances 300 the same from 300 clients; what follows `--` goes to `landfall bench`
+  tools/overload.py surge --instances 300    the same from 300 clients, whose ceiling is lower
   tools/overload.py cold                     30,000 a second from the first moment
   tools/overload.py hostile                  10,000 a second beside the hostile client
 
-It exits with 1 unless the promise held. `--explain` adds what the nodes did in each second. BASE_PORT picks the
-ports, and TMPDIR the disk, which needs 20 GB for a surge.
+It exits with 1 unless the promise held. `--explain` adds what the nodes and the disk did in each second, and what
+follows `--` goes to `landfall bench`. BASE_PORT picks the ports, and TMPDIR the disk, which needs 20 GB for a surge.
+A cloud disk is often fast only for a burst, and the ceiling then falls in the middle of a run: `flush_ms` shows that,
+and TMPDIR=/dev/shm takes the disk out.
 """
 import argparse
 import contextlib
@@ -54,7 +56,8 @@ def fresh_cluster():
 def disk_counters():
     """Those of the disk that holds the cluster, in the order of Linux's /proc/diskstats."""
     device = os.stat(tempfile.gettempdir()).st_dev
-    return list(map(int, pathlib.Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()))
+    stat = pathlib.Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    return list(map(int, stat.read_text().split())) if stat.exists() else [0] * 17
 
 
 def reading(generator):
@@ -67,8 +70,7 @@ def reading(generator):
         "nodes": sum(int(s["cpuMillis"]) for s in statuses),
         "generator": 10 * sum(map(int, times)),
         "steal": int(statuses[0]["machine"].get("stealMillis", 0)),
-        "write": disk[4], "write_micros": 1000 * disk[7], "written": 512 * disk[6],
-        "flush": disk[15], "flush_micros": 1000 * disk[16],
+        "written": 512 * disk[6], "flush": disk[15], "flush_micros": 1000 * disk[16],
     }
 
 
@@ -78,7 +80,7 @@ def explanation(before, after):
         **{f"{name}_cores": gain[name] / gain["at"] / 1000 for name in ("nodes", "generator", "steal")},
         "disk_MB": gain["written"] / gain["at"] / 1e6,
         **{f"{name}_ms": gain[name + "_micros"] / max(1, gain[name]) / 1000
-           for name in ("write", "flush", "round", "read", "submit")},
+           for name in ("flush", "round", "read", "submit")},
         **{name: gain.get(name, 0) for name in ("lost", "turn_expired", "key_saturated", "overloaded")},
     }
 
@@ -96,13 +98,24 @@ def print_seconds(report, readings):
         print(*(f"{cell:>{max(7, len(name))}}" for name, cell in cells.items()))
 
 
+def generator_flags(options):
+    """The generator stands in for other machines, and must take as little as it can from the nodes.
+
+    A surge leaves it a backlog of gigabytes, which its usual heap would spend four cores on collecting. Many clients
+    each get the one thread that they would have on a small machine.
+    """
+    heap = "-Xms12g -XX:SoftMaxHeapSize=12g" if options.check == "surge" else ""
+    return heap + (" -XX:ActiveProcessorCount=7 -XX:ConcGCThreads=4" if options.instances > 1 else "")
+
+
 def bench(options, arguments):
     """Runs the benchmark, prints each second, and returns its report."""
     readings = {}
     with fresh_cluster():
         command = [LANDFALL, "bench", "--cluster", ",".join(NODES), "--json", "--timeline", *map(str, arguments),
-                   *options.bench]
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+                   "--instances", str(options.instances), *options.bench]
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+                                   env={"LANDFALL_JAVA_OPTS": generator_flags(options), **os.environ})
         said = []
 
         def follow_progress():
@@ -184,6 +197,7 @@ def main():
     parser.add_argument("check", choices=checks)
     parser.add_argument("--ceiling", type=float, help="for surge, in bookings a second")
     parser.add_argument("--rate", type=float, help="the normal load (for surge, the default is half the ceiling)")
+    parser.add_argument("--instances", type=int, default=1, help="how many clients share the traffic")
     parser.add_argument("--explain", action="store_true", help="show what the nodes did in each second")
     split = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
     options = parser.parse_args(sys.argv[1:split], argparse.Namespace(bench=sys.argv[split + 1:]))

@@ -6,10 +6,10 @@ const BACKLOG_MS = 1000;
 const REVIEW_MS = 100;
 /** One start in this many goes to the oldest call, or callers that each wait for their last answer could starve. */
 const STARTS_PER_OLDEST = 8;
-/** Small, so that a cold start sends no flood. It doubles in each review while nothing queues. */
+/** What may run until a node has said what it allows. */
 const FIRST_SIZE = 64;
-/** How far a limit may grow beyond the most that ran, which is the burst that it lets through at once. */
-const HEADROOM = 4;
+/** A limit is at most this many times what lately ran, or a surge after a calm would all be let through at once. */
+const HEADROOM = 2;
 /** A delay counts for at most this many targets, so that one slow node in five slows nobody's other work. */
 const MOST_LOAD = 2;
 
@@ -30,16 +30,15 @@ export class Limit {
   review(running: number, peak: number, floor: number): void {
     const least = Math.max(1, Math.floor(floor));
     const load = this.#samples === 0 ? 0 : this.#delayMs / this.targetMs / this.#samples;
-    if (this.size < least && this.#samples > 0) {
-      this.size = Math.max(this.size, Math.min(2 * this.size, least, HEADROOM * peak));
-    } else if (load <= 1) {
+    if (load <= 1) {
       // Calls that wait for a key or a dead collection give no samples, and must not shut the others out.
       const growth = this.#samples === 0 ? 1 / 16 : (1 - load) ** 2;
-      this.size = Math.floor(Math.max(this.size, Math.min(this.size + 1 + this.size * growth, HEADROOM * peak)));
+      this.size = Math.floor(Math.min(this.size + 1 + this.size * growth, Math.max(FIRST_SIZE, HEADROOM * peak)));
     } else if (running <= this.size) {
       // While more are running than it allows, the last cut has yet to take effect.
-      this.size = Math.max(least, Math.floor(Math.min(this.size, peak) * (1 - (load - 1) / 4)));
+      this.size = Math.floor(Math.min(this.size, peak) * (1 - (load - 1) / 4));
     }
+    this.size = Math.max(this.size, least);
     this.#delayMs = 0;
     this.#samples = 0;
   }
@@ -56,7 +55,7 @@ interface Waiter {
  * is one call, so it is admitted once. The excess waits here, where it costs the cluster nothing and holds no turns.
  *
  * The newest goes first. Calls that have waited for a second are the backlog, which gets only the room that the cluster
- * has without queueing. The Java client has the same rules.
+ * has without queueing, oldest first. The Java client has the same rules.
  */
 export class Window {
   /** How many calls the node says are too few to be the cause of a delay. */
@@ -123,7 +122,7 @@ export class Window {
     }
     this.#startsSinceOldest = oldestsTurn ? 0 : this.#startsSinceOldest;
     this.#countStart();
-    (oldestsTurn ? this.#waiting[this.#oldest++] : this.#waiting.pop())!.decide(true);
+    (oldestsTurn || onlyBacklog ? this.#waiting[this.#oldest++] : this.#waiting.pop())!.decide(true);
     return true;
   }
 
@@ -142,7 +141,8 @@ export class Window {
     const now = performance.now();
     if (now - this.#reviewed >= Math.max(0.9 * REVIEW_MS, this.#distanceMs / Math.max(1, this.#samples))) {
       this.#limit.review(this.#running, this.#peak, this.allowance);
-      this.#backlogLimit.review(this.#running, this.#peak, this.allowance / BACKLOG_SHARE_OF_FLOOR);
+      // New calls can keep more running than the backlog's limit, so its cuts must not wait to take effect.
+      this.#backlogLimit.review(0, this.#peak, this.allowance / BACKLOG_SHARE_OF_FLOOR);
       this.#reviewed = now;
       this.#peak = this.#running;
       this.#samples = 0;

@@ -7,11 +7,11 @@ import java.util.concurrent.TimeUnit;
  * window. The Node.js client has the same rules.
  */
 final class Limit {
-    /** Small, so that a cold start sends no flood. It doubles in each review while nothing queues. */
+    /** What may run until the nodes have said what they allow. */
     static final int FIRST_SIZE = 64;
 
-    /** How far it may grow beyond the most that ran, which is the burst that it lets through at once. */
-    private static final int HEADROOM = 4;
+    /** It is at most this many times what lately ran, or a surge after a calm would all be let through at once. */
+    private static final int HEADROOM = 2;
 
     /** A delay counts for at most this many targets, so that one slow node in five slows nobody's other work. */
     private static final int MOST_LOAD = 2;
@@ -43,16 +43,15 @@ final class Limit {
     boolean review(int running, int peak, int floor) {
         int least = Math.max(1, floor);
         double load = samples == 0 ? 0 : (double) delayNanos / targetNanos / samples;
-        if (size < least && samples > 0) {
-            size = (int) Math.max(size, Math.min(Math.min(2L * size, least), (long) HEADROOM * peak));
-        } else if (load <= 1) {
+        if (load <= 1) {
             // Calls that wait for a key or a dead collection give no samples, and must not shut the others out.
             double growth = samples == 0 ? 1.0 / 16 : (1 - load) * (1 - load);
-            size = (int) Math.max(size, Math.min(size + 1 + size * growth, (double) HEADROOM * peak));
+            size = (int) Math.min(size + 1 + size * growth, Math.max(FIRST_SIZE, (double) HEADROOM * peak));
         } else if (running <= size) {
             // While more are running than it allows, the last cut has yet to take effect.
-            size = Math.max(least, (int) (Math.min(size, peak) * (1 - (load - 1) / 4)));
+            size = (int) (Math.min(size, peak) * (1 - (load - 1) / 4));
         }
+        size = Math.max(size, least);
         delayNanos = 0;
         samples = 0;
         return load > 1 && peak >= least;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The newest goes first. Serving the oldest would make every caller wait as long as it can bear. Calls that have
  * waited for a second are the backlog, which gets only the room that the cluster has without queueing. So new calls are
- * fast again as soon as an overload ends, however much it has left behind.
+ * fast again as soon as an overload ends, however much it has left behind. The backlog is served oldest first, so that
+ * as little of it as possible runs out of time.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Window {
@@ -167,7 +168,7 @@ final class Window {
         }
         startsAtOldest = oldestsTurn ? starts : startsAtOldest;
         countStart();
-        return oldestsTurn ? waiting.removeFirst() : waiting.removeLast();
+        return oldestsTurn || onlyBacklog ? waiting.removeFirst() : waiting.removeLast();
     }
 
     /** Runs for as long as any call is open. */
@@ -212,7 +213,8 @@ final class Window {
             return false;
         }
         int floor = host.allowance();
-        backlogLimit.review(running, peak, floor / BACKLOG_SHARE_OF_FLOOR);
+        // New calls can keep more running than the backlog's limit, so its cuts must not wait to take effect.
+        backlogLimit.review(0, peak, floor / BACKLOG_SHARE_OF_FLOOR);
         boolean overloaded = limit.review(running, peak, floor);
         reviewedNanos = nowNanos;
         peak = running;

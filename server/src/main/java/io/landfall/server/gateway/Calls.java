@@ -188,13 +188,13 @@ public final class Calls {
                 group,
                 exchange -> exchange.ask(group, request, ToGateway.KeyStates.class, states -> {
                     Answer.Builder answer = Answer.newBuilder().setRead(Responses.read(keys, states));
-                    // A large read is slow by itself.
-                    if (states.contended() || MemoryBudget.isBulk(Footprints.of(states))) {
+                    // A large read is slow by itself, and a tentative one is fast even while nothing can commit.
+                    if (answer.getRead().getTentative()
+                            || states.contended()
+                            || MemoryBudget.isBulk(Footprints.of(states))) {
                         exchange.answer(answer);
                     } else {
-                        boolean tentative = answer.getRead().getTentative();
-                        exchange.answerWithTiming(
-                                answer, tentative ? Congestion.Path.TENTATIVE_READ : Congestion.Path.READ, List.of());
+                        exchange.answerWithTiming(answer, Congestion.Path.READ, List.of());
                     }
                 }));
     }

@@ -17,7 +17,6 @@ import java.util.BitSet;
 final class Congestion {
     /// Calls that take a different number of rounds, and so have their own [Baselines].
     enum Path {
-        TENTATIVE_READ,
         READ,
         COMMIT
     }
@@ -64,6 +63,7 @@ final class Congestion {
     private int samples;
     private int slow;
     private int ignored;
+    private final int[] peakByTenant = new int[ClientIds.TENANTS];
     private int mostOpen;
     private int busiestClient;
 
@@ -71,8 +71,9 @@ final class Congestion {
     /// passes [#REVIEWS_BEFORE_REFUSING].
     private int pressure;
 
-    /// Half of what the busiest tenant had open. One with fewer calls is neither slowed nor refused.
-    private int busyFrom;
+    /// The tenants that had under half as many calls open as the busiest, each at its peak before the last review.
+    /// They are neither slowed nor refused.
+    private final BitSet modestTenants = new BitSet(ClientIds.TENANTS);
 
     Congestion(Throttles throttles, int loops, long nowNanos) {
         nodeAllowance = loops * ALLOWED_CALLS;
@@ -89,6 +90,7 @@ final class Congestion {
             connectionsByTenant[ClientIds.tenant(client)]++;
         }
         int ofTenant = ++openByTenant[ClientIds.tenant(client)];
+        peakByTenant[ClientIds.tenant(client)] = Math.max(peakByTenant[ClientIds.tenant(client)], ofTenant);
         if (ofTenant > mostOpen) {
             mostOpen = ofTenant;
             busiestClient = client;
@@ -115,7 +117,7 @@ final class Congestion {
         samples++;
         slow += delay > TARGET_NANOS ? 1 : 0;
         ignored += delay > IGNORED_NANOS ? 1 : 0;
-        return openByTenant[ClientIds.tenant(client)] < busyFrom ? 0 : delay;
+        return modestTenants.get(ClientIds.tenant(client)) ? 0 : delay;
     }
 
     /// The client's share of what its tenant may have open at this node.
@@ -129,7 +131,7 @@ final class Congestion {
         if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
             review(nowNanos);
         }
-        return pressure > REVIEWS_BEFORE_REFUSING && openByTenant[ClientIds.tenant(client)] >= busyFrom;
+        return pressure > REVIEWS_BEFORE_REFUSING && !modestTenants.get(ClientIds.tenant(client));
     }
 
     /// Whether to refuse this call of a client that [#isShedding]. As in DAGOR, the choice goes by a hash of the
@@ -159,7 +161,10 @@ final class Congestion {
             lastConnectionsByTenant = connectionsByTenant;
             connectionsByTenant = new int[ClientIds.TENANTS];
         }
-        busyFrom = mostOpen / 2;
+        for (int tenant = 0; tenant < ClientIds.TENANTS; tenant++) {
+            modestTenants.set(tenant, peakByTenant[tenant] < mostOpen / 2);
+            peakByTenant[tenant] = openByTenant[tenant];
+        }
         reviewedNanos = nowNanos;
         samples = 0;
         slow = 0;
