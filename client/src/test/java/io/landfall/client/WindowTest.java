@@ -22,6 +22,7 @@ class WindowTest {
     private static final class Call {
         final CompletableFuture<Void> result = new CompletableFuture<>();
         long dueNanos;
+        long startNanos;
         long endNanos;
         int starts;
 
@@ -126,6 +127,38 @@ class WindowTest {
         allowance = 2_000;
         offer(List.of(window), CEILING / 2, 12);
         pass(SECOND);
+        assertThat(calls.stream().filter(call -> !call.succeeded()).count()).isZero();
+    }
+
+    @Test
+    void aClientWithinItsAllowanceIsNotHeldBackByAPauseOrABurst() {
+        distanceNanos = 20 * MS;
+        offer(List.of(window), 100, 1);
+        calls.clear();
+        for (int pause = 0; pause < 10; pause++) {
+            busyUntilNanos = nowNanos + 30 * MS;
+            offer(List.of(window), CEILING * 6 / 10, 1);
+        }
+        assertThat(calls).allMatch(call -> call.startNanos == call.dueNanos);
+    }
+
+    @Test
+    void aSurgeAfterACalmIsNotAllLetThroughAtOnce() {
+        distanceNanos = 400 * MS;
+        offer(List.of(window), CEILING * 9 / 10, 10);
+        offer(List.of(window), 100, 3);
+        calls.clear();
+        for (int i = 0; i < 10_000; i++) {
+            enter(window, 30 * SECOND, this::serve);
+        }
+        assertThat(calls.stream().filter(call -> call.starts > 0).count()).isBetween(800L, 900L);
+    }
+
+    @Test
+    void aBacklogThatTheClusterCanCatchUpOnLosesNoCall() {
+        offer(List.of(window), 2 * CEILING, 4);
+        offer(List.of(window), CEILING * 4 / 10, 10);
+        pass(10 * SECOND);
         assertThat(calls.stream().filter(call -> !call.succeeded()).count()).isZero();
     }
 
@@ -244,6 +277,7 @@ class WindowTest {
         calls.add(call);
         of.enter(call.result, nowNanos + patienceNanos, () -> {
             call.starts++;
+            call.startNanos = nowNanos;
             start.accept(call);
         });
         return call;

@@ -51,6 +51,34 @@ class CoordinatorTest {
     }
 
     @Test
+    void aSubmitWaitsForAStoreThatIsBehindAndIsNotRefused() {
+        rig.storeIsBehind = true;
+        submit(1, 7);
+        rig.pass(1_000);
+        assertThat(rig.sent).isEmpty();
+        assertThat(rig.answers).isEmpty();
+
+        rig.storeIsBehind = false;
+        rig.pass(20);
+        answerBoth(Standing.staged());
+        answerBoth(new Standing.Committed(1));
+        assertThat(outcome().kind()).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    @Test
+    void aSubmitThatIsCancelledWhileItWaitsForTheStoreNeverBegins() {
+        rig.storeIsBehind = true;
+        Header header = new Header(id(1), 7, 1, 10_000);
+        var submit = new ToLedger.Submit(header, List.of(A), List.of(new byte[1]), 5_000, 15_000);
+        rig.receive(submit);
+        rig.cancel(Rig.CALLER, submit);
+        rig.storeIsBehind = false;
+        rig.pass(1_000);
+        assertThat(rig.sent).isEmpty();
+        assertThat(rig.answers).hasSize(1);
+    }
+
+    @Test
     void givingUpCancelsAndIsReportedOnlyOnceDurable() {
         submit(1, 7);
         rig.majority(false);
@@ -363,17 +391,19 @@ class CoordinatorTest {
 
     /// Each times out at once, so the limit on open transactions is never reached.
     @Test
-    void aLeaderWhoseRoundsAreStuckShedsNewWork() {
+    void aLeaderWhoseRoundsAreStuckBeginsNoMoreWork() {
         rig.majority(false);
-        for (int i = 0; i < 10_000 && rig.answers.isEmpty(); i++) {
-            Header header = new Header(new TransactionId(Bytes.of("n".repeat(200) + i), 1), 7, 1, 10_000);
+        int submits = 0;
+        for (boolean began = true; began && submits < 10_000; submits++) {
+            rig.sent.clear();
+            Header header = new Header(new TransactionId(Bytes.of("n".repeat(200) + submits), 1), 7, 1, 10_000);
             rig.receive(new ToLedger.Submit(header, List.of(A), List.of(new byte[1]), 1, 15_000));
+            began = rig.sent.stream()
+                    .anyMatch(sent -> sent.message() instanceof ToCollection.Pend pend
+                            && pend.header().id().equals(header.id()));
         }
-        assertThat(rig.answers)
-                .singleElement()
-                .isInstanceOfSatisfying(
-                        ToGateway.Declined.class,
-                        declined -> assertThat(declined.why()).isEqualTo(ToGateway.Declined.Why.OVERLOADED));
+        assertThat(submits).isBetween(2, 9_999);
+        assertThat(rig.answers).isEmpty();
     }
 
     @Test

@@ -60,6 +60,9 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
     long budgetBytes = Long.MAX_VALUE;
 
+    /// Whether the node's unsaved writes have used all their memory.
+    boolean storeIsBehind;
+
     private final RecentRows recentRows = new RecentRows(1 << 20);
     private final SpareBuffers spareBuffers = new SpareBuffers(1 << 20);
     private final int group;
@@ -265,7 +268,7 @@ final class Rig implements Host, Rows, Rows.View, Rows.Writer, Log {
 
             @Override
             public long roomForUnsaved() {
-                return Long.MAX_VALUE;
+                return storeIsBehind ? -1 : Long.MAX_VALUE;
             }
         };
     }

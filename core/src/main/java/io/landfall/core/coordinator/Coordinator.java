@@ -23,7 +23,9 @@ import io.landfall.core.model.Stamp;
 import io.landfall.core.model.Standing;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionId;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /// A ledger shard's leader. It gives each ID at most one ticket and one outcome, and runs a [Run] for every open
@@ -39,6 +41,10 @@ public final class Coordinator implements Leader {
     private final Entries entries;
     private final Partials partials;
     private final Orphans orphans;
+
+    /// Submits that came while the log or the store was behind. They may hold turns, so they wait here instead of being
+    /// refused, and their delay tells clients to slow down. Each is charged to its client as an open request.
+    private final SequencedMap<Address, ToLedger.Submit> awaitingRoom = new LinkedHashMap<>();
 
     public Coordinator(Host host, Ledger ledger) {
         this.host = host;
@@ -104,10 +110,11 @@ public final class Coordinator implements Leader {
         } else if (entry.isTooLateToRepair()) {
             host.mark(Mark.REPAIRED_TOO_LATE);
             loseUnbegun(from, submit, entry, Reason.PARTIAL_CLOSED, 0);
-        } else if (rounds.isFull() || !host.memory().tryCharge(from.client(), Run.heapBytes(submit, entry))) {
+        } else if (rounds.isFull()) {
+            awaitingRoom.put(from, submit);
+        } else if (!host.memory().tryCharge(from.client(), Run.heapBytes(submit, entry))) {
             host.mark(Mark.OVERLOADED);
-            host.reply(
-                    from, new ToGateway.Declined(ToGateway.Declined.Why.OVERLOADED, "too many transactions are open"));
+            host.reply(from, ToGateway.Declined.NO_ROOM);
         } else {
             runs.begin(entry.aged(header), submit, from.client()).callers().addFirstSubmit(from, submit);
         }
@@ -189,15 +196,26 @@ public final class Coordinator implements Leader {
     }
 
     @Override
+    public void cancelled(Address from, Message request) {
+        if (awaitingRoom.remove(from) != null) {
+            host.reply(from, ToGateway.Declined.NO_ROOM);
+        }
+    }
+
+    @Override
     public void end() {
         runs.oldestFirst().forEach(Run::releaseMemory);
     }
 
     @Override
     public boolean tick() {
+        while (!awaitingRoom.isEmpty() && !rounds.isFull()) {
+            var first = awaitingRoom.pollFirstEntry();
+            receive(first.getKey(), first.getValue());
+        }
         boolean hasRuns = runs.tick();
         boolean hasWatchers = partials.tick();
-        return ledger.trim() || hasRuns || hasWatchers;
+        return ledger.trim() || hasRuns || hasWatchers || !awaitingRoom.isEmpty();
     }
 
     @Override

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /// One client's stream of calls and answers. All but [#arrive] runs on the connection's thread.
 ///
 /// A message is decoded a slice at a time, in its client's turn, and the next is read only after that. A call that
-/// the budget has no room for is refused, and the session then stops reading until it has another answer. It also
-/// stops while answers pile up unread, so refusals cannot pile up either.
+/// the budget has no room for is refused, and those behind it go on, since they may have begun. The session stops
+/// reading only while answers pile up unread, so refusals cannot pile up either.
 final class Session extends ServerCall.Listener<Encoded> {
     static final int SLICE_CALLS = 256;
     static final long PAUSE_AT_UNSENT_BYTES = 256 << 10;
@@ -88,7 +88,6 @@ final class Session extends ServerCall.Listener<Encoded> {
     private boolean awake;
     private boolean reading;
     private boolean awaitingTurn;
-    private boolean awaitingRoom;
     private boolean lastCallRead;
     private boolean ended;
 
@@ -173,7 +172,6 @@ final class Session extends ServerCall.Listener<Encoded> {
         long released = 0;
         for (Arrival arrival = arrivals.poll(); arrival != null; arrival = arrivals.poll()) {
             unanswered--;
-            awaitingRoom = false;
             Slice slice = arrival.slice;
             released += slice == null ? 0 : slice.charges[slice.answered++];
             unsent.add(arrival.answer);
@@ -221,7 +219,7 @@ final class Session extends ServerCall.Listener<Encoded> {
     }
 
     private void decode() {
-        while (hasUndecoded() && !awaitingTurn && !awaitingRoom && unsent.bytes() < PAUSE_AT_UNSENT_BYTES) {
+        while (hasUndecoded() && !awaitingTurn && unsent.bytes() < PAUSE_AT_UNSENT_BYTES) {
             awaitingTurn = true;
             long inflating = received == null ? 0 : received.inflatedLength() - received.length();
             scheduler.run(client, inflating, this::takeTurn);
@@ -256,21 +254,16 @@ final class Session extends ServerCall.Listener<Encoded> {
         Slice slice = new Slice();
         try {
             int bytes = 0;
-            boolean hasRoom = true;
-            for (int count = 0;
-                    hasRoom && count < SLICE_CALLS && bytes < MemoryBudget.BULK_BYTES && calls.hasNext();
-                    count++) {
+            for (int count = 0; count < SLICE_CALLS && bytes < MemoryBudget.BULK_BYTES && calls.hasNext(); count++) {
                 calls.next();
                 bytes += calls.length();
-                hasRoom = take(calls, slice) || (unanswered == 0 && slice.calls.isEmpty());
+                take(calls, slice);
             }
             List<Call> sealed = slice.seal();
             if (!sealed.isEmpty()) {
                 front.call(sealed, answer -> arrive(answer, slice));
                 unanswered += sealed.size();
             }
-            // Its next answer frees some room.
-            awaitingRoom = !hasRoom;
         } catch (Refusal refusal) {
             credit += Arrays.stream(slice.charges).sum();
             throw refusal;
@@ -282,13 +275,12 @@ final class Session extends ServerCall.Listener<Encoded> {
         }
     }
 
-    /// Says whether there was room for the call.
-    private boolean take(EncodedCalls calls, Slice slice) {
+    private void take(EncodedCalls calls, Slice slice) {
         try {
             long needed = calls.decodedBytes();
             if (MemoryBudget.isBulk(needed)) {
                 runBulk(calls, needed);
-                return true;
+                return;
             }
             // The one call that is decoded before it is charged for is small.
             Call call = calls.decode();
@@ -297,11 +289,8 @@ final class Session extends ServerCall.Listener<Encoded> {
             }
             credit -= needed;
             slice.add(call, needed);
-            return true;
         } catch (Refusal refusal) {
-            Failure failure = refusal.toFailure();
-            unsent.add(unsent.prepare(failed(calls.envelope(), failure)));
-            return failure.getCode() != Status.Code.RESOURCE_EXHAUSTED.value();
+            unsent.add(unsent.prepare(failed(calls.envelope(), refusal.toFailure())));
         }
     }
 

@@ -110,20 +110,21 @@ class SessionTest {
     }
 
     @Test
-    void aSessionWithNoRoomStopsReadingAndGoesOnOnceItHasAnswers() {
+    void aSessionWithNoRoomRefusesNewWorkAndDoesNotPauseTheBegunWorkBehindIt() {
         receive(200_000, READ);
         assertThat(budget.requestBytes()).isLessThan(budget.capacityBytes() / 3);
         assertThat(unanswered).isNotEmpty();
-        assertThat(stream.requested).isZero();
+        int admitted = unanswered.size();
         assertThat(answersSent())
-                .hasSizeBetween(1, 2 * Session.SLICE_CALLS)
+                .hasSize(200_000 - admitted)
+                .isNotEmpty()
                 .allMatch(answer -> answer.getFailure().getCode() == Status.Code.RESOURCE_EXHAUSTED.value());
 
-        while (!unanswered.isEmpty()) {
-            answerAll(SMALL);
-            run();
-        }
-        assertThat(answersSent()).hasSize(200_000);
+        receive(100, READ.toBuilder().setBegun(true).build());
+        assertThat(unanswered).hasSize(admitted + 100);
+        answerAll(SMALL);
+        run();
+        assertThat(answersSent()).hasSize(200_100);
         assertThat(stream.requested).isOne();
     }
 

@@ -48,6 +48,14 @@ class CongestionTest {
     }
 
     @Test
+    void theLastAnswersOfABurstReportTheirDelayToo() {
+        open(GREEDY, 2_000);
+        commits(NEAR, 110, 200);
+        IntStream.range(0, 1_500).forEach(_ -> congestion.closed(GREEDY));
+        assertThat(commits(NEAR, 110, 1)).isGreaterThan(90);
+    }
+
+    @Test
     void aPathThatHasGrownLongerIsLearnedOnceTheGatewayIsIdle() {
         assertThat(commits(NEAR, 200, 100)).isZero();
     }
