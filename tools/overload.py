@@ -18,6 +18,7 @@ import json
 import os
 import pathlib
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -169,10 +170,13 @@ def surge(options):
     report = bench(options, ["--rate", rate, "--surge", f"{2 * most / rate},{SURGE_AT},{SURGE_SECONDS}", "--ramp", 5,
                              "--seconds", end + RECOVERY_SECONDS + CALM_SECONDS, "--max-in-flight", 10**7])
     seconds = report["timeline"]
+    # Waiting callers can be too slow to fill the cluster, and the surge must not be judged by a ceiling that it beat.
+    most = max(most, statistics.median(row["committed"] for row in seconds[SURGE_AT:end]))
     during = [row["committed"] / most for row in seconds[SURGE_AT:end]]
     after = worst_p99(seconds[end + RECOVERY_SECONDS:end + RECOVERY_SECONDS + CALM_SECONDS])
-    print(f"In the surge it committed {sum(during) / len(during):.0%} of {most:.0f} a second, and {min(during):.0%} in the"
-          f" worst second. From {RECOVERY_SECONDS} s after it, the worst second's p99 was {after} ms.")
+    print(f"Offered {seconds[SURGE_AT + 1]['offered'] / most:.1f} times a ceiling of {most:.0f} a second, it committed"
+          f" {statistics.mean(during):.0%} of that, and {min(during):.0%} in the worst second. From {RECOVERY_SECONDS} s"
+          f" after the surge, the worst second's p99 was {after} ms.")
     return is_right(report) and min(during) >= 0.85 and after < LIMIT_MS
 
 

@@ -1,9 +1,11 @@
 /** Enough queueing to keep every node busy, and little enough that no turn runs out. */
 const TARGET_MS = 30;
-const BACKLOG_TARGET_MS = 10;
-const BACKLOG_SHARE_OF_FLOOR = 4;
 const BACKLOG_MS = 1000;
 const REVIEW_MS = 100;
+/** Catching up has failed once a call has been shed for every this many that still wait. */
+const WAITING_PER_SHED = 8;
+/** The backlog then starts only while this share of the allowance is running, which is too little to queue. */
+const BACKLOG_SHARE_OF_ALLOWANCE = 8;
 /** One start in this many goes to the oldest call, or callers that each wait for their last answer could starve. */
 const STARTS_PER_OLDEST = 8;
 /** What may run until a node has said what it allows. */
@@ -54,19 +56,20 @@ interface Waiter {
  * Limits how many of the application's calls run at once, by the delays that their answers report. A whole `transact`
  * is one call, so it is admitted once. The excess waits here, where it costs the cluster nothing and holds no turns.
  *
- * The newest goes first. Calls that have waited for a second are the backlog, which gets only the room that the cluster
- * has without queueing, oldest first. The Java client has the same rules.
+ * The newest goes first. Calls that have waited for a second are the backlog, which takes the room that is left, oldest
+ * first. Once much of it has run out of time, the rest gets only a little room. The Java client has the same rules.
  */
 export class Window {
   /** How many calls the node says are too few to be the cause of a delay. */
   allowance = 0;
   readonly #limit = new Limit(TARGET_MS);
-  readonly #backlogLimit = new Limit(BACKLOG_TARGET_MS);
   /** Those before `#oldest` have been started. Each tick drops them, since shifting a long array is slow. */
   #waiting: Waiter[] = [];
   #oldest = 0;
   #running = 0;
   #startsSinceOldest = 0;
+  /** Calls that have been shed since none last waited. */
+  #lost = 0;
   #timer?: NodeJS.Timeout;
 
   // Since the last review.
@@ -82,6 +85,7 @@ export class Window {
       this.#countStart();
       return true;
     }
+    this.#lost = this.#oldest === this.#waiting.length ? 0 : this.#lost;
     const since = performance.now();
     return new Promise((decide) => this.#waiting.push({ since, giveUp: since + (deadline - since) * 0.75, decide }));
   }
@@ -100,7 +104,6 @@ export class Window {
   /** Takes in one answer's time, and how much of that it spent in queues. A refusal is a delay without end. */
   observe(tookMs: number, delayMs: number): void {
     this.#limit.observe(delayMs);
-    this.#backlogLimit.observe(delayMs);
     this.#samples++;
     this.#distanceMs += Math.max(0, tookMs - delayMs);
   }
@@ -117,7 +120,8 @@ export class Window {
     }
     const oldestsTurn = this.#startsSinceOldest >= STARTS_PER_OLDEST;
     const onlyBacklog = performance.now() - this.#waiting.at(-1)!.since >= BACKLOG_MS;
-    if (!oldestsTurn && onlyBacklog && this.#running >= this.#backlogLimit.size) {
+    const isCatchingUp = this.#lost * WAITING_PER_SHED <= this.#waiting.length - this.#oldest;
+    if (!oldestsTurn && onlyBacklog && !isCatchingUp && this.#running > this.allowance / BACKLOG_SHARE_OF_ALLOWANCE) {
       return false;
     }
     this.#startsSinceOldest = oldestsTurn ? 0 : this.#startsSinceOldest;
@@ -132,6 +136,7 @@ export class Window {
     const waiting = this.#waiting.slice(this.#oldest);
     this.#waiting = waiting.filter((waiter) => now < waiter.giveUp);
     this.#oldest = 0;
+    this.#lost += waiting.length - this.#waiting.length;
     waiting.filter((waiter) => now >= waiter.giveUp).forEach((waiter) => waiter.decide(false));
     while (this.#admitNext());
   }
@@ -141,8 +146,6 @@ export class Window {
     const now = performance.now();
     if (now - this.#reviewed >= Math.max(0.9 * REVIEW_MS, this.#distanceMs / Math.max(1, this.#samples))) {
       this.#limit.review(this.#running, this.#peak, this.allowance);
-      // New calls can keep more running than the backlog's limit, so its cuts must not wait to take effect.
-      this.#backlogLimit.review(0, this.#peak, this.allowance / BACKLOG_SHARE_OF_FLOOR);
       this.#reviewed = now;
       this.#peak = this.#running;
       this.#samples = 0;

@@ -13,8 +13,8 @@ test("a limit doubles without delay, stands at its target, and falls by a quarte
   };
   assert.deepEqual([review(0), review(50), review(75), review(Infinity)], [129, 130, 113, 84]);
   assert.equal(review(Infinity, 100), 84, "the last cut has yet to take effect");
-  assert.equal(review(0, 10), 84, "it is not being used");
-  assert.deepEqual([review(Infinity, 84, 100), review(Infinity, 100, 100)], [100, 100], "others cause the delay");
+  assert.equal(review(0, 40), 80, "it is not being used");
+  assert.deepEqual([review(Infinity, 80, 100), review(Infinity, 100, 100)], [100, 100], "others cause the delay");
 });
 
 test("a window starts small, serves the newest first but not only, and sheds what has waited too long", async () => {

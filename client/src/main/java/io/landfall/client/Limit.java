@@ -7,6 +7,9 @@ import java.util.concurrent.TimeUnit;
  * window. The Node.js client has the same rules.
  */
 final class Limit {
+    /** Enough queueing to keep every node busy, and little enough that no turn runs out. */
+    private static final long TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
     /** What may run until the nodes have said what they allow. */
     static final int FIRST_SIZE = 64;
 
@@ -16,21 +19,16 @@ final class Limit {
     /** A delay counts for at most this many targets, so that one slow node in five slows nobody's other work. */
     private static final int MOST_LOAD = 2;
 
-    private final long targetNanos;
     private int size = FIRST_SIZE;
     private long delayNanos;
     private int samples;
-
-    Limit(long targetMillis) {
-        targetNanos = TimeUnit.MILLISECONDS.toNanos(targetMillis);
-    }
 
     int size() {
         return size;
     }
 
     void observe(long nanos, int count) {
-        delayNanos += count * Math.min(nanos, MOST_LOAD * targetNanos);
+        delayNanos += count * Math.min(nanos, MOST_LOAD * TARGET_NANOS);
         samples += count;
     }
 
@@ -42,7 +40,7 @@ final class Limit {
      */
     boolean review(int running, int peak, int floor) {
         int least = Math.max(1, floor);
-        double load = samples == 0 ? 0 : (double) delayNanos / targetNanos / samples;
+        double load = samples == 0 ? 0 : (double) delayNanos / TARGET_NANOS / samples;
         if (load <= 1) {
             // Calls that wait for a key or a dead collection give no samples, and must not shut the others out.
             double growth = samples == 0 ? 1.0 / 16 : (1 - load) * (1 - load);

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * turns.
  *
  * <p>The newest goes first. Serving the oldest would make every caller wait as long as it can bear. Calls that have
- * waited for a second are the backlog, which gets only the room that the cluster has without queueing. So new calls are
- * fast again as soon as an overload ends, however much it has left behind. The backlog is served oldest first, so that
- * as little of it as possible runs out of time.
+ * waited for a second are the backlog, which takes the room that is left, oldest first, so that a pause or a burst loses
+ * nothing. Once much of a backlog has run out of time, catching up has failed, and the rest gets only a little room. So
+ * new calls are fast again as soon as an overload ends, however much it has left behind.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Window {
@@ -37,13 +37,14 @@ final class Window {
         int allowance();
     }
 
-    /** Enough queueing to keep every node busy, and little enough that no turn runs out. */
-    private static final long TARGET_MILLIS = 30;
-
-    private static final long BACKLOG_TARGET_MILLIS = 10;
-    private static final int BACKLOG_SHARE_OF_FLOOR = 4;
     private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Catching up has failed once a call has been shed for every this many that still wait. */
+    private static final int WAITING_PER_SHED = 8;
+
+    /** The backlog then starts only while this share of the allowance is running, which is too little to queue. */
+    private static final int BACKLOG_SHARE_OF_ALLOWANCE = 8;
 
     /** One start in this many goes to the oldest call, or callers that each wait for their last answer could starve. */
     private static final int STARTS_PER_OLDEST = 8;
@@ -55,12 +56,15 @@ final class Window {
     private final Host host;
     private final int mostCalls;
     private final Deque<Waiter> waiting = new ArrayDeque<>();
-    private final Limit limit = new Limit(TARGET_MILLIS);
-    private final Limit backlogLimit = new Limit(BACKLOG_TARGET_MILLIS);
+    private final Limit limit = new Limit();
+    private int allowance;
     private int running;
     private long starts;
     private long startsAtOldest;
     private boolean ticking;
+
+    /** Calls that have been shed since none last waited. */
+    private long lost;
 
     /** Whether the oldest calls are the first to run out of time, which spares each tick a pass over a long backlog. */
     private boolean inOrder;
@@ -95,6 +99,8 @@ final class Window {
             } else if (!isFull) {
                 long now = host.nanoTime();
                 add(new Waiter(result, start, now, now + (deadline - now) / 4 * 3));
+            } else {
+                lost++;
             }
         }
         if (startsNow) {
@@ -112,7 +118,6 @@ final class Window {
     /** Takes in the mean time of some answers, and how much of that they spent in queues. */
     synchronized void observe(int count, long tookNanos, long delayNanos) {
         limit.observe(delayNanos, count);
-        backlogLimit.observe(delayNanos, count);
         samples += count;
         distanceNanos += count * Math.max(0, tookNanos - delayNanos);
     }
@@ -125,6 +130,7 @@ final class Window {
     private void add(Waiter waiter) {
         long afterLast = waiting.isEmpty() ? 0 : waiter.giveUpNanos - waiting.getLast().giveUpNanos;
         inOrder = waiting.isEmpty() || (inOrder && afterLast > -REVIEW_NANOS);
+        lost = waiting.isEmpty() ? 0 : lost;
         waiting.add(waiter);
     }
 
@@ -163,7 +169,8 @@ final class Window {
         }
         boolean oldestsTurn = starts - startsAtOldest >= STARTS_PER_OLDEST;
         boolean onlyBacklog = host.nanoTime() - waiting.getLast().sinceNanos >= BACKLOG_NANOS;
-        if (!oldestsTurn && onlyBacklog && running >= backlogLimit.size()) {
+        boolean isCatchingUp = lost * WAITING_PER_SHED <= waiting.size();
+        if (!oldestsTurn && onlyBacklog && !isCatchingUp && running > allowance / BACKLOG_SHARE_OF_ALLOWANCE) {
             return null;
         }
         startsAtOldest = oldestsTurn ? starts : startsAtOldest;
@@ -185,6 +192,7 @@ final class Window {
             if (!inOrder) {
                 waiting.removeIf(waiter -> now - waiter.giveUpNanos >= 0 && shed.add(waiter));
             }
+            lost += shed.size();
             for (Waiter next; (next = admitNext()) != null; ) {
                 admitted.add(next);
             }
@@ -212,10 +220,8 @@ final class Window {
         if (samples > 0 && nowNanos - reviewedNanos < distanceNanos / samples) {
             return false;
         }
-        int floor = host.allowance();
-        // New calls can keep more running than the backlog's limit, so its cuts must not wait to take effect.
-        backlogLimit.review(0, peak, floor / BACKLOG_SHARE_OF_FLOOR);
-        boolean overloaded = limit.review(running, peak, floor);
+        allowance = host.allowance();
+        boolean overloaded = limit.review(running, peak, allowance);
         reviewedNanos = nowNanos;
         peak = running;
         samples = 0;

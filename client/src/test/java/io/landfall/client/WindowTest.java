@@ -163,6 +163,20 @@ class WindowTest {
     }
 
     @Test
+    void aBacklogIsCaughtUpOnWhileOthersCauseADelay() {
+        foreignDelayNanos = 50 * MS;
+        aBacklogThatTheClusterCanCatchUpOnLosesNoCall();
+    }
+
+    @Test
+    void whatAnOverloadLeavesBehindDoesNotDelayNewCalls() {
+        offer(List.of(window), 2 * CEILING, 15);
+        offer(List.of(window), CEILING / 2, 3);
+        pass(20 * SECOND);
+        assertThat(slowestPercentileOfThoseDueIn(16)).isLessThan(25 * MS);
+    }
+
+    @Test
     void refusalsCutTheWindowOnceUntilTheCutHasTakenEffect() {
         allowance = 1;
         fill();
