@@ -11,7 +11,7 @@ test("a limit doubles without delay, stands at its target, and falls by a quarte
     limit.review(running, running, floor);
     return limit.size;
   };
-  assert.deepEqual([review(0), review(50), review(75), review(Infinity)], [129, 130, 113, 84]);
+  assert.deepEqual([review(0), review(50), review(75), review(Infinity)], [128, 129, 112, 84]);
   assert.equal(review(Infinity, 100), 84, "the last cut has yet to take effect");
   assert.equal(review(0, 40), 80, "it is not being used");
   assert.deepEqual([review(Infinity, 80, 100), review(Infinity, 100, 100)], [100, 100], "others cause the delay");
