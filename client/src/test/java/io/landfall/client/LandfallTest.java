@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status.Code;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
@@ -19,6 +20,7 @@ import io.landfall.api.PartOutcome;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.Reason;
 import io.landfall.api.SaturatedKey;
+import io.landfall.api.Timing;
 import io.landfall.api.Transaction;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -126,6 +128,19 @@ class LandfallTest {
         while (submitsTo(silent, landfall) == 0) {
             Thread.onSpinWait();
         }
+    }
+
+    @Test
+    void aNodeThatIsFarAwayIsAskedToLinger() {
+        node(call -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+            return outcome("b", COMMITTED).setTiming(Timing.getDefaultInstance());
+        });
+        Landfall landfall = connect();
+        for (int i = 0; i < 500 && nodes.get(0).lingerMicros == 0; i++) {
+            landfall.submit(BOOKING);
+        }
+        assertThat(nodes.get(0).lingerMicros).isEqualTo(1_000);
     }
 
     private static int submitsTo(ScriptedNode node, Landfall landfall) {

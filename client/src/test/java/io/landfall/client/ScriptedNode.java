@@ -25,6 +25,9 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
 
     volatile boolean silent;
 
+    /** As the latest message asked. */
+    volatile int lingerMicros;
+
     private final Function<Call, Answer.Builder> script;
     private final Server server;
 
@@ -53,6 +56,7 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
         return new StreamObserver<>() {
             @Override
             public void onNext(Calls message) {
+                lingerMicros = message.getLingerMicros();
                 for (Call call : message.getCallsList()) {
                     boolean isPing = call.getRequestCase() == Call.RequestCase.REQUEST_NOT_SET;
                     if (!isPing) {
