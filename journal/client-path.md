@@ -45,3 +45,18 @@ Alternately on one 32-core machine, with `tools/measure.sh --hops FILE`. Packets
 
 At 30,000 that is a fifth fewer packets and an eighth less CPU in the client. **No gain in the wait or in the nodes' CPU is shown.** The client allocates 1 to 2 KB more for a booking,
 since it holds each call in both forms. On loopback the trip is short, so the linger stays well under its limit, and the case that it was made for is a client in another zone.
+
+At 50,000 a second (`--seconds 34 --warmup 18 --ramp 12`) neither held the rate. Before, 252,827, 32,453 and 3,464 bookings were shed, and after, 147,066, 2,769 and 73,099.
+The first run had 1.7 cores of steal. The busiest thread of the client was 38 to 66% busy and that of an API 24 to 37%, so neither was the limit.
+
+## What the same profile showed between zones
+
+On an 8-core machine in three zones, before this change, the API's threads had 18% of the node's CPU, and waking them took another 3% on the loops. Two thirds of their time was in
+sleeping, waking and sending. Each generator sent 1.2 to 1.5 packets for a booking. So the belief was right for that case, and the cause was the number of messages.
+
+## Not done
+
+- **Sending answers when calls arrive,** in place of a timer. It would halve the wake-ups of a session's thread, which we put at 1 to 2% of a node's CPU between zones.
+- **Encoding answers on the loop,** where they are in the cache. It would save about 1% of a node's CPU, but on the threads that have time, and add to those that have none.
+- **Opening links only where the traffic is worth one.** A client has a link to each address that it is given and to no other, so the application bounds its connections
+  by giving fewer. Choosing for it would put a busy client's calls on a few small nodes, and that needs measuring on [a large cluster](../docs/scale.md).

@@ -19,6 +19,7 @@ import io.landfall.server.Refusal;
 import io.landfall.server.budget.Footprints;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
+import io.landfall.server.post.Hops;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +35,7 @@ public final class Calls {
     /// A call that has passed its checks.
     record Plan(int group, Consumer<Exchange> steps) {}
 
-    private record Job(Call call, Plan plan) {}
+    private record Job(Call call, Plan plan, @Nullable String tracedId) {}
 
     /// Sorting thousands of collections for each call would let a client occupy a loop.
     private record Listing(Catalog of, ListCollectionsResponse response) {}
@@ -60,14 +61,23 @@ public final class Calls {
         gateways.forEach(_ -> byLoop.add(new ArrayList<>()));
         for (Call call : calls) {
             Plan plan = plan(call, catalog.get(), false);
-            byLoop.get(plan.group % gateways.size()).add(new Job(call, plan));
+            byLoop.get(plan.group % gateways.size()).add(new Job(call, plan, Hops.idIfTraced(call)));
         }
         for (Gateway gateway : gateways) {
             List<Job> jobs = byLoop.get(gateway.loop().index());
             if (!jobs.isEmpty()) {
                 Runnable startAll = () -> {
                     for (Job job : jobs) {
-                        var traced = gateway.post().hops().started(job.call, job.plan.group, arrivedNanos, answers);
+                        Consumer<Answer> traced = job.tracedId == null
+                                ? answers
+                                : gateway.post()
+                                        .hops()
+                                        .started(
+                                                job.tracedId,
+                                                job.call.hasRead(),
+                                                job.plan.group,
+                                                arrivedNanos,
+                                                answers);
                         start(job, new Exchange(job.call, requester, traced, gateway, shards, arrivedNanos));
                     }
                 };

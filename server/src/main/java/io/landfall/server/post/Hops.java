@@ -52,18 +52,20 @@ public final class Hops {
         this.loop = loop;
     }
 
-    /// Returns where the call's answer is to go.
-    ///
-    /// @param arrivedNanos when the connection's thread had decoded it
-    public Consumer<Answer> started(Call call, int group, long arrivedNanos, Consumer<Answer> answers) {
-        boolean isRead = call.hasRead();
-        ByteString text = isRead
+    /// The call's name or ID if it is traced, or else null. Any thread may call, and the one that decoded the call has
+    /// it
+    /// in its cache.
+    public static @Nullable String idIfTraced(Call call) {
+        ByteString id = call.hasRead()
                 ? call.getRead().getTurn().getNameBytes()
                 : call.getSubmit().getIdBytes();
-        if (!text.startsWith(PREFIX_TEXT) || text.size() > MOST_ID_BYTES) {
-            return answers;
-        }
-        String id = text.toStringUtf8();
+        return id.startsWith(PREFIX_TEXT) && id.size() <= MOST_ID_BYTES ? id.toStringUtf8() : null;
+    }
+
+    /// Returns where the traced call's answer is to go.
+    ///
+    /// @param arrivedNanos when the connection's thread had decoded it
+    public Consumer<Answer> started(String id, boolean isRead, int group, long arrivedNanos, Consumer<Answer> answers) {
         note(id, isRead ? Place.READ_ARRIVED : Place.SUBMIT_ARRIVED, group, arrivedNanos);
         note(id, isRead ? Place.READ_STARTED : Place.SUBMIT_STARTED, group, loop.nanoTime());
         return answer -> {
