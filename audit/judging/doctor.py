@@ -4,6 +4,7 @@ from judging.partials import undisturbed
 from judging.record import end_of, fate_in, hold_of, is_up_to_date_read, name_of, revision_of
 from judging.recovery import calls_without_majority, is_new_work
 from judging.retention import closing_times, expired_at, is_pruned
+from judging.transacts import indexed
 
 LIES = {}
 
@@ -307,3 +308,60 @@ def reader_behind_is_told(record):
 def finishes_while_pruning(record):
     """A transaction stays pending."""
     last_lookup(record, "COMMITTED")["answer"]["outcome"] = "PENDING"
+
+
+@lie
+def tentative_reads(record):
+    """A staged write is shown as if it had committed."""
+    next(entry for collection in record.collections.values() for shown in collection.provisional.values()
+         for entry in shown).pop("provisional")
+
+
+@lie
+def transact_outcomes(record):
+    """The call whose run has landed is told that it is lost."""
+    next(call["returned"] for call in record.notes("transact")
+         if call.get("returned", {}).get("outcome") == "COMMITTED" and not call["returned"].get("replay")
+         ).update(outcome="LOST", reason="BUSY")
+
+
+@lie
+def transact_lands_once(record):
+    """One collection holds the writes of another run of the function."""
+    _, change = next(stored[1] for stored in indexed(record).changes_of.values() if len(stored) > 1)
+    next(write for write in change["writes"] if write["key"].startswith("run/"))["text"] += "1"
+
+
+def staged_reads(runs):
+    return (read for run in runs for read in run["reads"] if read["entry"].get("provisional"))
+
+
+@lie
+def transact_shown(record):
+    """A function is shown a staged write as if it had committed."""
+    next(staged_reads(run for _, run in indexed(record).runs.values()))["entry"].pop("provisional")
+
+
+@lie
+def transact_reads_held(record):
+    """A run lands although the staged write that it read never committed."""
+    next(staged_reads(indexed(record).landed.values()))["entry"]["transaction"] += "~99"
+
+
+@lie
+def transact_refusals(record):
+    """A function gives up or throws on a staged write that never committed."""
+    read = next(read for run, _ in indexed(record).refusals() for read in run["reads"] if revision_of(read["entry"]))
+    read["entry"].update(provisional=True, transaction="nobody")
+
+
+@lie
+def transact_serializable(record):
+    """A refusal saw one half of a transfer, and the key from before its other half."""
+    index = indexed(record)
+    run = next(run for run, _ in index.refusals() if len(run["reads"]) == 2)
+    transfer = next(stored for name, stored in index.changes_of.items()
+                    if len(stored) == 2 and index.landed[name]["reads"][1:])
+    for read, (collection, change), back in zip(run["reads"], transfer, (0, 1)):
+        key = next(write["key"] for write in change["writes"] if not write["key"].startswith("run/"))
+        read.update(collection=collection.name, entry=collection.entry(key, revision_of(change) - back))

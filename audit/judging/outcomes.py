@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 
 from judging.promise import expect, promise
-from judging.record import content_of, name_of, revision_of, value_of
+from judging.record import NO_REVISION, content_of, name_of, revision_of, value_of
 from judging.serial import Rivals
 
 RETRYABLE = {"STALE", "EXISTS", "BUSY", "OVERTAKEN", "TIMED_OUT", "INTERRUPTED", "RESOLVED"}
@@ -147,6 +147,8 @@ def true_reasons(record):
     rivals = Rivals(record)
     for tx in record.ended("LOST", "PARTIAL"):
         for sent, said in tx.parts():
+            if said.get("reason") == "STALE" and checks_provisionally(sent, said.get("key")):
+                continue  # Only the leader that gave the stand-in accepts it, and only while it remembers it.
             if said.get("reason") in ABOUT_DATA:
                 collection = record.collections[sent["collection"]]
                 when = collection.turning_points(sent, tx.sent, tx.known)
@@ -161,6 +163,10 @@ def true_reasons(record):
             for line, loss in tx.finals:
                 helps = latest_reason(loss) in RETRYABLE and loss.get("fate", {}).get("state") == "LOST"
                 yield expect(loss.get("retryable", False) == helps, f"{tx.id} got wrong advice about a retry", line)
+
+
+def checks_provisionally(part, key):
+    return any(check["key"] == key and revision_of(check) > NO_REVISION for check in part.get("checks", []))
 
 
 def latest_reason(loss):

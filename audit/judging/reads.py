@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from itertools import accumulate, islice
 
 from judging.promise import expect, promise
-from judging.record import is_up_to_date_read, revision_of
+from judging.record import NO_REVISION, is_up_to_date_read, revision_of, value_of
 
 
 @promise
@@ -16,6 +16,35 @@ def right_reads(record):
         collection, revision = record.collections[line["request"]["collection"]], revision_of(line["answer"])
         due = [collection.entry(key, revision) for key in line["request"]["keys"]]
         yield expect(line["answer"].get("entries") == due, "a read differs from the commit order", line, due)
+
+
+@promise
+def tentative_reads(record):
+    """A read is tentative only if it asked to be. It shows committed writes, or with a turn marks ones that were sent."""
+    for line in record.answered("read"):
+        request, answer = line["request"], line["answer"]
+        if answer.get("tentative") and not line.get("forbidden"):
+            collection = record.collections[request["collection"]]
+            yield expect(request.get("tentative") and revision_of(answer) == NO_REVISION
+                         and [entry["key"] for entry in answer["entries"]] == request["keys"]
+                         and all("turn" in request and was_sent(record, line, entry) if entry.get("provisional")
+                                 else collection.committed_at(entry) is not None
+                                 and revision_of(entry) <= collection.at_most(line["end"])
+                                 for entry in answer["entries"]), "a tentative read shows what nobody wrote", line)
+
+
+def was_sent(record, read, entry):
+    """Any content under the writer's ID counts, because one that never got the ID may still have been staged."""
+    writer = record.transactions.get(entry["transaction"])
+    return writer and revision_of(entry) > NO_REVISION and any(
+        may_write(action, entry) for line in writer.submits if line["start"] < read["end"]
+        for part in line["request"]["parts"] if part["collection"] == read["request"]["collection"]
+        for action in part.get("actions", []))
+
+
+def may_write(action, entry):
+    return (action.get("add", {}).get("key") == entry["key"]
+            or action.get("put") == {"key": entry["key"], **value_of(entry)})
 
 
 @promise

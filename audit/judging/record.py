@@ -11,6 +11,7 @@ from itertools import accumulate
 FINAL = ("COMMITTED", "LOST", "PARTIAL")
 DEFAULT_HOLD_SECONDS = 10
 WHOLE = ""  # Stands for a collection's own revision, as if that were a key to which every writer adds.
+NO_REVISION = 2**62  # The revision of a tentative answer. Provisional revisions are above it.
 INT64 = range(-2**63, 2**63)
 
 
@@ -109,8 +110,10 @@ class Collection:
         self.changes = {}  # revision -> change, from the final listing
         self.sightings = []  # (start, end, revision): it was reached by the end
         self.up_to_date_reads = []  # the same, and it had not been passed at the start
+        self.provisional = defaultdict(list)  # revision -> the entries that were shown with it
 
     def conclude(self, transactions):
+        self.revision_of_id = {change["transaction"]: revision for revision, change in self.changes.items()}
         self.revision = max(self.changes, default=0)
         self.written_at, self.written = defaultdict(list), defaultdict(list)
         for revision, change in sorted(self.changes.items()):
@@ -142,13 +145,28 @@ class Collection:
         index = bisect_right(self.written_at.get(key, []), revision)
         return (self.written[key][index - 1] if index else None) or {"key": key}
 
+    def committed_at(self, shown):
+        """The revision at which the write that a read showed was committed, with that value, or None."""
+        if not shown.get("provisional"):
+            return revision_of(shown) if shown == self.entry(shown["key"], revision_of(shown)) else None
+        committed = self.entry(shown["key"], self.revision_of_id.get(shown["transaction"], 0))
+        is_same = shown == {**committed, "revision": shown["revision"], "provisional": True}
+        return revision_of(committed) if is_same else None
+
+    def revision_meant(self, check):
+        """A provisional revision means the one at which its write committed. If that never did, no key has it."""
+        if revision_of(check) <= NO_REVISION:
+            return revision_of(check)
+        meant = {self.committed_at(shown) for shown in self.provisional[revision_of(check)]}
+        return meant.pop() if len(meant) == 1 and None not in meant else -1
+
     def obstacles(self, part, revision):
         """The (reason, key) pairs that would bar this part at this revision."""
         found = set()
         if "revision" in part and revision_of(part) != revision:
             found.add(("STALE", ""))
         for check in part.get("checks", []):
-            if revision_of(self.entry(check["key"], revision)) != revision_of(check):
+            if revision_of(self.entry(check["key"], revision)) != self.revision_meant(check):
                 found.add(("STALE" if revision_of(check) else "EXISTS", check["key"]))
         for add in (action["add"] for action in part.get("actions", []) if "add" in action):
             value = value_of(self.entry(add["key"], revision)) or {"int": 0}
@@ -226,6 +244,10 @@ class Record:
             self.transaction(request["id"]).questions.append(line)
         elif call == "create":
             self.collection(request["collection"])
+        elif answer.get("tentative"):
+            for entry in answer.get("entries", []):
+                if entry.get("provisional"):
+                    self.collection(request["collection"]).provisional[revision_of(entry)].append(entry)
         elif is_up_to_date_read(line):
             collection = self.collection(request["collection"])
             collection.up_to_date_reads.append((line["start"], line["end"], revision_of(answer)))
@@ -244,4 +266,4 @@ class Record:
 def is_up_to_date_read(line):
     request = line.get("request", {})
     return (line.get("call") in ("read", "scan", "changes") and line["status"] == 200 and not request.get("local")
-            and not request.get("turn", {}).get("release"))
+            and not request.get("turn", {}).get("release") and not line["answer"].get("tentative"))

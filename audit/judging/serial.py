@@ -42,7 +42,7 @@ def revisions_seen(tx, part, key, collection):
     """What a part without actions can have seen of a key. "Absent" may have been true more than once in its life."""
     checked = part if key == WHOLE else next(check for check in part["checks"] if check["key"] == key)
     if key == WHOLE or revision_of(checked):
-        return [revision_of(checked)]
+        return [collection.revision_meant(checked)]
     return [at for at in collection.turning_points(part, tx.sent, tx.known) if not collection.obstacles(part, at)]
 
 

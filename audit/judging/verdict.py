@@ -4,7 +4,8 @@ import json
 import multiprocessing
 from collections import Counter
 
-from judging import outcomes, names, partials, reads, recovery, retention, serial, tokens  # noqa: F401 (they register)
+# Importing these registers their promises.
+from judging import outcomes, names, partials, reads, recovery, retention, serial, tokens, transacts  # noqa: F401
 from judging.doctor import LIES
 from judging.promise import PROMISES
 from judging.record import FINAL, Record, load, load_notes
@@ -38,6 +39,10 @@ def judge(path, notes=()):
     print(f"\n{sum(map(len, record.calls.values())):,} calls, of which "
           f"{sum(not line['status'] for calls in record.calls.values() for line in calls):,} got no answer. "
           + ", ".join(f"{ended[kind]:,} {kind.lower()}" for kind in FINAL) + ".")
+    if calls := record.notes("transact"):
+        shown = [read["entry"] for call in calls for run in call["runs"] for read in run["reads"]]
+        print(f"{len(calls):,} calls of transact, whose functions ran {sum(len(call['runs']) for call in calls):,} times "
+              f"and were shown {sum('provisional' in entry for entry in shown):,} staged values.")
     print(f"{sum(faults.values())} faults, of {len(faults)} kinds." if faults else "Any faults came from outside.")
 
     about_retention = [name for name, check in PROMISES.items() if check.__module__ == retention.__name__]

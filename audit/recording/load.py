@@ -65,9 +65,12 @@ class Load:
         }
 
     async def prepare(self):
+        await self.create_collections()
+
+    async def create_collections(self, record=True):
         for collection in self.collections:
             for _ in range(20):
-                if (await self.client.call("create", {"collection": collection})).ok:
+                if (await self.client.call("create", {"collection": collection}, record=record)).ok:
                     break
                 await asyncio.sleep(1)
             else:
@@ -182,9 +185,10 @@ class Load:
         wanted = {collection: random.sample(keys, random.choice([1, 1, 2]))
                   for collection in self.some_collections(random.randint(1, 3))}
         whole, takes_turns = chance(0.06), chance(0.6)
+        tentative = not whole and chance(0.5)
         for attempt in range(1, 5):
             turn = {"name": name, "sinceMicros": since, "whole": whole} if takes_turns else None
-            replies = await asyncio.gather(*(self.read_keys(c, keys, turn) for c, keys in wanted.items()))
+            replies = await asyncio.gather(*(self.read_keys(c, keys, turn, tentative) for c, keys in wanted.items()))
             if self.stopping or not all(reply.ok for reply in replies) or chance(0.02):
                 if turn and chance(0.8):
                     await asyncio.gather(*(self.read_keys(c, keys, {**turn, "release": True})
@@ -192,15 +196,14 @@ class Load:
                 return
             parts = [self.part_from(collection, reply.body, whole, checks_alone=index > 0 and chance(0.2))
                      for index, (collection, reply) in enumerate(zip(wanted, replies))]
-            urgent = any(reply.body.get("contended") for reply in replies) or chance(0.1)
-            reply = await self.settle({**transaction(attempt_id(name, attempt), parts), "sinceMicros": since,
-                                       "urgent": urgent})
+            reply = await self.settle({**transaction(attempt_id(name, attempt), parts), "sinceMicros": since})
             # With no outcome it tries again too, as an application that crashed would.
             if reply.final and not reply.body.get("retryable"):
                 return
 
-    def read_keys(self, collection, keys, turn):
-        request = {"collection": collection, "keys": keys, **({"turn": turn} if turn else {})}
+    def read_keys(self, collection, keys, turn, tentative=False):
+        request = {"collection": collection, "keys": keys, **({"turn": turn} if turn else {}),
+                   **({"tentative": True} if tentative else {})}
         return self.client.call("read", request, deadline=3)
 
     def part_from(self, collection, read, whole, checks_alone):

@@ -6,22 +6,31 @@ import time
 from recording.census import PATIENCE_SECONDS, Census, wait_until
 
 
-async def record(load, rate, faults, new_census=Census, **about):
-    """`faults` is awaited while the load runs, and returns when they are over."""
+async def record(load, rate, faults, new_census=Census, transacts=None, **about):
+    """`faults` is awaited while the load runs, and returns when they are over. `transacts` runs beside the load."""
     client = load.client
     client.recorder.write(about={"prefix": load.prefix, "rate": rate, **about,
                                  "unix_time_at_zero": time.time() - client.recorder.now()})
     census = None
     try:
         await load.prepare()
+        loads = {load: rate}
+        if transacts:
+            await transacts.prepare()
+            loads[transacts] = transacts.rate
         census = new_census(load)
-        running = asyncio.ensure_future(load.run(rate))
+        running = asyncio.gather(*(each.run(its_rate) for each, its_rate in loads.items()))
         await faults
         await wait_until(load.has_met_every_case, PATIENCE_SECONDS)  # A slow machine gets less done in the time.
-        load.stopping = True
+        for each in loads:
+            each.stopping = True
         await running
         await census.take()
+        if transacts:
+            await transacts.take_census()
     finally:
+        if transacts:
+            await transacts.stop()
         if census:
             census.followers.stop()
         client.recorder.file.close()
