@@ -20,7 +20,7 @@ def right_reads(record):
 
 @promise
 def tentative_reads(record):
-    """A read is tentative only if it asked to be. It shows committed writes, or with a turn marks ones that were sent."""
+    """A read is tentative only if it asked to be. It shows committed writes, or marks ones that were sent."""
     for line in record.answered("read"):
         request, answer = line["request"], line["answer"]
         if answer.get("tentative") and not line.get("forbidden"):

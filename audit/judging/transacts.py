@@ -138,7 +138,8 @@ def transact_shown(record):
 def was_stale(index, run, read):
     """Whether someone had been told of a later write to the key before the run began."""
     collection = index.collections[read["collection"]]
-    return index.committed_at(read) < revision_of(collection.entry(read["entry"]["key"], collection.at_least(run["start"])))
+    known = collection.entry(read["entry"]["key"], collection.at_least(run["start"]))
+    return index.committed_at(read) < revision_of(known)
 
 
 @promise
@@ -216,5 +217,5 @@ def transact_serializable(record):
     cycle = [step for step in find_cycle(before) if isinstance(step, str)]
     yield from (None for _ in lives[1:])
     if lives:
-        yield expect(not cycle, f"each of the runs {cycle[:10]} must come before the next, and the last before the first",
+        yield expect(not cycle, f"each of {cycle[:10]} must come before the next, and the last before the first",
                      *(index.runs[id][0] for id in cycle[:10]))

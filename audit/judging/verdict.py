@@ -41,8 +41,8 @@ def judge(path, notes=()):
           + ", ".join(f"{ended[kind]:,} {kind.lower()}" for kind in FINAL) + ".")
     if calls := record.notes("transact"):
         shown = [read["entry"] for call in calls for run in call["runs"] for read in run["reads"]]
-        print(f"{len(calls):,} calls of transact, whose functions ran {sum(len(call['runs']) for call in calls):,} times "
-              f"and were shown {sum('provisional' in entry for entry in shown):,} staged values.")
+        print(f"{len(calls):,} calls of transact, whose functions ran {sum(len(call['runs']) for call in calls):,} "
+              f"times and were shown {sum('provisional' in entry for entry in shown):,} staged values.")
     print(f"{sum(faults.values())} faults, of {len(faults)} kinds." if faults else "Any faults came from outside.")
 
     about_retention = [name for name, check in PROMISES.items() if check.__module__ == retention.__name__]

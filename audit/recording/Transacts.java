@@ -19,8 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 
-/// Calls the Java client's `transact` for `transacts.py`. It reads one plan a line, and prints one line for each: what
-/// every run of the function was shown and did, and what the call returned. It judges nothing.
+/// Calls the Java client's `transact` for `transacts.py`. It reads one plan a line, and prints one line for each:
+/// what every run of the function was shown and did, and what the call returned. It judges nothing.
 public final class Transacts {
     /// @param confirmed whether to use `check`, which is never tentative, in place of `read`
     record Read(String collection, String key, boolean confirmed) {}

@@ -286,6 +286,14 @@ class CheckerTest {
                         "well-formed",
                         "an internal error",
                         s -> s.answer("book", "{failure:{code:13, message:'oops'}}")),
+                new Lie(
+                        "well-formed",
+                        "a retry advised for a declined name, inside its fate",
+                        s -> s.decline().change("shy again", "'no credit'}", "'no credit'}, retryable:true")),
+                new Lie(
+                        "well-formed",
+                        "a commit with a part that has not landed, inside an error",
+                        s -> s.change("reuse", "state:'LANDED', revision:1", "state:'NOT_LANDED'")),
                 new Lie("well-formed", "wrong advice", s -> s.changeAll(", retryable:true", "")),
                 new Lie(
                         "well-formed",

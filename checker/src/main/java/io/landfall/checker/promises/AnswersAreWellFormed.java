@@ -41,6 +41,12 @@ final class AnswersAreWellFormed extends Promise {
             Answer answer = operation.answer();
             if (answer != null) {
                 findings.require(fits(operation, createdNanos), "%s was answered with %s", operation, answer);
+                if (answer.getFailure().hasFirst()) {
+                    findings.require(consistent(answer.getFailure().getFirst()), "%s was shown %s", operation, answer);
+                }
+                if (operation.fate().hasOutcome()) {
+                    findings.require(consistent(operation.fate().getOutcome()), "%s was shown %s", operation, answer);
+                }
             }
         }
     }
