@@ -340,3 +340,19 @@ New tests and pure additions are not listed. Where this differs from the table o
 
 So no fault test was loosened. Two deletions of unit tests dropped rules that still hold, and four small tests would restore them: a refusal
 cuts the Java window, a burst cuts it once, refusals end with no answers at all, and a gateway with under 1,024 calls refuses none.
+
+## Made strict again
+
+These await a second reader. [The reasons](raft-rules.md) have a page of their own, and [the first row's](old-copies.md#the-campaign-at-9f8c695) another. No seed, load or time limit changed.
+
+| Change | Was the test wrong? | As strict? |
+| --- | --- | --- |
+| An old disk that may match a note is trusted again only if one process is seen to catch up and then to have caught up. | Yes. A crash could undo what an earlier process had found out. No seed had failed for it. | It can withhold a third bad disk a little longer. |
+| Every simulated process is held to `RaftRules`, and a fifth of the seeds begin with a late confirmation. | Additions. | Stricter. The seeds draw other runs. |
+| `Disaster` lets rotten stores refuse only if one group has three distinct bad members. | It was too lenient. | Stricter. |
+| If no set of disks will do, `Disaster` puts all back, demands a leader in every group with at most two bad ones, and judges all but five promises. | It was too lenient: it judged three. | Stricter. Those five need final outcomes that a refusing group cannot give. |
+| `true-refusals` asks that a final loss's checks held together. | It was too lenient. | Stricter. |
+| `well-formed` judges an outcome inside an error or a fate. | It was too lenient. | Stricter. |
+| `FairnessTest` has an absolute count again, and two tests of bulk work beside another tenant. | It was too lenient. | Stricter. Beside a modest tenant bulk work gets half of a loop, as is now promised, where it once got a quarter. |
+| The audit makes half of its reads before a write tentative, and calls `transact`. | Additions. | Those reads are judged by `tentative-reads`, and no longer as fresh. `true-reasons` accepts any `STALE` at a provisional check, as the checker does. |
+| `transact-shown` first wanted `Tx.check` to be up to date, and failed 17 of 81,383 cases before its first commit. | Yes. `Tx` says that its reads may be out of date, and `check` promises only a real revision. | It still rejects a staged value from `check`. Other promises reject an outcome that rests on a stale read. |

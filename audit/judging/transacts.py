@@ -121,25 +121,18 @@ def did_exactly(run, collection, change):
 
 @promise
 def transact_shown(record):
-    """A function is shown committed writes, or staged ones that are marked. `check` shows only the latest committed."""
+    """A function is shown committed writes, or staged ones that are marked. `check` never shows a staged one."""
     index = indexed(record)
     for _, run in index.runs.values():
         for read in run["reads"]:
             entry, collection = read["entry"], index.collections[read["collection"]]
             if entry.get("provisional"):
-                holds = not read["confirmed"] and any(
+                holds = not read["byCheck"] and any(
                     may_write(action, entry) for call in index.calls_of[name_of(entry["transaction"])]
                     for each in call["runs"] for action in each["actions"].get(collection.name, []))
             else:
-                holds = index.committed_at(read) is not None and not (read["confirmed"] and was_stale(index, run, read))
-            yield expect(holds, "a function was shown what nobody wrote, or what was out of date", run, read)
-
-
-def was_stale(index, run, read):
-    """Whether someone had been told of a later write to the key before the run began."""
-    collection = index.collections[read["collection"]]
-    known = collection.entry(read["entry"]["key"], collection.at_least(run["start"]))
-    return index.committed_at(read) < revision_of(known)
+                holds = index.committed_at(read) is not None
+            yield expect(holds, "a function was shown what nobody wrote", run, read)
 
 
 @promise
@@ -172,6 +165,13 @@ def transact_refusals(record):
 
 def read_truly(index, run):
     return all(index.committed_at(read) is not None and not was_stale(index, run, read) for read in run["reads"])
+
+
+def was_stale(index, run, read):
+    """Whether someone had been told of a later write to the key before the run began."""
+    collection = index.collections[read["collection"]]
+    known = collection.entry(read["entry"]["key"], collection.at_least(run["start"]))
+    return index.committed_at(read) < revision_of(known)
 
 
 def was_sold_out(index, run, until):

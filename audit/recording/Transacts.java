@@ -22,8 +22,8 @@ import java.util.concurrent.Executors;
 /// Calls the Java client's `transact` for `transacts.py`. It reads one plan a line, and prints one line for each:
 /// what every run of the function was shown and did, and what the call returned. It judges nothing.
 public final class Transacts {
-    /// @param confirmed whether to use `check`, which is never tentative, in place of `read`
-    record Read(String collection, String key, boolean confirmed) {}
+    /// @param byCheck whether to use `check`, which takes no turn, in place of `read`
+    record Read(String collection, String key, boolean byCheck) {}
 
     /// @param verb "put", "put text", "take" or "restock". Each value follows from the total of what was read.
     record Write(String collection, String key, String verb) {}
@@ -59,8 +59,8 @@ public final class Transacts {
         void perform(Plan plan, Tx tx) {
             long total = 0;
             for (Read read : plan.reads) {
-                Entry entry = read.confirmed ? tx.check(read.collection, read.key) : tx.read(read.collection, read.key);
-                reads.add(Map.of("collection", read.collection, "confirmed", read.confirmed, "entry", json(entry)));
+                Entry entry = read.byCheck ? tx.check(read.collection, read.key) : tx.read(read.collection, read.key);
+                reads.add(Map.of("collection", read.collection, "byCheck", read.byCheck, "entry", json(entry)));
                 total += entry.getInt() + entry.getText().length();
             }
             ending = plan.refusal != null && total % 3 == 0 ? plan.refusal : "submit";

@@ -65,7 +65,7 @@ class TransactLoad(Load):
         """Delivers one request, at times twice at once, and again while it is in doubt."""
         plan = {"name": self.new_name(), "client": random.choice(CLIENTS),
                 "refusal": random.choice(["give up", "give up", "throw"]) if may_refuse else None,
-                "reads": [{"collection": c, "key": key, "confirmed": chance(0.1)} for c, key in reads],
+                "reads": [{"collection": c, "key": key, "byCheck": chance(0.1)} for c, key in reads],
                 "writes": [{"collection": c, "key": key, "verb": verb} for c, key, verb in writes]}
         self.names.append(plan["name"])
 
