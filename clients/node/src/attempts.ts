@@ -18,9 +18,8 @@ export type Body = (tx: Tx) => unknown;
 
 /** The least time allowed for making sure of a loss, even past the deadline. */
 const SETTLE_MS = 2000;
-const MOST_BACK_OFF_MS = 32;
-/** After these losses a rival has just finished, so there is nothing to wait for. */
-const NEED_NO_BACK_OFF = [Reason.STALE, Reason.EXISTS, Reason.OVERTAKEN, Reason.RESOLVED, Reason.OTHER_ATTEMPT];
+const LONGEST_BACK_OFF_MS = 1024;
+const LONGEST_RERUN_PAUSE_MS = 32;
 const FAILED_ADDS = [Reason.OUT_OF_BOUNDS, Reason.NOT_AN_INTEGER, Reason.OVERFLOW];
 
 /**
@@ -34,6 +33,8 @@ export class Attempts {
   readonly #sinceMicros = BigInt(Date.now()) * 1000n;
   readonly #failedInserts = new Set<string>();
   #number = 1;
+  /** How many attempts this call has lost, without those of earlier calls that it only walked through. */
+  #losses = 0;
   /** Whether a read has been answered, so that it may hold turns and must not be refused as new work. */
   #hasRead = false;
   /** How often the function gave up, threw or had an add refused on reads that could not then be confirmed. */
@@ -120,10 +121,21 @@ export class Attempts {
       this.#number++;
       return this.#onInsertRefused(draft, insert, outcome.parts);
     }
-    if (outcome.retryable && !NEED_NO_BACK_OFF.includes(outcome.reason)) {
-      await backOff(this.#number, MOST_BACK_OFF_MS);
+    const standing = await this.#standing(outcome);
+    if (!standing && !outcome.replay) {
+      await this.#backOffAfterLoss();
     }
-    return this.#orNextAttempt(await this.#standing(outcome));
+    return this.#orNextAttempt(standing);
+  }
+
+  /**
+   * One loss is bad luck. More mean that its keys are asked for more than they can serve, and each attempt then holds
+   * some of them for nothing. So it stays away for longer each time, and keeps its age, which puts it first.
+   */
+  async #backOffAfterLoss(): Promise<void> {
+    if (++this.#losses > 1) {
+      await backOff(2 * this.#losses, Math.min(LONGEST_BACK_OFF_MS, Math.max(0, this.deadline - performance.now()) / 2));
+    }
   }
 
   /** A function that read anything gets a second chance, because it may have made the key from a stale read. */
@@ -224,7 +236,7 @@ export class Attempts {
     if (!draft.readProvisionalValue && (await this.#confirmReads(draft))) {
       return true;
     }
-    await backOff(this.#tornRuns++, MOST_BACK_OFF_MS);
+    await backOff(this.#tornRuns++, LONGEST_RERUN_PAUSE_MS);
     return false;
   }
 

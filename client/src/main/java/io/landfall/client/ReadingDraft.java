@@ -82,7 +82,7 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
 
     CompletableFuture<List<Entry>> fetch(String collection, List<String> keys, boolean mayWrite) {
         ReadRequest.Builder builder =
-                ReadRequest.newBuilder().setCollection(collection).setTentative(attempts.mayReadTentatively(mayWrite));
+                ReadRequest.newBuilder().setCollection(collection).setTentative(attempts.mayReadTentatively());
         Turn turn = attempts.turn(mayWrite);
         ReadRequest request;
         synchronized (this) {
@@ -180,7 +180,6 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
         return null;
     }
 
-    /** Whether a read had to wait for its turn, so that others are likely to be waiting for this transaction. */
     /** Counts a key that the client read on the function's behalf among the function's reads. */
     synchronized void dependOn(String collection, Entry entry) {
         seen.put(new Key(collection, entry.getKey()), entry);
@@ -210,16 +209,6 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
 
     synchronized boolean readAnything() {
         return !seen.isEmpty();
-    }
-
-    /** Whether the function read every key that it lost, so that it can wait its turn on them. */
-    synchronized boolean readWhatItLost(Outcome.Lost loss) {
-        for (PartOutcome part : loss.parts()) {
-            if (part.getReason() == Reason.BUSY && !seen.containsKey(new Key(part.getCollection(), part.getKey()))) {
-                return false;
-            }
-        }
-        return readAnything();
     }
 
     /** The reads that took a turn. Each is returned once. */

@@ -13,6 +13,7 @@ import io.landfall.core.model.Action;
 import io.landfall.core.model.Closure;
 import io.landfall.core.model.Fate;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Origin;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.ProvisionalRevisions;
@@ -152,6 +153,16 @@ class CoordinatorTest {
         assertThat(outcome().reason()).isEqualTo(Reason.BUSY);
     }
 
+    /// The writer may have revoked the part in A after its check passed, and have changed what it checked.
+    @Test
+    void soldOutOnAStagedWriteCanBeTriedAgainIfAnotherPartChecks() {
+        Part.Touch open = new Part.Touch(Bytes.of("open"), 8, Action.none());
+        submitWithCheck(new ProvisionalRevisions(1).next(), open);
+        answer(A, Standing.staged());
+        answer(B, SOLD_OUT);
+        assertThat(outcome().reason()).isEqualTo(Reason.BUSY);
+    }
+
     @Test
     void soldOutInTheCollectionOfTheStagedWriteIsFinal() {
         submitWithCheck(new ProvisionalRevisions(1).next());
@@ -168,6 +179,59 @@ class CoordinatorTest {
         answer(A, SOLD_OUT);
         rig.receive(new ToLedger.Lookup(id(1), false, 0));
         assertThat(outcome().reason()).isEqualTo(Reason.INTERRUPTED);
+    }
+
+    @Test
+    void aBlockedPartIsToldThatItIsTheLastOnlyOnceTheOthersAreStaged() {
+        var last = new Rig.Sent(A, new ToCollection.Last(TICKET));
+        submit(1, 7);
+        rig.receive(new ToLedger.Blocked(TICKET, A));
+        rig.receive(new ToLedger.Blocked(TICKET, B));
+        assertThat(rig.sent).noneMatch(sent -> sent.message() instanceof ToCollection.Last);
+        answer(B, Standing.staged());
+        assertThat(rig.sent).containsOnlyOnce(last);
+    }
+
+    @Test
+    void aPartMayWaitForAFewUsualStagingsUnlessItIsAloneOrWillNotBeRetried() {
+        for (int i = 0; i < 40; i++) {
+            submitRetried("t" + i, A, B);
+            rig.pass(15);
+            for (int collection : List.of(A, B)) {
+                rig.receiveNow(new ToLedger.Stands(lastPend().ticket(), collection, 1, Standing.staged()));
+            }
+        }
+        assertThat(lastPend().patienceMillis()).as("stagings take 20 ms").isBetween(55, 65);
+
+        submitRetried("alone", A);
+        assertThat(lastPend().patienceMillis()).isEqualTo(5_000);
+        submit(1, 7);
+        assertThat(lastPend().patienceMillis()).isEqualTo(5_000);
+    }
+
+    @Test
+    void onlyATransactionThatWillNotBeRetriedIsWounded() {
+        submitRetried("retried", A, B);
+        rig.receive(new ToLedger.Wound(lastPend().ticket()));
+        assertThat(rig.answers).isEmpty();
+
+        submit(1, 7);
+        rig.receive(new ToLedger.Wound(lastPend().ticket()));
+        assertThat(outcome().reason()).isEqualTo(Reason.BUSY);
+    }
+
+    private void submitRetried(String name, Integer... collections) {
+        Header header = new Header(new TransactionId(Bytes.of(name), 1), 7, 1, 10_000);
+        List<byte[]> bodies = Collections.nCopies(collections.length, new byte[1]);
+        rig.receive(new ToLedger.Submit(header, List.of(collections), bodies, 5_000, 15_000, Origin.NONE, true));
+    }
+
+    private ToCollection.Pend lastPend() {
+        return (ToCollection.Pend) rig.sent.reversed().stream()
+                .map(Rig.Sent::message)
+                .filter(ToCollection.Pend.class::isInstance)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test
@@ -493,12 +557,12 @@ class CoordinatorTest {
         rig.receive(new ToLedger.Submit(header, List.of(A, B), List.of(new byte[1], new byte[1]), 5_000, 15_000));
     }
 
-    private void submitWithCheck(long revision) {
+    private void submitWithCheck(long revision, Part.Touch... inA) {
         Encoder body = new Encoder();
         Part.Touch touch = new Part.Touch(Bytes.of("price"), revision, new Action.Put(new Value.Int(1)));
         new Part(Part.UNCHECKED, List.of(touch)).write(body);
         Encoder blind = new Encoder();
-        new Part(Part.UNCHECKED, List.of()).write(blind);
+        new Part(Part.UNCHECKED, List.of(inA)).write(blind);
         Header header = new Header(id(1), 7, 1, 10_000);
         rig.receive(
                 new ToLedger.Submit(header, List.of(A, B), List.of(blind.toArray(), body.toArray()), 5_000, 15_000));

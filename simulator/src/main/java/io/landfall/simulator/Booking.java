@@ -64,6 +64,17 @@ final class Booking {
             Shape.CHECKS_ALONE,
             Shape.ADD);
 
+    /// Blind writes are staged behind each other, and the rest must not be.
+    private static final List<Shape> PILING_SHAPES = List.of(
+            Shape.BLIND_WRITE,
+            Shape.BLIND_WRITE,
+            Shape.BLIND_WRITE,
+            Shape.BLIND_WRITE,
+            Shape.BLIND_WRITE,
+            Shape.READ_THEN_WRITE,
+            Shape.CHECKS_ALONE,
+            Shape.ADD);
+
     private final World world;
     private final Plan plan;
     private final Calls calls;
@@ -76,6 +87,7 @@ final class Booking {
     private List<String> collections;
     private boolean racing;
     private boolean queueing;
+    private List<Shape> shapes = SHAPES;
     private int attempts;
     private int firstAttempt = 1;
 
@@ -103,6 +115,7 @@ final class Booking {
     /// Has it go for one key of each of these collections, with no hold.
     Booking racingFor(List<String> contested) {
         collections = contested;
+        shapes = RACING_SHAPES;
         racing = true;
         return this;
     }
@@ -110,7 +123,15 @@ final class Booking {
     /// Has it queue for one key of each of these collections, and start from what the booking ahead has staged.
     Booking queueingFor(List<String> contested) {
         collections = contested;
+        shapes = QUEUEING_SHAPES;
         queueing = true;
+        return this;
+    }
+
+    /// Has it overwrite one key of each of these collections, most often without reading it.
+    Booking pilingOn(List<String> contested) {
+        queueingFor(contested);
+        shapes = PILING_SHAPES;
         return this;
     }
 
@@ -151,7 +172,7 @@ final class Booking {
     }
 
     private void draftPart(String collection, String id, Consumer<Part.Builder> drafted) {
-        Shape shape = world.pick(racing ? RACING_SHAPES : queueing ? QUEUEING_SHAPES : SHAPES);
+        Shape shape = world.pick(shapes);
         Part.Builder part = Part.newBuilder().setCollection(collection);
         boolean adds = shape == Shape.ADD || shape == Shape.CHECKED_ADD;
         String key = racing || queueing
@@ -177,6 +198,7 @@ final class Booking {
         if (queueing || world.chance(attempts > 1 ? 0.7 : 0.1)) {
             read.setTurn(
                     Turn.newBuilder().setName(name).setSinceMicros(sinceMicros).setWhole(whole));
+            read.getTurnBuilder().setShared(shape == Shape.CHECKS_ALONE || shape == Shape.CHECK_ONE_WRITE_ANOTHER);
             // So few clients never make a line of 2 s, so some accept none at all.
             if (name.hashCode() % 4 == 0) {
                 read.getTurnBuilder().setPatienceMillis(0);

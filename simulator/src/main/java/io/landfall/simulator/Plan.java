@@ -76,8 +76,8 @@ record Plan(
                 new Settings(
                         protocol.depth(),
                         protocol.turn(),
-                        protocol.patience(),
-                        world.chance(0.2) ? world.pick(List.of(Settings.Rivalry.values())) : protocol.rivalry()),
+                        // A patient part outwaits short holds, and so meets revocations more often.
+                        world.chance(0.5) ? Duration.ofMillis(world.pick(List.of(0, 600))) : protocol.patience()),
                 new RaftSettings(
                         usual.raft().heartbeat(),
                         world.pick(List.of(8 << 10, 1 << 20)),

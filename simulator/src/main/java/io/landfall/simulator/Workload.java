@@ -75,6 +75,9 @@ final class Workload {
         if (!collections.isEmpty() && world.chance(0.3)) {
             queue();
         }
+        if (collections.size() > 1 && world.chance(0.3)) {
+            pile();
+        }
     }
 
     /// A repair is booked like any other name, and may be partial in its turn.
@@ -229,6 +232,17 @@ final class Workload {
         List<String> contested = List.copyOf(collections.subList(first, end));
         for (int place = 0; place < 4; place++) {
             Booking next = new Booking(world, plan, calls, this, nextName(), () -> {}).queueingFor(contested);
+            world.after(world.random().nextLong(5_000_000), next::attempt);
+        }
+    }
+
+    /// Starts writers of one key, the other or both, so that a fault finds several of them staged on each.
+    private void pile() {
+        int first = world.random().nextInt(collections.size() - 1);
+        List<String> both = List.copyOf(collections.subList(first, first + 2));
+        for (int writer = 0; writer < 6; writer++) {
+            List<String> contested = world.chance(0.6) ? both : List.of(world.pick(both));
+            Booking next = new Booking(world, plan, calls, this, nextName(), () -> {}).pilingOn(contested);
             world.after(world.random().nextLong(5_000_000), next::attempt);
         }
     }

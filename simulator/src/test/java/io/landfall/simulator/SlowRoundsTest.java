@@ -120,7 +120,7 @@ class SlowRoundsTest {
         NodeSettings usual = NodeSettings.defaults();
         Settings protocol = usual.protocol();
         var settings = new NodeSettings(
-                new Settings(depth, protocol.turn(), protocol.patience(), protocol.rivalry()),
+                new Settings(depth, protocol.turn(), protocol.patience()),
                 usual.raft(),
                 usual.maxTimeout(),
                 usual.maxHold(),

@@ -44,7 +44,9 @@ final class TentativeReads extends Promise {
             for (Entry entry : response.getEntriesList()) {
                 findings.require(
                         entry.getProvisional()
-                                ? request.hasTurn() && wasSubmitted(facts, operation, entry)
+                                ? request.hasTurn()
+                                        && !request.getTurn().getShared()
+                                        && wasSubmitted(facts, operation, entry)
                                 : hadCommitted(facts, operation, entry),
                         "%s was shown %s",
                         operation,

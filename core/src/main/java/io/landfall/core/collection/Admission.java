@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
 import io.landfall.core.group.Rounds;
-import io.landfall.core.group.Settings;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Reason;
 import io.landfall.core.wire.Bytes;
@@ -15,8 +14,13 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/// Decides who gets a collection's keys. Before each round it goes through the waiting parts and turns, oldest first,
-/// so commits and cancels that have arrived always go ahead of new work.
+/// Decides who gets a collection's keys. Before each round it goes through the waiting parts and then the turns, each
+/// oldest first, so commits and cancels that have arrived always go ahead of new work.
+///
+/// A new part waits for an older transaction only as long as its patience, which is short if its caller will retry
+/// (wait-die, with a delay). So nobody holds one key for long while queueing for another, and the oldest is never
+/// refused. A patient transaction is wounded instead, when an older one waits for it. Either way the youngest in a
+/// deadlock gives way.
 final class Admission {
     private static final long WOUND_AGAIN_NANOS = MILLISECONDS.toNanos(100);
 
@@ -31,7 +35,7 @@ final class Admission {
     private final Parts parts;
     private final Turns turns;
     private final TentativeValues tentative;
-    private final long patienceNanos;
+    private final long woundAfterNanos;
     private final List<Waiter> queue = new ArrayList<>();
     private long pass;
     private long nowNanos;
@@ -46,7 +50,7 @@ final class Admission {
         this.parts = parts;
         this.turns = turns;
         this.tentative = tentative;
-        patienceNanos = host.settings().patience().toNanos();
+        woundAfterNanos = host.settings().patience().toNanos();
         nextPassNanos = host.nanoTime();
     }
 
@@ -72,18 +76,21 @@ final class Admission {
         if (nowNanos - nextPassNanos < 0) {
             return; // The leader's tick asks for another round.
         }
-        pass++;
-        long keysLeftWaiting = 0;
         queue.sort(Waiter.OLDEST_FIRST);
+        if (hasLastPart()) {
+            considerParts(true);
+        }
+        considerParts(false);
+        tentative.afterPass(pass);
+        for (int i = 0; i < queue.size(); i++) {
+            if (queue.get(i) instanceof Turn turn && turn.waiting && !rounds.isFull()) {
+                consider(turn);
+            }
+        }
+        long keysLeftWaiting = 0;
         int kept = 0;
         for (int i = 0; i < queue.size(); i++) {
             Waiter waiter = queue.get(i);
-            if (waiter.waiting && !rounds.isFull()) {
-                switch (waiter) {
-                    case LivePart part -> consider(part);
-                    case Turn turn -> consider(turn);
-                }
-            }
             waiter.listed = waiter.waiting;
             if (waiter.waiting) {
                 queue.set(kept++, waiter);
@@ -93,6 +100,31 @@ final class Admission {
         queue.subList(kept, queue.size()).clear();
         stagedByName = null;
         nextPassNanos = nowNanos + Math.max(0, keysLeftWaiting - UNPACED_KEYS) * NANOS_PER_WAITING_KEY;
+    }
+
+    private boolean hasLastPart() {
+        for (Waiter waiter : queue) {
+            if (waiter instanceof LivePart part && part.last && part.waiting) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /// Last parts get a pass of their own first. Any other part would shut them out of its keys until its COMMIT, and
+    /// loses nothing by being staged behind them.
+    private void considerParts(boolean onlyLast) {
+        pass++;
+        for (int i = 0; i < queue.size(); i++) {
+            if (queue.get(i) instanceof LivePart part && part.waiting && !rounds.isFull()) {
+                part.firstPass = part.firstPass == 0 ? pass : part.firstPass;
+                if (part.last || !onlyLast) {
+                    consider(part);
+                } else if (keyBehindTurn(part) == null) {
+                    claim(part);
+                }
+            }
+        }
     }
 
     /// The whole of admission, for a PEND and equally for the RESTAGE or COMMIT of a revoked part. An overtaken
@@ -125,18 +157,33 @@ final class Admission {
             bar(part, Reason.OVERTAKEN, part.overtakenAt);
             return;
         }
+        Need behindTurn = keyBehindTurn(part);
+        if (behindTurn != null) {
+            blocked = behindTurn;
+        }
         for (Need need : part.needs) {
             blocked = isBlocked(need) ? need : blocked;
         }
         if (blocked == null) {
             letIn(part);
-        } else if (part.isNew() && (nowNanos - part.deadlineNanos >= 0 || mustGiveWay(part))) {
+        } else if (part.isNew() && nowNanos - part.deadlineNanos >= 0) {
             bar(part, Reason.BUSY, blocked.slot.key);
+        } else if (part.isNew() && keyToGiveWayOn(part) instanceof Need yielded) {
+            bar(part, Reason.BUSY, yielded.slot.key);
         } else {
-            part.needs.forEach(need -> need.slot.claim(need.mode, pass));
-            part.needs.forEach(tentative::offerIfNext);
+            if (behindTurn == null) {
+                claim(part);
+                turns.endFor(part);
+            }
+            if (!part.blockedOnce && part.isNew() && part.asker != null) {
+                host.reply(part.asker, new ToLedger.Blocked(part.ticket, host.group()));
+            }
             markBlocked(part, Mark.WAITED_FOR_RIVAL, blocked.slot);
         }
+    }
+
+    private void claim(LivePart part) {
+        part.needs.forEach(need -> need.slot.claim(need, pass));
     }
 
     private void consider(Turn turn) {
@@ -144,18 +191,15 @@ final class Admission {
             turns.end(turn.name);
             return;
         }
-        Slot busy = null;
-        for (Slot slot : turn.slots) {
-            if (!turns.take(turn, slot, nowNanos)) {
-                busy = slot;
-            } else if (tentative.mayReadAhead(slot, turn)) {
-                markBlocked(turn, Mark.WAITED_FOR_TURN, slot);
-            } else if (slot.nextWrite() instanceof Need next && next.part.isOlderThan(turn)) {
-                busy = slot;
-            } else if (slot.isHeldAgainst(Mode.CHECK)) {
-                // A staged writer would make the value stale before it could be used.
-                pressHolders(turn, slot, false);
-                busy = slot.isHeldAgainst(Mode.CHECK) ? slot : busy;
+        turn.firstPass = turn.firstPass == 0 ? pass : turn.firstPass;
+        Slot busy = turns.take(turn, pass, nowNanos);
+        if (busy == null) {
+            for (Slot slot : turn.slots) {
+                if (!tentative.isReadable(slot, turn)) {
+                    busy = slot; // The writer ahead would make the value stale before it could be used.
+                } else if (slot.latestWrite(pass) != null) {
+                    markBlocked(turn, Mark.WAITED_FOR_TURN, slot);
+                }
             }
         }
         if (busy == null || turns.hasWaitedEnough(turn)) {
@@ -166,37 +210,49 @@ final class Admission {
     }
 
     private boolean isBlocked(Need need) {
-        if (need.slot.isClaimedAgainst(need.mode, pass) || isBehindOlderTurn(need)) {
+        if (need.slot.isClaimedAgainst(need, pass) || isBehindTurn(need)) {
             return true;
         }
         if (!need.isBlockedByHolders()) {
             return false;
         }
-        pressHolders(need.part, need.slot, true);
+        pressHolders(need.part, need.slot);
         return need.isBlockedByHolders();
     }
 
-    private boolean isBehindOlderTurn(Need need) {
+    private @Nullable Need keyBehindTurn(LivePart part) {
+        for (Need need : part.needs) {
+            if (isBehindTurn(need)) {
+                return need;
+            }
+        }
+        return null;
+    }
+
+    /// A writer waits for an older reader that has the key's turn, and not for the rest of the line: it holds its other
+    /// collections meanwhile, and they hold nothing.
+    private boolean isBehindTurn(Need need) {
         Turn turn = need.slot.turn;
         return turn != null
                 && need.mode != Mode.CHECK
                 && need.part.isNew()
                 && turn.isOlderThan(need.part)
-                && !turn.name.equals(need.part.name);
+                && (turn.begun || need.part.firstPass > need.slot.turnPass)
+                && turns.isKeptFrom(need.part, need.slot, nowNanos);
     }
 
-    /// A part behind an older reader would be stale by its turn, so it had better free its other collections now.
-    private boolean mustGiveWay(LivePart part) {
-        boolean waitDie = host.settings().rivalry() == Settings.Rivalry.WAIT_DIE;
+    /// A part that checks a key behind an older reader would be stale by its turn, so it gives way at once.
+    private @Nullable Need keyToGiveWayOn(LivePart part) {
+        boolean impatient = nowNanos - part.waitingSinceNanos >= part.patienceNanos;
         for (Need need : part.needs) {
-            if ((need.touch.checks() && isBehindOlderTurn(need)) || (waitDie && waitsForOlder(need))) {
-                return true;
+            if (isBehindTurn(need) ? impatient || need.touch.checks() : impatient && waitsForOlderPart(need)) {
+                return need;
             }
         }
-        return false;
+        return null;
     }
 
-    private boolean waitsForOlder(Need need) {
+    private boolean waitsForOlderPart(Need need) {
         if (need.isBlockedByHolders()) {
             for (Need holder = need.slot.firstHolder(); holder != null; holder = holder.next) {
                 if (!need.part.isOlderThan(holder.part) && !isLeftOver(holder.part, need.part)) {
@@ -204,7 +260,7 @@ final class Admission {
                 }
             }
         }
-        return need.slot.isClaimedAgainst(need.mode, pass);
+        return need.slot.isClaimedAgainst(need, pass);
     }
 
     /// Revokes the holders whose hold has run out, and wounds the younger ones that have kept the waiter too long.
@@ -212,24 +268,22 @@ final class Admission {
     ///
     /// Waiters come oldest first, so a later one of the same kind would do nothing more to a holder than an earlier
     /// one has. It stops at the first holder that such a waiter has seen in this pass, and so a pass is linear.
-    private void pressHolders(Waiter waiter, Slot slot, boolean mayRevoke) {
-        boolean impatient = host.settings().rivalry() == Settings.Rivalry.WOUND_WAIT
-                && nowNanos - waiter.waitingSinceNanos >= patienceNanos;
-        boolean revoked = waiter instanceof LivePart part && !part.isNew();
-        int kind = (mayRevoke ? 1 : 0) + (impatient ? 2 : 0) + (revoked ? 4 : 0);
+    private void pressHolders(LivePart waiter, Slot slot) {
+        boolean wounds = nowNanos - waiter.waitingSinceNanos >= woundAfterNanos;
+        int kind = (wounds ? 1 : 0) + (waiter.isNew() ? 0 : 2);
         Need need = slot.firstHolder();
         for (; need != null && need.markPressed(pass, kind); need = need.next) {
             LivePart holder = need.part;
-            if (mayRevoke && nowNanos - holder.holdStartNanos >= holdAgainst(waiter, holder)) {
+            if (!holder.committing && nowNanos - holder.holdStartNanos >= holdAgainst(waiter, holder)) {
                 parts.revoke(holder);
             } else if (isLeftOver(holder, waiter)) {
                 reportLeftOver(holder);
-            } else if (impatient && waiter.isOlderThan(holder) && nowNanos - holder.nextWoundNanos >= 0) {
+            } else if (wounds && waiter.isOlderThan(holder) && nowNanos - holder.nextWoundNanos >= 0) {
                 holder.nextWoundNanos = nowNanos + WOUND_AGAIN_NANOS;
                 host.send(holder.ticket.shard(), new ToLedger.Wound(holder.ticket));
             }
         }
-        if (need != null && waiter instanceof LivePart) {
+        if (need != null) {
             LivePart namesake = earliestStaged(waiter.name);
             if (namesake != null && namesake.isStaged() && isLeftOver(namesake, waiter)) {
                 reportLeftOver(namesake);
@@ -258,21 +312,21 @@ final class Admission {
 
     /// A name has one open ticket at a time. So an earlier ticket of the waiter's own name is no rival: the ledger
     /// will say to drop it, and is asked at once. A resend meets one when a change of leader has lost its BEGIN.
-    private static boolean isLeftOver(LivePart holder, Waiter waiter) {
-        return waiter instanceof LivePart part && holder.name.equals(part.name) && holder.ticket.isBefore(part.ticket);
+    private static boolean isLeftOver(LivePart holder, LivePart waiter) {
+        return holder.name.equals(waiter.name) && holder.ticket.isBefore(waiter.ticket);
     }
 
-    /// Two revoked transactions can neither give up nor be wounded, and could revoke each other for ever. So the
+    /// Two revoked transactions can neither give way nor be wounded, and could revoke each other for ever. So the
     /// younger waits out the hold twice.
-    private static long holdAgainst(Waiter waiter, LivePart holder) {
-        boolean younger = waiter instanceof LivePart part && !part.isNew() && holder.isOlderThan(part);
+    private static long holdAgainst(LivePart waiter, LivePart holder) {
+        boolean younger = !waiter.isNew() && holder.isOlderThan(waiter);
         return holder.protectionNanos() * (younger ? 2 : 1);
     }
 
     private void letIn(LivePart part) {
         part.waiting = false;
-        turns.end(part.name);
-        if (part.commitOnAdmission) {
+        turns.endFor(part);
+        if (part.committing) {
             host.mark(Mark.COMMITTED_AFTER_REVOCATION);
             parts.commit(part);
         } else {
@@ -287,7 +341,7 @@ final class Admission {
         if (reason == Reason.STALE || reason == Reason.BUSY) {
             host.conflict(reason == Reason.STALE ? Mark.FOUND_STALE : Mark.FOUND_BUSY, key);
         }
-        turns.end(part.name);
+        turns.endFor(part);
         parts.bar(part, reason, key, true);
     }
 

@@ -35,6 +35,7 @@ final class CollectionLeader implements Leader {
     private final Rounds rounds;
     private final RowCache<Slot> cache;
     private final Parts parts;
+    private final OrderedCommits commits;
     private final Admission admission;
     private final Turns turns;
     private final Reads reads;
@@ -49,6 +50,7 @@ final class CollectionLeader implements Leader {
         whole.state = new KeyState(replica.revision(), Bytes.EMPTY, Value.absent());
         cache = new RowCache<>(host, rounds, host.recentRows(), Slot::new);
         parts = new Parts(host, rounds, cache, whole, replica);
+        commits = new OrderedCommits(host, rounds, parts);
         turns = new Turns(host, cache, whole);
         TentativeValues tentative = new TentativeValues(host, replica, rounds.term());
         admission = new Admission(host, rounds, parts, turns, tentative);
@@ -63,6 +65,7 @@ final class CollectionLeader implements Leader {
         switch (message) {
             case ToCollection.Pend pend -> pend(from, pend);
             case ToCollection.Step step -> step(from, step);
+            case ToCollection.Last(Ticket ticket) -> last(ticket);
             case ToCollection.Forget(Watermark watermark) -> parts.forget(watermark);
             case ToCollection.Read read -> reads.read(from, read);
             case ToCollection.TakeTurn read -> reads.takeTurn(from, read);
@@ -101,11 +104,20 @@ final class CollectionLeader implements Leader {
         part.asker = from;
         part.question = ToCollection.Pend.QUESTION;
         part.deadlineNanos = host.nanoTime() + MILLISECONDS.toNanos(pend.timeoutMillis());
+        part.patienceNanos = MILLISECONDS.toNanos(pend.patienceMillis());
         cache.whenLoaded(part.slots, () -> {
             if (part.isNew()) {
                 admission.enqueue(part);
             }
         });
+    }
+
+    private void last(Ticket ticket) {
+        LivePart part = parts.live(ticket);
+        if (part != null) {
+            part.last = true;
+            rounds.request();
+        }
     }
 
     private void step(Address from, ToCollection.Step step) {
@@ -162,10 +174,10 @@ final class CollectionLeader implements Leader {
     private void commit(Address from, ToCollection.Step step, LivePart part) {
         if (part.isStaged()) {
             askedBy(from, step, part);
-            parts.commit(part);
+            commits.commit(part);
         } else if (!part.isNew()) {
             askedBy(from, step, part);
-            part.commitOnAdmission = true;
+            part.committing = true;
             admission.enqueue(part);
         }
     }
@@ -226,6 +238,7 @@ final class CollectionLeader implements Leader {
 
     @Override
     public void beforeRound() {
+        commits.commitDue();
         admission.admit();
     }
 
@@ -233,7 +246,7 @@ final class CollectionLeader implements Leader {
     public boolean tick() {
         boolean hasTurns = turns.expire();
         boolean hasRows = cache.trim();
-        if (admission.size() > 0) {
+        if (admission.size() > 0 || !commits.isEmpty()) {
             rounds.request();
         }
         reportOverdue();

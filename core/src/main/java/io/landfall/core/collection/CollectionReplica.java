@@ -38,7 +38,9 @@ public final class CollectionReplica extends Replica {
         /// Time has passed; see [Ages].
         AGE,
         /// A rival's commit has ruled out a revoked part; see [RevokedParts].
-        OVERTAKE;
+        OVERTAKE,
+        /// A STAGE of a part that must commit after some that are staged already; see [OrderedCommits].
+        STAGE_BEHIND;
 
         private static final List<Decision> ALL = List.of(values());
 
@@ -53,10 +55,12 @@ public final class CollectionReplica extends Replica {
 
     /// A part that is staged or revoked.
     ///
+    /// @param place above that of every part that it was staged behind, or 0 if there was none
     /// @param overtakenAt the key on which a rival overtook it, or null
     record OpenPart(
             Header header,
             byte[] body,
+            long place,
             boolean revoked,
             @Nullable Bytes overtakenAt) {
         void write(Encoder out) {
@@ -64,10 +68,17 @@ public final class CollectionReplica extends Replica {
             if (overtakenAt != null) {
                 out.bytes(overtakenAt);
             }
+            if (place > 0) {
+                out.number(place);
+            }
         }
 
         static OpenPart read(Decoder in) {
-            return new OpenPart(Header.read(in), in.array(), in.flag(), in.flag() ? in.bytes() : null);
+            Header header = Header.read(in);
+            byte[] body = in.array();
+            boolean revoked = in.flag();
+            Bytes overtakenAt = in.flag() ? in.bytes() : null;
+            return new OpenPart(header, body, in.hasMore() ? in.number() : 0, revoked, overtakenAt);
         }
     }
 
@@ -114,15 +125,17 @@ public final class CollectionReplica extends Replica {
         }
         Ticket ticket = Ticket.read(entry);
         switch (decision) {
-            case STAGE -> {
-                OpenPart part = new OpenPart(Header.read(entry), entry.array(), false, null);
+            case STAGE, STAGE_BEHIND -> {
+                long place = decision == Decision.STAGE ? 0 : entry.number();
+                OpenPart part = new OpenPart(Header.read(entry), entry.array(), place, false, null);
                 open.put(ticket, part);
                 openBytes += part.body.length;
             }
             case REVOKE, RESTAGE, OVERTAKE -> {
                 OpenPart part = requireNonNull(open.items().get(ticket));
                 Bytes overtakenAt = decision == Decision.OVERTAKE ? entry.bytes() : null;
-                open.put(ticket, new OpenPart(part.header, part.body, decision != Decision.RESTAGE, overtakenAt));
+                boolean revoked = decision != Decision.RESTAGE;
+                open.put(ticket, new OpenPart(part.header, part.body, part.place, revoked, overtakenAt));
             }
             case COMMIT -> commit(ticket, entry.number(), entry.array());
             default -> {

@@ -33,10 +33,20 @@ final class LivePart extends Waiter {
     /// The key on which a rival's commit overtook it while it was revoked, or null. See [RevokedParts].
     @Nullable
     Bytes overtakenAt;
-    /// While it waits: whether admitting it also commits it, when to stop waiting, and whom to tell.
-    boolean commitOnAdmission;
 
+    /// Above that of every part that it was staged behind, or 0 if there was none. See [OrderedCommits].
+    long place;
+    /// Whether all its transaction's other parts are known to have been staged. Only the leader's memory has this.
+    boolean last;
+
+    /// Whether its COMMIT has arrived, and waits for rivals.
+    boolean committing;
+
+    /// While it waits: when to stop waiting, and whom to tell.
     long deadlineNanos;
+
+    /// How long it may wait for an older transaction.
+    long patienceNanos;
 
     @Nullable
     Address asker;
@@ -81,6 +91,22 @@ final class LivePart extends Waiter {
     /// Whether it has never been staged.
     boolean isNew() {
         return standing instanceof Standing.Absent;
+    }
+
+    /// The place that it would get if it were staged now.
+    long placeBehindHolders() {
+        long behind = 0;
+        for (Need need : needs) {
+            if (need.mode == Mode.EXCLUSIVE && need.slot.firstHolder() instanceof Need holder) {
+                behind = Math.max(behind, holder.part.place + 1);
+            }
+        }
+        return behind;
+    }
+
+    /// Whether it is staged behind a rival that is still staged.
+    boolean hasRivalAhead() {
+        return place > 0 && needs.stream().anyMatch(need -> need.rivalAhead() != null);
     }
 
     void reserve(long nowNanos) {

@@ -64,11 +64,20 @@ final class Need {
 
     /// Whether it checks a write that is staged or waits to be, so that the check has neither passed nor failed yet.
     boolean awaitsWrite() {
-        return part.isNew() && (checksWriteOf(slot.firstHolder()) || checksWriteOf(slot.nextWrite()));
+        return part.isNew()
+                && ProvisionalRevisions.isProvisional(touch.revision())
+                && slot.mayYetCommit(touch.revision());
     }
 
-    boolean checksWriteOf(@Nullable Need writer) {
-        return writer != null && writer.reader != null && writer.provisionalRevision == touch.revision();
+    /// Whether it puts or deletes, whatever the key holds.
+    boolean isBlind() {
+        return !touch.checks() && touch.action() instanceof Action.Put;
+    }
+
+    /// The rival that this reservation was staged behind, while that is staged.
+    @Nullable
+    Need rivalAhead() {
+        return mode == Mode.EXCLUSIVE ? next : null;
     }
 
     /// The value that it puts, or null if it does anything else.
@@ -86,6 +95,17 @@ final class Need {
     }
 
     boolean isBlockedByHolders() {
-        return slot.isHeldAgainst(mode) || (touch.action() instanceof Action.Add add && !slot.hasRoomFor(add));
+        return (slot.isHeldAgainst(mode) && !mayStageBehindHolders())
+                || (touch.action() instanceof Action.Add add && !slot.hasRoomFor(add));
+    }
+
+    /// See [OrderedCommits]. Those ahead of the latest holder had their places in the serial order before it was
+    /// staged.
+    private boolean mayStageBehindHolders() {
+        return isBlind()
+                && part.isNew()
+                && slot.firstHolder() instanceof Need holder
+                && holder.mode == Mode.EXCLUSIVE
+                && holder.part.last;
     }
 }

@@ -18,6 +18,7 @@ import io.landfall.core.model.Watermark;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -47,18 +48,24 @@ final class Parts {
         replica.receipts().watermarks().forEach(watermarks::raise);
         replica.receipts().forEach((ticket, standing) -> receipts.add(ticket, standing, true));
         open = replica.openParts().size();
-        replica.openParts().forEach((ticket, logged) -> {
-            LivePart part = add(ticket, logged.header(), logged.body());
-            host.memory().charge(part.client, Part.stagedBytes(part.body));
-            part.inherited = true;
-            part.standing = Standing.revoked();
-            part.overtakenAt = logged.overtakenAt();
-            if (!logged.revoked()) {
-                part.reserve(host.nanoTime());
-            } else if (part.overtakenAt == null) {
-                revoked.add(part);
-            }
-        });
+        replica.openParts().entrySet().stream()
+                .sorted(Comparator.comparingLong(logged -> logged.getValue().place()))
+                .forEach(logged -> inherit(logged.getKey(), logged.getValue()));
+    }
+
+    /// The parts that share a key must reserve it in the order in which they were staged.
+    private void inherit(Ticket ticket, CollectionReplica.OpenPart logged) {
+        LivePart part = add(ticket, logged.header(), logged.body());
+        host.memory().charge(part.client, Part.stagedBytes(part.body));
+        part.inherited = true;
+        part.standing = Standing.revoked();
+        part.place = logged.place();
+        part.overtakenAt = logged.overtakenAt();
+        if (!logged.revoked()) {
+            part.reserve(host.nanoTime());
+        } else if (part.overtakenAt == null) {
+            revoked.add(part);
+        }
     }
 
     Collection<LivePart> live() {
@@ -107,9 +114,17 @@ final class Parts {
     void stage(LivePart part) {
         if (part.isNew()) {
             open++;
-            part.header
-                    .write(CollectionReplica.Decision.STAGE.of(part.ticket, rounds))
-                    .array(part.body);
+            part.place = part.placeBehindHolders();
+            Encoder decision;
+            if (part.place == 0) {
+                decision = CollectionReplica.Decision.STAGE.of(part.ticket, rounds);
+            } else {
+                decision = CollectionReplica.Decision.STAGE_BEHIND
+                        .of(part.ticket, rounds)
+                        .number(part.place);
+                host.mark(Mark.STAGED_BEHIND);
+            }
+            part.header.write(decision).array(part.body);
         } else {
             CollectionReplica.Decision.RESTAGE.of(part.ticket, rounds);
             host.mark(Mark.RESTAGED);
@@ -125,7 +140,7 @@ final class Parts {
         host.mark(Mark.REVOKED);
     }
 
-    /// The part must be staged, or have just passed admission.
+    /// The part must be staged with no rival ahead of it, or have just passed admission.
     void commit(LivePart part) {
         if (!part.isStaged()) {
             reserve(part);
@@ -213,6 +228,7 @@ final class Parts {
         part.release();
         part.waiting = false;
         part.standing = standing;
+        part.needs.forEach(need -> need.slot.forget(need));
         part.slots.forEach(cache::unpin);
         live.remove(part.ticket);
         releaseMemory(part);

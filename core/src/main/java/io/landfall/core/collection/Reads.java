@@ -64,12 +64,15 @@ final class Reads {
         });
     }
 
+    /// A shared turn is for keys that are only checked, and promises real revisions as a read without a turn does.
     void takeTurn(Address from, ToCollection.TakeTurn request) {
         List<Slot> slots = pin(request.read());
         long askedNanos = host.nanoTime();
         Turn.Read read = turn -> {
-            if (turn.tentative) {
+            if (turn.tentative && !request.shared()) {
                 answerNow(from, slots, slot -> tentative.read(slot, turn), turn.blockedOnce);
+            } else if (turn.tentative && slots.stream().allMatch(tentative::isCommitted)) {
+                answerNow(from, slots, slot -> slot.state, turn.blockedOnce);
             } else {
                 answerOnceConfirmed(from, slots, turn.blockedOnce);
             }

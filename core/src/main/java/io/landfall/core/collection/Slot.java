@@ -6,6 +6,8 @@ import io.landfall.core.group.CachedRow;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.wire.Bytes;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// One key as its collection's leader sees it: its value, who has reserved it, and who is next.
@@ -21,20 +23,26 @@ final class Slot extends CachedRow {
     /// The provisional revision under which a reader was shown this state before it committed, or 0.
     long provisionalRevision;
 
+    /// The reader that has the key, or that will as soon as the parts ahead of it allow.
     @Nullable
     Turn turn;
+
+    /// The pass of [Admission] in which a reader last found the turn free, and when that was.
+    long turnPass;
+
+    long lineMovedNanos;
+
+    /// The pass in which a reader that waits for another's turn to end kept younger readers from this key.
+    long awaitedInPass;
 
     /// Null while no reader waits for it.
     @Nullable
     Line line;
 
-    /// The write of a part that waits for the holder's commit, and that the next reader may start from.
-    private @Nullable Need nextWrite;
+    /// The waiting and staged writes that readers have been shown, and perhaps some that have ended since.
+    private @Nullable List<Need> shownWrites;
 
-    /// When a reader last found the turn free.
-    long lineMovedNanos;
-
-    /// The reservations of staged parts, as a list linked through them. They all have the same mode.
+    /// The reservations of staged parts, latest first, as a list linked through them. They all have the same mode.
     private @Nullable Need firstHolder;
 
     /// The totals of those that are adds, while there are any.
@@ -42,6 +50,14 @@ final class Slot extends CachedRow {
 
     private long claimedInPass = -1;
     private Mode claimedMode = Mode.CHECK;
+
+    /// Whether all the claims of that pass are by new blind writes that no reader has been shown.
+    private boolean claimedBlindly;
+
+    /// How many of those claims are by writers, and the youngest of them.
+    private int waitingWrites;
+
+    private @Nullable Need lastWaitingWrite;
 
     Slot(Bytes key) {
         super(key);
@@ -73,17 +89,29 @@ final class Slot extends CachedRow {
         return firstHolder;
     }
 
-    /// Null once its part has been staged or refused.
-    @Nullable
-    Need nextWrite() {
-        nextWrite = nextWrite != null && nextWrite.part.isNew() ? nextWrite : null;
-        return nextWrite;
+    void show(Need write) {
+        shownWrites = shownWrites == null ? new ArrayList<>(2) : shownWrites;
+        shownWrites.add(write);
     }
 
-    /// The part has arrived, so its reader needs the turn no longer.
-    void passTurnOn(Need write) {
-        nextWrite = write;
-        turn = null;
+    /// Whether the write that was shown under this revision is staged, or waits to be.
+    boolean mayYetCommit(long provisionalRevision) {
+        if (shownWrites != null) {
+            for (Need write : shownWrites) {
+                if (write.provisionalRevision == provisionalRevision) {
+                    return write.part.isNew() || write.part.isStaged();
+                }
+            }
+        }
+        return false;
+    }
+
+    /// The need's part is final. A slot outlives it in the cache, and must not keep it in memory.
+    void forget(Need need) {
+        if (need.reader != null && shownWrites != null) {
+            shownWrites.remove(need);
+        }
+        lastWaitingWrite = need.equals(lastWaitingWrite) ? null : lastWaitingWrite;
     }
 
     boolean isHeldAgainst(Mode mode) {
@@ -130,12 +158,35 @@ final class Slot extends CachedRow {
     }
 
     /// Keeps younger parts from overtaking one that must wait, for the rest of this pass over the queue.
-    void claim(Mode mode, long pass) {
-        claimedMode = claimedInPass == pass ? claimedMode.and(mode) : mode;
+    void claim(Need need, long pass) {
+        boolean first = claimedInPass != pass;
         claimedInPass = pass;
+        claimedMode = first ? need.mode : claimedMode.and(need.mode);
+        claimedBlindly = (first || claimedBlindly) && need.isBlind() && need.reader == null && need.part.isNew();
+        waitingWrites = first ? 0 : waitingWrites;
+        if (need.mode != Mode.CHECK) {
+            waitingWrites++;
+            lastWaitingWrite = need;
+        }
     }
 
-    boolean isClaimedAgainst(Mode mode, long pass) {
-        return claimedInPass == pass && !claimedMode.sharesWith(mode);
+    /// A blind write of a last part may pass other blind writes, since they can be staged right behind it.
+    boolean isClaimedAgainst(Need need, long pass) {
+        return claimedInPass == pass
+                && !claimedMode.sharesWith(need.mode)
+                && !(claimedBlindly && need.isBlind() && need.part.last);
+    }
+
+    int waitingWrites(long pass) {
+        return claimedInPass == pass ? waitingWrites : 0;
+    }
+
+    /// The write that is due to commit after all the others that are staged or have a claim in this pass.
+    @Nullable
+    Need latestWrite(long pass) {
+        if (waitingWrites(pass) > 0) {
+            return lastWaitingWrite;
+        }
+        return isHeldAgainst(Mode.CHECK) ? firstHolder : null;
     }
 }

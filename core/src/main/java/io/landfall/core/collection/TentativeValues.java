@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
-import io.landfall.core.group.Settings;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.ProvisionalRevisions;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,7 @@ final class TentativeValues {
     private final CollectionReplica replica;
     private final ProvisionalRevisions revisions;
     private final int term;
+    private long pass;
 
     TentativeValues(Host host, CollectionReplica replica, int term) {
         this.host = host;
@@ -34,24 +34,14 @@ final class TentativeValues {
                 || (slot.state.revision() <= replica.revision() && replica.appliedTerm() <= term);
     }
 
-    /// Whether the turn may begin from the value of the writer ahead of it, instead of waiting for that one's commit.
-    boolean mayReadAhead(Slot slot, Turn turn) {
-        return writeAhead(slot, turn) != null;
+    /// Readers take their turns after each pass over the waiting parts, and see those parts' claims.
+    void afterPass(long pass) {
+        this.pass = pass;
     }
 
-    /// Lets the next reader start from a part that still waits for the holder. Reading and submitting take about as
-    /// long as staging and committing, and both vary, so without this one in reserve each often waits for the
-    /// other.
-    void offerIfNext(Need need) {
-        Slot slot = need.slot;
-        if (need.part.isNew()
-                && need.checksWriteOf(slot.firstHolder())
-                && need.valuePut() != null
-                && slot.nextWrite() == null
-                && slot.turn != null
-                && slot.turn.name.equals(need.part.name)) {
-            slot.passTurnOn(need);
-        }
+    /// Whether the turn can begin as far as this key goes: no write is ahead of it, or it may start from the latest.
+    boolean isReadable(Slot slot, Turn turn) {
+        return slot.latestWrite(pass) == null || writeAhead(slot, turn) != null;
     }
 
     /// The turn keeps the slot in memory, and with it the meaning of the provisional revision.
@@ -61,6 +51,7 @@ final class TentativeValues {
             if (write.reader == null) {
                 write.reader = turn.name;
                 write.provisionalRevision = revisions.next();
+                slot.show(write);
             }
             host.mark(write.part.isNew() ? Mark.READ_WAITING : Mark.READ_STAGED);
             return new KeyState(
@@ -77,18 +68,26 @@ final class TentativeValues {
     }
 
     /// Only one transaction can follow a write, so only one is shown it. If the writer is stuck, the others then wait
-    /// without holding any keys. Under wait-die, the reader's part would be refused for having to wait.
-    ///
-    /// Waiting parts are admitted oldest first, so only a younger reader can follow one.
+    /// without holding any keys.
     private @Nullable Need writeAhead(Slot slot, Turn turn) {
-        Need next = slot.nextWrite();
-        Need write = next != null && next.part.isOlderThan(turn) ? next : slot.firstHolder();
+        Need write = slot.latestWrite(pass);
         return turn.tentative
+                        && !turn.isShared(slot)
                         && write != null
                         && write.valuePut() != null
                         && (write.reader == null || write.reader.equals(turn.name))
-                        && host.settings().rivalry() == Settings.Rivalry.WOUND_WAIT
+                        && (write.part.isStaged() || mayFollowWaiting(write, turn))
                 ? write
                 : null;
+    }
+
+    /// Reading and submitting take about as long as staging and committing, and both vary, so with no part in reserve
+    /// each often waits for the other. More than one gains nothing, and a cancelled write takes its followers
+    /// with it. Waiting parts are admitted oldest first, so only a younger reader can follow one.
+    private boolean mayFollowWaiting(Need write, Turn turn) {
+        return write.part.isNew()
+                && write.part.isOlderThan(turn)
+                && write.slot.waitingWrites(pass) == 1
+                && (write.awaitsWrite() || !write.mayGoStale());
     }
 }

@@ -3,7 +3,10 @@ package io.landfall.core.collection;
 import io.landfall.core.message.Address;
 import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /// A reader's place in line for keys that it is about to write. It lives only in the leader's memory, and gives
 /// fairness, never safety: a loser would otherwise read again and lose again to newcomers.
@@ -34,15 +37,44 @@ final class Turn extends Waiter {
 
     boolean begun;
     boolean whole;
+
+    /// The slots that its transaction only checks, or null if there are none.
+    private @Nullable Set<Slot> shared;
+
     /// Whether all the reads that wait for it may be shown a value that has not committed.
     boolean tentative;
+
+    /// How old its transaction was when it first asked here.
+    final long ageNanos;
+
+    /// When its reads were last answered.
+    long beganNanos;
 
     long lastAskedNanos;
     long expiresNanos;
 
-    Turn(Bytes name, int client, long sinceMicros, long lastChanceNanos) {
+    Turn(Bytes name, int client, long sinceMicros, long ageNanos, long lastChanceNanos) {
         super(name, sinceMicros);
         this.client = client;
+        this.ageNanos = ageNanos;
         this.lastChanceNanos = lastChanceNanos;
+    }
+
+    void setShared(Slot slot, boolean isShared) {
+        if (isShared) {
+            shared = shared == null ? new HashSet<>() : shared;
+            shared.add(slot);
+        } else if (shared != null) {
+            shared.remove(slot);
+        }
+    }
+
+    boolean isShared(Slot slot) {
+        return shared != null && shared.contains(slot);
+    }
+
+    /// Whether it and the slot's present turn both only check it.
+    boolean sharesTurnOf(Slot slot) {
+        return isShared(slot) && slot.turn != null && slot.turn.isShared(slot);
     }
 }

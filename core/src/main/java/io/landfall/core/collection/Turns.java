@@ -1,12 +1,14 @@
 package io.landfall.core.collection;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
 import io.landfall.core.group.RowCache;
+import io.landfall.core.group.RunningMedian;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
@@ -27,10 +29,20 @@ final class Turns {
     /// A reader that is still waiting asks again well within this.
     private static final long ABANDONED_NANOS = SECONDS.toNanos(3);
 
+    /// For how many usual turns a reader keeps a key that another transaction waits for.
+    private static final int USUAL_TURNS_AGAINST_OLDER = 2;
+
+    private static final int USUAL_TURNS_AGAINST_YOUNGER = 4;
+
     private final Host host;
     private final RowCache<Slot> cache;
     private final Slot whole;
     private final long turnNanos;
+    private final long patienceNanos;
+
+    /// From the answer to a read until its part arrives.
+    private final RunningMedian usualTurn;
+
     private final Map<Bytes, Turn> byName = new LinkedHashMap<>();
 
     Turns(Host host, RowCache<Slot> cache, Slot whole) {
@@ -38,6 +50,8 @@ final class Turns {
         this.cache = cache;
         this.whole = whole;
         turnNanos = host.settings().turn().toNanos();
+        patienceNanos = host.settings().patience().toNanos();
+        usualTurn = new RunningMedian(turnNanos / USUAL_TURNS_AGAINST_YOUNGER);
     }
 
     /// Why the read may not join the lines of these slots, or null if it may.
@@ -68,9 +82,10 @@ final class Turns {
     /// Adds a read, whose slots are loaded, to its transaction's turn. Null if its client has no room for that.
     @Nullable
     Turn join(ToCollection.TakeTurn request, Address from, long askedNanos, Turn.Read read) {
-        Turn turn = byName.computeIfAbsent(
-                request.name(),
-                name -> new Turn(name, from.client(), request.sinceMicros(), host.nanoTime() + LONGEST_WAIT_NANOS));
+        Turn turn = byName.computeIfAbsent(request.name(), name -> {
+            long ageNanos = MILLISECONDS.toNanos(host.wallMillis() - request.sinceMicros() / 1000);
+            return new Turn(name, from.client(), request.sinceMicros(), ageNanos, host.nanoTime() + LONGEST_WAIT_NANOS);
+        });
         if (!tryChargeFor(turn, request.read().keys())) {
             if (turn.reads.isEmpty() && !turn.begun) {
                 byName.remove(turn.name);
@@ -78,7 +93,9 @@ final class Turns {
             return null;
         }
         for (Bytes key : request.read().keys()) {
-            enterLine(turn, cache.pin(key));
+            Slot slot = cache.pin(key);
+            turn.setShared(slot, request.shared());
+            enterLine(turn, slot);
         }
         if (request.whole() && !turn.whole) {
             turn.whole = true;
@@ -147,18 +164,76 @@ final class Turns {
         turn.charges.clear();
     }
 
-    /// An older reader takes the slot from a younger one, so turns in several collections cannot deadlock.
-    boolean take(Turn turn, Slot slot, long nowNanos) {
-        if (slot.turn == null) {
-            slot.turn = turn;
+    /// Gives the turn all its slots, or returns one that it must wait for. Readers come oldest first in each pass.
+    ///
+    /// A reader that is behind others in any line takes none of its keys, and keeps nobody from them. So a long
+    /// line for one key does not spread to the keys that are read with it.
+    @Nullable
+    Slot take(Turn turn, long pass, long nowNanos) {
+        Slot busy = null;
+        boolean isNext = true;
+        for (Slot slot : turn.slots) {
+            if (!turn.begun) {
+                turn.lastChanceNanos += Math.max(0, slot.lineMovedNanos + LONGEST_WAIT_NANOS - turn.lastChanceNanos);
+            }
+            boolean behindOlder = slot.awaitedInPass == pass && !turn.equals(slot.turn) && !isInBatch(turn, slot);
+            isNext &= !behindOlder;
+            busy = behindOlder || isKeptFrom(turn, slot, nowNanos) ? slot : busy;
+        }
+        for (Slot slot : turn.slots) {
+            if (busy == null) {
+                give(turn, slot, pass, nowNanos);
+            } else if (!turn.begun && turn.equals(slot.turn)) {
+                slot.turn = null;
+            }
+            slot.awaitedInPass = isNext && busy != null ? pass : slot.awaitedInPass;
+        }
+        return busy;
+    }
+
+    /// All the readers that only check a key, and that were in its line when one of them got it, go together. Writers
+    /// then stop once for them all.
+    private static boolean isInBatch(Turn turn, Slot slot) {
+        return turn.sharesTurnOf(slot) && turn.firstPass <= slot.turnPass;
+    }
+
+    private void give(Turn turn, Slot slot, long pass, long nowNanos) {
+        Turn holder = slot.turn;
+        if (turn.equals(holder) || turn.sharesTurnOf(slot)) {
+            return;
+        }
+        if (holder == null || holder.begun) {
+            slot.turnPass = pass;
             slot.lineMovedNanos = nowNanos;
-        } else if (turn.isOlderThan(slot.turn)) {
-            slot.turn = turn;
         }
-        if (!turn.begun) {
-            turn.lastChanceNanos += Math.max(0, slot.lineMovedNanos + LONGEST_WAIT_NANOS - turn.lastChanceNanos);
+        if (holder != null && holder.begun) {
+            host.conflict(Mark.TURN_TAKEN, slot.key);
         }
-        return turn.equals(slot.turn);
+        slot.turn = turn;
+    }
+
+    /// Whether another transaction's turn keeps the waiter from the key.
+    boolean isKeptFrom(Waiter waiter, Slot slot, long nowNanos) {
+        Turn holder = slot.turn;
+        if (holder == null
+                || holder.name.equals(waiter.name)
+                || (waiter instanceof Turn turn && turn.sharesTurnOf(slot))) {
+            return false;
+        }
+        return holder.begun ? nowNanos - holder.beganNanos < keptNanos(holder, waiter) : holder.isOlderThan(waiter);
+    }
+
+    /// A reader that takes far longer than usual is most likely waiting in some other key's line. If it kept its keys
+    /// meanwhile, each would grow a line too, whose readers would hold yet more keys. One whose function is merely
+    /// slow gets through on a retry, because it may then keep younger ones waiting for as long as it has lived.
+    ///
+    /// An older reader waits less, since the two may be waiting for each other. It does wait, or each retry would
+    /// make the reader that it displaced retry too.
+    private long keptNanos(Turn holder, Waiter waiter) {
+        if (waiter.isOlderThan(holder)) {
+            return USUAL_TURNS_AGAINST_OLDER * usualTurn.nanos();
+        }
+        return Math.max(USUAL_TURNS_AGAINST_YOUNGER * usualTurn.nanos(), Math.max(patienceNanos, holder.ageNanos));
     }
 
     /// As after a stalled disk. Rivals should not then give way to a reader that has gone.
@@ -177,6 +252,7 @@ final class Turns {
         turn.waiting = false;
         turn.begun = true;
         long now = host.nanoTime();
+        turn.beganNanos = now;
         turn.expiresNanos = now + Math.min(turnNanos, turn.lastChanceNanos + turnNanos - now);
         turn.reads.forEach(read -> read.answer(turn));
         turn.reads.clear();
@@ -185,6 +261,17 @@ final class Turns {
     void end(Bytes name) {
         Turn turn = byName.isEmpty() ? null : byName.remove(name);
         if (turn != null) {
+            release(turn);
+        }
+    }
+
+    /// The transaction's part has arrived, and holds or claims its keys from now on.
+    void endFor(LivePart part) {
+        Turn turn = byName.isEmpty() ? null : byName.remove(part.name);
+        if (turn != null) {
+            if (turn.begun) {
+                usualTurn.record(host.nanoTime() - turn.beganNanos);
+            }
             release(turn);
         }
     }

@@ -18,6 +18,9 @@ abstract sealed class Waiter permits LivePart, Turn {
     boolean blockedOnce;
     long waitingSinceNanos;
 
+    /// The pass of [Admission] that first considered it, or 0.
+    long firstPass;
+
     Waiter(Bytes name, long sinceMicros) {
         this.name = name;
         this.sinceMicros = sinceMicros;

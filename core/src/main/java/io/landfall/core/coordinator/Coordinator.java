@@ -72,6 +72,7 @@ public final class Coordinator implements Leader {
                         request.origin(),
                         entry -> decline(from, request, entry));
             case ToLedger.Stands stands -> runs.ifOpen(stands.ticket(), run -> run.hear(stands));
+            case ToLedger.Blocked(Ticket ticket, int collection) -> runs.ifOpen(ticket, run -> run.blocked(collection));
             case ToLedger.Wound(Ticket ticket) -> runs.ifOpen(ticket, Run::wound);
             case ToLedger.Overdue overdue -> orphans.overdue(overdue);
             case ToLedger.ListPartials request -> partials.list(from, request);

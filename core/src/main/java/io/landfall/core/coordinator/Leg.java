@@ -29,6 +29,8 @@ final class Leg {
     private long question;
     private boolean wantsFinalAnswer;
     private boolean started;
+    /// Whether its collection has said that it waits for a rival, and has not since been told that it is the last.
+    private boolean blocked;
     private long askedNanos;
     private long sentNanos;
     private int sentRoute;
@@ -70,6 +72,18 @@ final class Leg {
         }
     }
 
+    void blocked() {
+        blocked = true;
+    }
+
+    /// A part that is not blocked will be staged before the message could help, so most transactions send none.
+    void tellLastIfBlocked() {
+        if (blocked) {
+            blocked = false;
+            contact.send(new ToCollection.Last(ticket));
+        }
+    }
+
     void askAgainIfDue(long nowNanos) {
         if (request == null || !started) {
             return;
@@ -108,7 +122,11 @@ final class Leg {
 
     /// Whether the part has checks that its collection has yet to pass.
     boolean mayFailACheck() {
-        return request != null && body != null && Part.decode(body).checks();
+        return request != null && checks();
+    }
+
+    boolean checks() {
+        return body != null && Part.decode(body).checks();
     }
 
     boolean checksProvisionally() {

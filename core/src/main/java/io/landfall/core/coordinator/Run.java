@@ -60,6 +60,8 @@ final class Run {
     private Phase phase = Phase.INHERITED;
     private boolean durablyBegun;
     private boolean renewed;
+    private boolean waited;
+    private boolean retried;
     private long deadlineNanos;
     private int client;
     private long chargedBytes;
@@ -92,9 +94,14 @@ final class Run {
         chargedBytes = heapBytes(submit, entry);
         deadlineNanos = startNanos + MILLISECONDS.toNanos(submit.timeoutMillis());
         boolean anyQuiet = any(Leg::isQuiet);
+        int timeoutMillis = submit.timeoutMillis();
+        retried = submit.retried();
+        // A part that is alone holds nothing while it waits.
+        int patienceMillis = retried && legs.size() > 1 ? runs.patienceMillis() : timeoutMillis;
         for (int i = 0; i < legs.size(); i++) {
             Leg leg = legs.get(i);
-            leg.prepare(new ToCollection.Pend(ticket, header, submit.bodies().get(i), submit.timeoutMillis(), client));
+            byte[] body = submit.bodies().get(i);
+            leg.prepare(new ToCollection.Pend(ticket, header, body, timeoutMillis, patienceMillis, client));
             if (!anyQuiet || leg.isQuiet()) {
                 leg.start();
             }
@@ -115,6 +122,7 @@ final class Run {
 
     void hear(ToLedger.Stands stands) {
         if (stands.waited()) {
+            waited = true;
             callers.hindered();
         }
         for (Leg leg : legs) {
@@ -125,9 +133,19 @@ final class Run {
         advance();
     }
 
-    /// Gives way to an older rival, unless it is waiting for no collection and so cannot be part of a deadlock.
+    void blocked(int collection) {
+        for (Leg leg : legs) {
+            if (leg.collection() == collection) {
+                leg.blocked();
+            }
+        }
+        advance();
+    }
+
+    /// Gives way to an older rival, unless it is waiting for no collection and so cannot be part of a deadlock. One
+    /// that will be retried needs no wound, since its parts give way by themselves.
     void wound() {
-        if (mayGiveUp() && any(Leg::isUnanswered)) {
+        if (!retried && mayGiveUp() && any(Leg::isUnanswered)) {
             host.mark(Mark.WOUNDED);
             giveUp(Reason.BUSY);
         }
@@ -163,6 +181,7 @@ final class Run {
             if (!any(Leg::isAsking)) {
                 legs.forEach(Leg::start);
             }
+            tellLastPart();
         } else if (anyIs(Standing.Dropped.class)) {
             abandon();
         } else if (anyIs(Standing.Revoked.class)) {
@@ -171,6 +190,23 @@ final class Run {
                     .forEach(leg -> leg.ask(Verb.RESTAGE));
         } else if (durablyBegun) {
             renewOrCommit();
+        }
+    }
+
+    /// Staging the last part fixes the transaction's place in the serial order. A collection that knows this can stage
+    /// the next writer at once, without waiting for this one's COMMIT.
+    private void tellLastPart() {
+        Leg last = null;
+        for (Leg leg : legs) {
+            if (!(leg.standing() instanceof Standing.Staged)) {
+                if (last != null) {
+                    return;
+                }
+                last = leg;
+            }
+        }
+        if (last != null) {
+            last.tellLastIfBlocked();
         }
     }
 
@@ -185,6 +221,9 @@ final class Run {
         } else {
             staged = true;
             stagedNanos = now;
+            if (!waited && !isInherited()) {
+                runs.stagedWithoutWaiting(now - startNanos);
+            }
             settle(Verb.COMMIT);
         }
     }
@@ -223,12 +262,12 @@ final class Run {
         }
     }
 
-    /// Whether an add failed in one collection, and the transaction read a staged write in another. That writer may
-    /// not have reached the first collection yet, and may be about to change what the add met there.
+    /// Whether the transaction read a staged write, whose writer may not have reached another of its collections yet.
+    /// That writer may be about to change what an add met there, or what a check passed on before its hold ran out.
     @SuppressWarnings("ReferenceEquality")
     private boolean mayHaveOutrunItsWriter() {
-        return any(
-                refused -> refused.hasFailedAnAdd() && any(other -> other != refused && other.checksProvisionally()));
+        return any(reader -> reader.checksProvisionally()
+                && any(other -> other != reader && (other.hasFailedAnAdd() || other.checks())));
     }
 
     /// The refusal itself rules out any COMMIT, so the other parts can go at once. If BEGIN is not durable they wait,

@@ -1,7 +1,11 @@
 package io.landfall.core.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
+import io.landfall.core.group.RunningMedian;
 import io.landfall.core.ledger.Binding;
 import io.landfall.core.ledger.Entry;
 import io.landfall.core.ledger.Ledger;
@@ -20,6 +24,13 @@ import org.jspecify.annotations.Nullable;
 
 /// A coordinator's open tickets, at most one for each name.
 final class Runs {
+    /// A key is held for about as long as staging takes. So a part may wait for this many holders in a row.
+    private static final int PATIENCE_IN_STAGINGS = 3;
+
+    /// Until stagings have been timed, a cluster is taken to be slow, so that a part gives way only on evidence.
+    private static final long UNTIMED_STAGING_NANOS = MILLISECONDS.toNanos(100);
+
+    private final RunningMedian usualStaging = new RunningMedian(UNTIMED_STAGING_NANOS);
     private final Host host;
     private final Ledger ledger;
     private final Contacts contacts;
@@ -45,6 +56,17 @@ final class Runs {
         Run run = add(ticket, binding);
         host.mark(Mark.TAKEN_OVER);
         ledger.whenLoaded(run.entry(), run::inquire);
+    }
+
+    /// How long a part may wait for older rivals. Its transaction's other parts stay staged meanwhile, and those who
+    /// wait for them hold yet more keys. If that could go on for long, one hot key would stop the whole cluster.
+    int patienceMillis() {
+        long nanos = Math.max(host.settings().patience().toNanos(), PATIENCE_IN_STAGINGS * usualStaging.nanos());
+        return (int) Math.min(NANOSECONDS.toMillis(nanos), Integer.MAX_VALUE);
+    }
+
+    void stagedWithoutWaiting(long nanos) {
+        usualStaging.record(nanos);
     }
 
     void remove(Run run) {

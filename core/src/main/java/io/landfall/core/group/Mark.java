@@ -73,6 +73,8 @@ public enum Mark {
     WAITED_FOR_RIVAL,
     WAITED_FOR_TURN,
     TURN_EXPIRED,
+    /// A reader that was slow to submit lost a key to one who waited for it.
+    TURN_TAKEN,
     /// A read was refused because its key's line was too long.
     KEY_SATURATED,
     /// A tentative read was shown a write that waits to be staged, a staged one, or one whose commit is in flight.
@@ -81,6 +83,9 @@ public enum Mark {
     READ_UNCOMMITTED,
     /// A part had been refused for good, and the coordinator waited to hear whether the others' checks passed.
     REFUSAL_AWAITED_CHECKS,
+    /// A blind write was staged behind a rival that had yet to commit, and a COMMIT had to wait for such a rival.
+    STAGED_BEHIND,
+    COMMIT_WAITED,
     REVOKED,
     RESTAGED,
     COMMITTED_AFTER_REVOCATION,

@@ -64,7 +64,9 @@ public final class Messages {
             new Kind(ToDirectory.Retain.class, ToDirectory.Retain::read),
             new Kind(ToGateway.Pruned.class, in -> new ToGateway.Pruned(in.number())),
             new Kind(ToGateway.Cancel.class, _ -> new ToGateway.Cancel()),
-            new Kind(ToGateway.Saturated.class, ToGateway.Saturated::read));
+            new Kind(ToGateway.Saturated.class, ToGateway.Saturated::read),
+            new Kind(ToLedger.Blocked.class, ToLedger.Blocked::read),
+            new Kind(ToCollection.Last.class, ToCollection.Last::read));
 
     private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
 

@@ -14,13 +14,15 @@ public sealed interface ToCollection extends Message {
     /// Asks for the part to be staged.
     ///
     /// @param timeoutMillis how long it may wait for rivals
+    /// @param patienceMillis how long it may wait for older ones, while its transaction holds keys elsewhere
     /// @param client as in the [Address] that the transaction came from
-    record Pend(Ticket ticket, Header header, byte[] body, int timeoutMillis, int client) implements ToCollection {
+    record Pend(Ticket ticket, Header header, byte[] body, int timeoutMillis, int patienceMillis, int client)
+            implements ToCollection {
         /// The question that the answer to a PEND repeats.
         public static final long QUESTION = 1;
 
         public Pend(Ticket ticket, Header header, byte[] body, int timeoutMillis) {
-            this(ticket, header, body, timeoutMillis, 0);
+            this(ticket, header, body, timeoutMillis, timeoutMillis, 0);
         }
 
         /// The heap that its collection's leader needs to stage it.
@@ -30,11 +32,12 @@ public sealed interface ToCollection extends Message {
 
         @Override
         public void write(Encoder out) {
-            header.write(ticket.write(out)).array(body).number(timeoutMillis).number(client);
+            header.write(ticket.write(out)).array(body).number(timeoutMillis);
+            out.number(patienceMillis).number(client);
         }
 
         static Pend read(Decoder in) {
-            return new Pend(Ticket.read(in), Header.read(in), in.array(), in.integer(), in.integer());
+            return new Pend(Ticket.read(in), Header.read(in), in.array(), in.integer(), in.integer(), in.integer());
         }
     }
 
@@ -70,6 +73,19 @@ public sealed interface ToCollection extends Message {
         }
     }
 
+    /// Tells a part that was blocked that all its transaction's other parts have been staged. It gets no answer, and
+    /// losing it only costs time.
+    record Last(Ticket ticket) implements ToCollection {
+        @Override
+        public void write(Encoder out) {
+            ticket.write(out);
+        }
+
+        static Last read(Decoder in) {
+            return new Last(Ticket.read(in));
+        }
+    }
+
     record Forget(Watermark watermark) implements ToCollection {
         @Override
         public void write(Encoder out) {
@@ -100,8 +116,13 @@ public sealed interface ToCollection extends Message {
     /// A read by a transaction that is about to write these keys, or to check the whole collection.
     ///
     /// @param patienceMillis it is refused if a key's line would keep it waiting for longer
-    record TakeTurn(Read read, Bytes name, long sinceMicros, boolean whole, int patienceMillis)
+    /// @param shared whether it will only check these keys, and so can go together with others that do
+    record TakeTurn(Read read, Bytes name, long sinceMicros, boolean whole, int patienceMillis, boolean shared)
             implements ToCollection {
+        public TakeTurn(Read read, Bytes name, long sinceMicros, boolean whole, int patienceMillis) {
+            this(read, name, sinceMicros, whole, patienceMillis, false);
+        }
+
         public TakeTurn(Read read, Bytes name, long sinceMicros, boolean whole) {
             this(read, name, sinceMicros, whole, Integer.MAX_VALUE);
         }
@@ -109,11 +130,15 @@ public sealed interface ToCollection extends Message {
         @Override
         public void write(Encoder out) {
             read.write(out);
-            out.bytes(name).number(sinceMicros).flag(whole).number(patienceMillis);
+            out.bytes(name)
+                    .number(sinceMicros)
+                    .flag(whole)
+                    .number(patienceMillis)
+                    .flag(shared);
         }
 
         static TakeTurn read(Decoder in) {
-            return new TakeTurn(Read.read(in), in.bytes(), in.number(), in.flag(), in.integer());
+            return new TakeTurn(Read.read(in), in.bytes(), in.number(), in.flag(), in.integer(), in.flag());
         }
     }
 

@@ -15,21 +15,33 @@ import java.util.List;
 public sealed interface ToLedger extends Message {
     /// @param bodies the encoded part for each collection
     /// @param waitMillis when to answer "pending"
+    /// @param retried whether its caller tries again after a loss, so that it had better give way than wait long
     record Submit(
             Header header,
             List<Integer> collections,
             List<byte[]> bodies,
             int timeoutMillis,
             int waitMillis,
-            Origin origin)
+            Origin origin,
+            boolean retried)
             implements ToLedger {
+        public Submit(
+                Header header,
+                List<Integer> collections,
+                List<byte[]> bodies,
+                int timeoutMillis,
+                int waitMillis,
+                Origin origin) {
+            this(header, collections, bodies, timeoutMillis, waitMillis, origin, false);
+        }
+
         public Submit(
                 Header header, List<Integer> collections, List<byte[]> bodies, int timeoutMillis, int waitMillis) {
             this(header, collections, bodies, timeoutMillis, waitMillis, Origin.NONE);
         }
 
         public Submit waiting(int millis) {
-            return new Submit(header, collections, bodies, timeoutMillis, millis, origin);
+            return new Submit(header, collections, bodies, timeoutMillis, millis, origin, retried);
         }
 
         public int bodyBytes() {
@@ -44,6 +56,7 @@ public sealed interface ToLedger extends Message {
         public void write(Encoder out) {
             header.write(out).integers(collections).list(bodies, (body, o) -> o.array(body));
             origin.write(out.number(timeoutMillis).number(waitMillis));
+            out.flag(retried);
         }
 
         static Submit read(Decoder in) {
@@ -53,7 +66,8 @@ public sealed interface ToLedger extends Message {
                     in.list(Decoder::array),
                     in.integer(),
                     in.integer(),
-                    Origin.read(in));
+                    Origin.read(in),
+                    in.flag());
             if (submit.collections.isEmpty() || submit.collections.size() != submit.bodies.size()) {
                 throw new Decoder.Malformed("a transaction needs one body for each collection");
             }
@@ -141,6 +155,18 @@ public sealed interface ToLedger extends Message {
 
         static Stands read(Decoder in) {
             return new Stands(Ticket.read(in), in.integer(), in.number(), Standing.read(in), in.flag());
+        }
+    }
+
+    /// A new part has to wait for a rival. This is only a hint: it is sent once, and rests on nothing in the log.
+    record Blocked(Ticket ticket, int collection) implements ToLedger {
+        @Override
+        public void write(Encoder out) {
+            ticket.write(out).number(collection);
+        }
+
+        static Blocked read(Decoder in) {
+            return new Blocked(Ticket.read(in), in.integer());
         }
     }
 

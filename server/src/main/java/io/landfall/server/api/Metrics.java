@@ -32,8 +32,8 @@ final class Metrics {
         .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10, Double.POSITIVE_INFINITY
     };
     private static final List<String> OUTCOMES = List.of("committed", "lost", "partial");
-    private static final List<String> CONFLICTS =
-            List.of("waited_for_rival", "waited_for_turn", "found_stale", "found_busy", "wounded", "revoked");
+    private static final List<String> CONFLICTS = List.of(
+            "waited_for_rival", "waited_for_turn", "found_stale", "found_busy", "turn_taken", "wounded", "revoked");
 
     private final MetricSnapshots.Builder all = MetricSnapshots.builder();
     private final NodeStatus status;

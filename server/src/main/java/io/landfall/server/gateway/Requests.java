@@ -91,7 +91,8 @@ public final class Requests {
                 bodies,
                 timeout,
                 0,
-                origin(call(transaction.getCallId()), transaction.getFingerprint()));
+                origin(call(transaction.getCallId()), transaction.getFingerprint()),
+                transaction.getSinceMicros() != 0);
     }
 
     ToLedger.DeclineName decline(DeclineRequest request) {
@@ -165,7 +166,12 @@ public final class Requests {
         return turn.getRelease()
                 ? new ToCollection.EndTurn(read, name)
                 : new ToCollection.TakeTurn(
-                        read, name, since(turn.getSinceMicros()), turn.getWhole(), (int) patienceMillis);
+                        read,
+                        name,
+                        since(turn.getSinceMicros()),
+                        turn.getWhole(),
+                        (int) patienceMillis,
+                        turn.getShared());
     }
 
     static ToCollection.Scan scan(ScanRequest request) {

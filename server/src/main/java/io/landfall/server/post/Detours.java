@@ -93,8 +93,8 @@ public final class Detours {
     /// A client's own requests hold no keys, and it can ask another node.
     private static boolean isAboutAPart(Message message, int inbox) {
         return switch (message) {
-            case ToCollection.Pend _, ToCollection.Step _, ToCollection.Forget _ -> true;
-            case ToLedger.Stands _, ToLedger.Overdue _, ToLedger.Wound _ -> true;
+            case ToCollection.Pend _, ToCollection.Step _, ToCollection.Last _, ToCollection.Forget _ -> true;
+            case ToLedger.Stands _, ToLedger.Overdue _, ToLedger.Wound _, ToLedger.Blocked _ -> true;
             case ToGateway.NotLeader _ -> inbox > Catalog.DIRECTORY;
             default -> false;
         };

@@ -94,9 +94,6 @@ final class SettingsOptions {
     @Option(names = "--depth", hidden = true, description = "The most rounds that a group has in flight.")
     int depth = USUAL.protocol().depth();
 
-    @Option(names = "--rivalry", hidden = true, description = "What keeps rivals from deadlock.")
-    Settings.Rivalry rivalry = USUAL.protocol().rivalry();
-
     Duration beat() {
         if (!(beatMillis >= 0 && beatMillis <= heartbeatMillis / 5.0)) {
             throw new CannotStart("--beat must be from 0 to a fifth of --heartbeat");
@@ -108,8 +105,7 @@ final class SettingsOptions {
         Settings protocol = new Settings(
                 (int) within("--depth", depth, 1, 512),
                 max(USUAL.protocol().turn(), beat().multipliedBy(BEATS_PER_TURN)),
-                USUAL.protocol().patience(),
-                rivalry);
+                USUAL.protocol().patience());
         RaftSettings sizes = tinyLog
                 ? RaftSettings.tiny()
                 : USUAL.raft().forHeap(Runtime.getRuntime().maxMemory());

@@ -1,0 +1,246 @@
+package io.landfall.client;
+
+import io.grpc.Status;
+import io.landfall.api.Declined;
+import io.landfall.api.Fate.State;
+import io.landfall.api.Outcome.Kind;
+import io.landfall.api.PartOutcome;
+import io.landfall.api.Reason;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks through a name's IDs, {@code name}, {@code name~2} and so on, until the ledger has an outcome for the name.
+ *
+ * <p>Invariant: it moves to an ID only once the one before it is known to be lost, and retryably. So a later call with
+ * the same name, which counts from 1 again, walks through the same losses to whichever attempt landed. An attempt that
+ * someone submitted by hand is off that walk, so each loss is read with its name's fate.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class NameWalk {
+    /** The least time allowed for making sure of a loss, even past the deadline. */
+    private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final Set<Status.Code> LASTING_REFUSALS = EnumSet.of(
+            Status.Code.OUT_OF_RANGE,
+            Status.Code.ALREADY_EXISTS,
+            Status.Code.PERMISSION_DENIED,
+            Status.Code.INVALID_ARGUMENT);
+
+    private final CompletableFuture<Outcome> result;
+    private final Ledger ledger;
+    private final String name;
+    private final boolean isRepair;
+    private long deadline;
+    private int number = 1;
+
+    NameWalk(Ledger ledger, String name, long deadline, CompletableFuture<Outcome> result) {
+        isRepair = name.indexOf('~') >= 0;
+        if (name.isEmpty() || (isRepair && !name.matches("[^~]+(~repair)+"))) {
+            throw new IllegalArgumentException("A name must not be empty or contain '~', which numbers its attempts.");
+        }
+        this.ledger = ledger;
+        this.name = name;
+        this.deadline = deadline;
+        this.result = result;
+    }
+
+    /** An earlier call with this name took the present ID, and that attempt's outcome stands for this one. */
+    void onTaken(Outcome first, Runnable next) {
+        if (isRepair) {
+            skipLostRepairs(next);
+        } else {
+            whenFinal(first, outcome -> onKnown(outcome, next));
+        }
+    }
+
+    /**
+     * A booking that was refused for good stays refused. A partial still needs its repair, so this goes on to the first
+     * attempt that nobody has made, unless an earlier one closes the matter.
+     */
+    void skipLostRepairs(Runnable next) {
+        if (!isRepair) {
+            next.run();
+            return;
+        }
+        then(ledger.lookup(id(), deadline), (known, error) -> {
+            if (error instanceof LandfallException e && e.isUnanswered()) {
+                result.complete(Ledger.pending(id(), e.getMessage() + " Call again."));
+            } else if (error != null) {
+                result.completeExceptionally(error);
+            } else if (known.isEmpty()) {
+                next.run();
+            } else {
+                whenFinal(known.get(), outcome -> {
+                    if (outcome instanceof Outcome.Lost loss && loss.reason() != Reason.PARTIAL_CLOSED) {
+                        number++;
+                        skipLostRepairs(next);
+                    } else {
+                        result.complete(outcome);
+                    }
+                });
+            }
+        });
+    }
+
+    /** Either this attempt's outcome is the name's, or another attempt's is, or it moves on to the next attempt. */
+    void onKnown(Outcome outcome, Runnable next) {
+        if (!(outcome instanceof Outcome.Lost loss)) {
+            result.complete(outcome);
+        } else if (isNameHeld(loss)) {
+            followHolder(loss, next);
+        } else if (loss.retryable() || loss.reason() == Reason.OTHER_ATTEMPT || loss.hasLaterLoss()) {
+            number++;
+            next.run();
+        } else {
+            result.complete(loss);
+        }
+    }
+
+    private static boolean isNameHeld(Outcome.Lost loss) {
+        return loss.answer().hasFate() && loss.answer().getFate().getState() != State.LOST;
+    }
+
+    /** If the attempt that holds the name is open and then loses, the ledger is asked afresh what this loss means. */
+    private void followHolder(Outcome.Lost loss, Runnable next) {
+        Outcome holder = loss.fate().flatMap(Fate::outcome).orElse(null);
+        if (holder == null) {
+            result.completeExceptionally(new LandfallException(
+                    Status.Code.PERMISSION_DENIED, loss.answer().getMessage()));
+        } else if (holder instanceof Outcome.Pending) {
+            whenFinal(holder, ended -> {
+                if (ended instanceof Outcome.Lost) {
+                    whenFinal(Ledger.pending(loss.id(), ""), again -> onKnown(again, next));
+                } else {
+                    result.complete(ended);
+                }
+            });
+        } else {
+            result.complete(holder);
+        }
+    }
+
+    /**
+     * The ledger answers with whatever decided the name, which may be an earlier or a racing call.
+     *
+     * @param refused the parts of the attempt that showed the cause, which tell the caller the key
+     */
+    void decline(Declined why, ReadingDraft draft, List<PartOutcome> refused) {
+        if (isRepair) {
+            // Its partial still needs a repair, so the name must stay open.
+            settle(loss(Reason.DECLINED).setDeclined(why).addAllParts(refused));
+            return;
+        }
+        allowTimeToSettle();
+        Declined about = why.toBuilder().addAllCollections(draft.collections()).build();
+        then(ledger.decline(name, about, deadline), (outcome, error) -> {
+            if (error != null) {
+                result.completeExceptionally(error);
+            } else if (outcome.answer().getDeclined().equals(about)) {
+                result.complete(Outcome.of(
+                        outcome.answer().toBuilder().addAllParts(refused).build()));
+            } else {
+                result.complete(outcome);
+            }
+        });
+    }
+
+    /**
+     * Reports a loss that the ledger did not decide, but only after making sure that no earlier call with this name
+     * landed or still can: it follows that call's attempts, and shuts out the first one that the ledger has not seen.
+     */
+    private void settle(io.landfall.api.Outcome.Builder loss) {
+        allowTimeToSettle();
+        then(ledger.lookup(id(), deadline), (known, error) -> {
+            if (isLastingRefusal(error)) {
+                result.completeExceptionally(error);
+                return;
+            }
+            if (error != null) {
+                result.complete(Ledger.pending(id(), Outcome.of(loss.build()).message() + " " + error.getMessage()));
+                return;
+            }
+            whenFinal(known.orElseGet(() -> Ledger.pending(id(), "")), outcome -> {
+                if (known.isEmpty()
+                        && outcome instanceof Outcome.Lost shut
+                        && shut.reason() == Reason.RESOLVED
+                        && !isNameHeld(shut)) {
+                    result.complete(Outcome.of(loss.build()));
+                } else {
+                    onKnown(outcome, () -> settle(loss));
+                }
+            });
+        });
+    }
+
+    private void allowTimeToSettle() {
+        long now = System.nanoTime();
+        deadline = now + Math.max(deadline - now, SETTLE_NANOS);
+    }
+
+    /** Asking again would never tell more, so the caller must not be left with "pending". */
+    private static boolean isLastingRefusal(@Nullable Throwable error) {
+        return error instanceof LandfallException e && LASTING_REFUSALS.contains(e.code());
+    }
+
+    /** Passes on the final outcome, or a pending one if the deadline comes first. */
+    private void whenFinal(Outcome soFar, Consumer<Outcome> next) {
+        if (soFar instanceof Outcome.Pending) {
+            then(ledger.resolve(soFar.id(), deadline), (outcome, error) -> {
+                if (isLastingRefusal(error)) {
+                    result.completeExceptionally(error);
+                } else {
+                    next.accept(error == null ? outcome : soFar);
+                }
+            });
+        } else {
+            next.accept(soFar);
+        }
+    }
+
+    void runOutOfTime(String why) {
+        settle(loss(Reason.TIMED_OUT).setRetryable(true).setMessage(why));
+    }
+
+    private io.landfall.api.Outcome.Builder loss(Reason reason) {
+        return io.landfall.api.Outcome.newBuilder()
+                .setId(id())
+                .setOutcome(Kind.LOST)
+                .setReason(reason);
+    }
+
+    /** A step that throws fails the call, rather than leaving it open for ever. */
+    <T> void then(CompletionStage<T> stage, BiConsumer<T, @Nullable Throwable> step) {
+        stage.whenComplete((value, error) -> {
+            try {
+                step.accept(value, error == null ? null : LandfallException.unwrap(error));
+            } catch (RuntimeException | Error e) {
+                result.completeExceptionally(e);
+            }
+        });
+    }
+
+    /** The present attempt is known to be lost. */
+    void advance() {
+        number++;
+    }
+
+    long deadline() {
+        return deadline;
+    }
+
+    int number() {
+        return number;
+    }
+
+    String id() {
+        return number == 1 ? name : name + "~" + number;
+    }
+}

@@ -1,0 +1,68 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.group.Host;
+import io.landfall.core.group.Mark;
+import io.landfall.core.group.Rounds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/// Commits staged parts, and those that share a key in the order in which they were staged.
+///
+/// A transaction gets its place in the serial order when the last of its parts is staged. Once a collection knows that
+/// this has happened, whatever it stages next comes later in that order. So a blind write, which does not care whether
+/// the holder commits, can be staged behind it at once, and any number of them can share a round.
+///
+/// Invariant: a part commits only when no rival that it was staged behind is still staged. Until then it cannot be
+/// revoked, since its COMMIT came in time.
+final class OrderedCommits {
+    private final Host host;
+    private final Rounds rounds;
+    private final Parts parts;
+    private final List<LivePart> waiting = new ArrayList<>();
+
+    OrderedCommits(Host host, Rounds rounds, Parts parts) {
+        this.host = host;
+        this.rounds = rounds;
+        this.parts = parts;
+    }
+
+    /// The part must be staged.
+    void commit(LivePart part) {
+        if (!part.hasRivalAhead()) {
+            parts.commit(part);
+        } else if (!part.committing) {
+            part.committing = true;
+            part.last = true;
+            waiting.add(part);
+            host.mark(Mark.COMMIT_WAITED);
+            rounds.request();
+        }
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    /// Commits those whose rivals have ended, or have let their holds run out.
+    void commitDue() {
+        waiting.sort(Comparator.comparingLong(part -> part.place));
+        waiting.removeIf(part -> {
+            if (part.isStaged()) {
+                part.needs.forEach(this::revokeExpiredAhead);
+                if (!part.hasRivalAhead()) {
+                    parts.commit(part);
+                }
+            }
+            return !part.isStaged();
+        });
+    }
+
+    private void revokeExpiredAhead(Need need) {
+        while (need.rivalAhead() instanceof Need ahead
+                && !ahead.part.committing
+                && host.nanoTime() - ahead.part.holdStartNanos >= ahead.part.protectionNanos()) {
+            parts.revoke(ahead.part);
+        }
+    }
+}

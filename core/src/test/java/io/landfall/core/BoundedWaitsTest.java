@@ -1,0 +1,162 @@
+package io.landfall.core;
+
+import static io.landfall.core.Rivals.PATIENCE_MILLIS;
+import static io.landfall.core.Rivals.addOne;
+import static io.landfall.core.Rivals.check;
+import static io.landfall.core.Rivals.put;
+import static io.landfall.core.Rivals.update;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.model.KeyState;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
+import org.junit.jupiter.api.Test;
+
+/// Nobody holds one key for long while waiting for another, and the oldest transaction gets through.
+class BoundedWaitsTest {
+    private static final Bytes HOT = Bytes.of("hot");
+    private static final Bytes COLD = Bytes.of("cold");
+    private static final int USUAL_TURN_MILLIS = 5;
+
+    private final Rivals rivals = new Rivals();
+    private final Rig rig = rivals.rig;
+
+    @Test
+    void onlyAPartThatWaitsForAnOlderOneIsRefusedAndOnlyAfterItsPatience() {
+        rivals.pend(2, put(HOT, 2));
+        rivals.pendImpatient(3, put(HOT, 3));
+        rivals.pendImpatient(1, put(HOT, 1));
+        rig.pass(PATIENCE_MILLIS - 15);
+        assertThat(rivals.standing(3)).isEqualTo(Standing.absent());
+
+        rig.pass(20);
+        assertThat(rivals.standing(3)).isEqualTo(new Standing.Refused(Reason.BUSY, HOT));
+        rig.pass(10 * PATIENCE_MILLIS);
+        rivals.step(Verb.COMMIT, 2);
+        assertThat(rivals.standing(1)).isEqualTo(Standing.staged());
+    }
+
+    /// The older one may be waiting for a holder that waits for this part's transaction.
+    @Test
+    void aPartThatWaitsOnlyForTheClaimOfAnOlderOneIsRefusedToo() {
+        rivals.pend(3, put(HOT, 3));
+        rivals.pend(1, put(HOT, 1), put(COLD, 1));
+        rivals.pendImpatient(2, put(COLD, 2));
+        rig.pass(PATIENCE_MILLIS + 10);
+
+        assertThat(rivals.standing(2)).isEqualTo(new Standing.Refused(Reason.BUSY, COLD));
+    }
+
+    @Test
+    void aReaderThatIsFarBackInOneLineKeepsNobodyFromItsOtherKeys() {
+        rivals.takeTurn(1, HOT);
+        rivals.takeTurn(2, HOT);
+        rivals.takeTurn(3, HOT, COLD);
+        rivals.takeTurn(4, COLD);
+
+        assertThat(rivals.reads()).hasSize(2);
+    }
+
+    @Test
+    void aReaderThatIsNextKeepsYoungerOnesFromAllItsKeys() {
+        rivals.takeTurn(1, HOT);
+        rivals.takeTurn(2, HOT, COLD);
+        rivals.takeTurn(3, COLD);
+
+        assertThat(rivals.reads()).hasSize(1);
+    }
+
+    @Test
+    void aWriterWaitsForOneReaderAndNotForTheWholeLine() {
+        rivals.takeTurn(1, HOT);
+        rivals.takeTurn(2, HOT);
+        rivals.pend(9, addOne(HOT));
+        rivals.pend(1, update(HOT, 0, 10));
+        rivals.step(Verb.COMMIT, 1);
+        assertThat(rivals.standing(9)).isEqualTo(Standing.staged());
+
+        rivals.step(Verb.COMMIT, 9);
+        assertThat(rivals.reads().getLast().value()).isEqualTo(new Value.Int(11));
+    }
+
+    @Test
+    void aReaderThatTakesFarLongerThanUsualLosesItsKeyToAYoungerOne() {
+        timeTurns();
+        rivals.takeTurn(1, COLD);
+        rivals.takeTurn(2, COLD);
+        rig.pass(3 * USUAL_TURN_MILLIS);
+        assertThat(rivals.reads()).hasSize(1);
+
+        rig.pass(4 * USUAL_TURN_MILLIS);
+        assertThat(rivals.reads()).hasSize(2);
+    }
+
+    @Test
+    void aRetryKeepsItsKeyForAsLongAsItsTransactionHasLived() {
+        timeTurns();
+        rig.receiveNow(rivals.turnOf(1, (rig.wallMillis() - 100) * 1_000, false, COLD));
+        rivals.takeTurn(2, COLD);
+        rig.pass(95);
+        assertThat(rivals.reads()).hasSize(1);
+
+        rig.pass(20);
+        assertThat(rivals.reads()).hasSize(2);
+    }
+
+    @Test
+    void anOlderReaderGoesNextButLetsAPromptOneFinish() {
+        timeTurns();
+        rivals.takeTurn(2, HOT);
+        rivals.takeTurn(3, HOT);
+        rivals.takeTurn(1, HOT);
+        rig.pass(USUAL_TURN_MILLIS);
+        rivals.pend(2, update(HOT, 0, 10));
+        rivals.pend(1, update(HOT, rivals.reads().getLast().revision(), 11));
+        rivals.step(Verb.COMMIT, 2);
+
+        assertThat(rivals.standing(2)).isEqualTo(new Standing.Committed(1));
+        assertThat(rivals.standing(1)).isEqualTo(Standing.staged());
+    }
+
+    @Test
+    void readersThatOnlyCheckGoTogetherAndSeeOnlyWhatHasCommitted() {
+        rivals.takeTurn(1, HOT);
+        rig.answers.clear();
+        rivals.takeSharedTurn(2, HOT);
+        rivals.takeTurn(3, HOT);
+        rivals.takeSharedTurn(4, HOT);
+        rivals.pend(1, put(HOT, 10));
+        rig.majority(false);
+        rivals.step(Verb.COMMIT, 1);
+        assertThat(rivals.reads()).isEmpty();
+
+        rig.majority(true);
+        assertThat(rivals.reads()).map(KeyState::revision).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void aSharedReadIsShownNoStagedWriteEvenBesideAnotherReadOfItsTransaction() {
+        rivals.takeTurn(1, HOT);
+        rig.answers.clear();
+        rivals.takeSharedTurn(2, HOT);
+        rivals.takeTurn(2, HOT);
+        rivals.pend(1, put(HOT, 10));
+
+        assertThat(rivals.reads()).map(KeyState::value).containsExactly(Value.absent(), new Value.Int(10));
+    }
+
+    /// Readers come and submit, each for a key of its own, until the collection knows how long that takes.
+    private void timeTurns() {
+        for (int number = 100; number < 140; number++) {
+            Bytes key = Bytes.of("key-" + number);
+            rivals.takeTurn(number, key);
+            rig.pass(USUAL_TURN_MILLIS);
+            rig.receiveNow(rivals.pendOf(number, PATIENCE_MILLIS, check(key, 0)));
+        }
+        rig.pass(1);
+        rig.answers.clear();
+    }
+}
