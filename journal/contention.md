@@ -18,6 +18,8 @@ tools/measure.sh --rate 1500 --seconds 25 --warmup 15                    # Tidew
 # The rivals: add --naive, --turns never|on-retry or --add, or set NODE_FLAGS='--rivalry WAIT_DIE'.
 ```
 
+[Bounded waits](bounded-waits.md) later changed who gives way, and removed `--rivalry`.
+
 ## The rivals
 
 Commits a second, and attempts for each booking. Waits are in ms.

@@ -80,6 +80,7 @@ tools/measure.sh --workload hot-parts --rate 30000 --ramp 15 --seconds 45 --warm
 
 **Not built: staging behind the writer.** It takes the round out of the key's cycle, and a throwaway of it gave `hot-parts` a p99 of 53 ms against 136. It is the next step.
 But it changes the protocol: the dependency must survive an election, and a dropped part must take its staged followers with it. That throwaway gave wrong answers.
+It later [proved unsafe](bounded-waits.md#staging-behind-the-holder) for a part that has read the write, and was built only for blind writes.
 
 ## Planted bugs
 
