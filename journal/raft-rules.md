@@ -19,20 +19,24 @@ They also run in every test of groups alone. They take the shared log's word for
 
 ## What the seeds catch now
 
-Failing seeds among 0 to 299, by `experiments/planted-bugs/run.sh NAME`.
+Failing seeds among 0 to 299, at `456ac62`, with one patch of `experiments/planted-bugs/` applied and `./landfall simulate --seeds 300`.
 
 | Patch, after `fast-path-` | Before | Now |
 | --- | --: | --: |
 | `acknowledged-before-the-fsync` | 0 | 300 |
 | `all-that-was-taken-is-applied` | 1 | 300 |
-| `leader-counts-its-unsynced-log` | 0 | 282 |
-| `majority-of-six-is-three` | 0 | 102 |
-| `row-of-an-older-term-is-taken` | 13 | 28 |
+| `leader-counts-its-unsynced-log` | 0 | 276 |
+| `majority-of-six-is-three` | 0 | 100 |
+| `row-of-an-older-term-is-taken` | 13 | 36 |
 | `answer-to-an-earlier-check-counts` | 0 | 8 |
-| `batch-is-not-fenced` | 0 | 1 |
+| `batch-is-not-fenced` | 0 | 0 |
 | `acknowledgement-is-not-fenced` | 0 | 0 |
 
-The last two need a fenced run's message to get past the connection's own check of runs, which is rare. For them CI still relies on the scripted tests.
+The last two need a fenced run's message to get past the connection's own check of runs, which is rare: before other changes shifted the draws, one seed caught the first.
+
+The other 14 patches had not been run against seeds before. Six are caught: `gap-is-ignored` (234), `old-voters-are-kept` (144), `older-term-is-committed-by-counting` (73), `earlier-entry-confirms-a-read` (28),
+`refusal-does-not-hand-back` (26) and `late-entries-are-not-applied-first` (15). Three of the rest cost only time. For those, and for `acknowledgement-beyond-the-log`, `acknowledgement-of-any-term-counts`,
+`acknowledgement-under-a-later-run`, `late-entries-are-forgotten`, `term-of-the-last-entry-is-ignored` and the two above, CI relies on the scripted tests.
 
 A stale read needs no broken rule of these, so `answer-to-an-earlier-check-counts` needed a scene: a leader sleeps between two reads while it is replaced, and the answers about the first arrive late.
 As one more fault among the others it was caught by 0 to 2 seeds, since nearly any other fault or write spoils it. A fifth of the seeds now begin with it, on a quiet cluster.
@@ -48,7 +52,11 @@ As one more fault among the others it was caught by 0 to 2 seeds, since nearly a
 goes for the failed `add` too. It looks at direct dependencies, and not at longer cycles. `SoldOutTest` has the cases. It catches `tentative-sold-out-before-the-writer-arrives` in 4 of 300 seeds, which no seed did before.
 
 Writing it showed one more way to a torn read. Once a rival's hold has run out, a check passes by revoking the rival's part. If the checker commits, the rival is partial and the reads were true. If it is sold out, the rival's
-part lands after all. That is now among [what is not promised](../docs/concepts/not-promised.md), and the rule excuses only it. A fix needs a staged part to report that it stands beside a revoked one.
+part lands after all. Seeds 971003689 and 971004723 showed it, of 8,000. We first listed it as not promised, but a fault may not cost a right answer, so it is mended.
+
+A part's answer now says if a revoked part may still write what it checks, and a failed `add` beside such a part is lost as `BUSY`, which can be tried again. An answer to a resend always says so, because nothing records
+how it was. Having the loser overtake the rival would also be right, but would make a partial for nobody's gain. The tests are `soldOutCanBeTriedAgainIfACheckPassedBesideARevokedWriter` and
+`theChecksOfAPartAreDoubtfulWhileARevokedWriterOfTheirKeyMayStillLand`.
 
 ## Disasters
 

@@ -351,7 +351,7 @@ These await a second reader. [The reasons](raft-rules.md) have a page of their o
 | Every simulated process is held to `RaftRules`, and a fifth of the seeds begin with a late confirmation. | Additions. | Stricter. The seeds draw other runs. |
 | `Disaster` lets rotten stores refuse only if one group has three distinct bad members. | It was too lenient. | Stricter. |
 | If no set of disks will do, `Disaster` puts all back, demands a leader in every group with at most two bad ones, and judges all but five promises. | It was too lenient: it judged three. | Stricter. Those five need final outcomes that a refusing group cannot give. |
-| `true-refusals` asks that a final loss's checks held together. | It was too lenient. | Stricter. |
+| `true-refusals` asks that a final loss's checks held together. | It was too lenient. | Stricter. At first it excused a rival whose hold had run out. The system was then mended, and the excuse removed. |
 | `well-formed` judges an outcome inside an error or a fate. | It was too lenient. | Stricter. |
 | `FairnessTest` has an absolute count again, and two tests of bulk work beside another tenant. | It was too lenient. | Stricter. Beside a modest tenant bulk work gets half of a loop, as is now promised, where it once got a quarter. |
 | The audit makes half of its reads before a write tentative, and calls `transact`. | Additions. | Those reads are judged by `tentative-reads`, and no longer as fresh. `true-reasons` accepts any `STALE` at a provisional check, as the checker does. |

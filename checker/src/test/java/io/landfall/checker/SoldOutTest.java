@@ -38,9 +38,9 @@ class SoldOutTest {
     }
 
     @Test
-    void itsChecksMayPassByRevokingAWriterWhoseHoldHasRunOut() throws InvalidProtocolBufferException {
+    void itIsNoExcuseThatTheWritersHoldHasRunOut() throws InvalidProtocolBufferException {
         restockHold = "0s";
-        assertThat(falseRefusals(COMMITTED, NO_PRICE)).isEmpty();
+        assertThat(falseRefusals(COMMITTED, NO_PRICE)).hasSize(1);
     }
 
     private List<String> falseRefusals(String laneRevision, String checksInB) throws InvalidProtocolBufferException {

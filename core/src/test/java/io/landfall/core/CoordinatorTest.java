@@ -163,6 +163,15 @@ class CoordinatorTest {
         assertThat(outcome().reason()).isEqualTo(Reason.BUSY);
     }
 
+    /// That writer may have landed in another collection, where the transaction has read its write.
+    @Test
+    void soldOutCanBeTriedAgainIfACheckPassedBesideARevokedWriter() {
+        submitWithCheck(7);
+        rig.receive(new ToLedger.Stands(TICKET, B, ToCollection.Pend.QUESTION, Standing.staged(), false, true));
+        answer(A, SOLD_OUT);
+        assertThat(outcome().reason()).isEqualTo(Reason.BUSY);
+    }
+
     @Test
     void soldOutInTheCollectionOfTheStagedWriteIsFinal() {
         submitWithCheck(new ProvisionalRevisions(1).next());

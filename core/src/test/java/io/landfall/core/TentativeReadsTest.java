@@ -208,6 +208,27 @@ class TentativeReadsTest {
         assertThat(standing(3)).isEqualTo(STALE);
     }
 
+    @Test
+    void theChecksOfAPartAreDoubtfulWhileARevokedWriterOfTheirKeyMayStillLand() {
+        pend(2, put(1, 9));
+        rig.pass(60_000);
+        pend(3, new Part.Touch(KEY, 1, Action.none()));
+        pend(4, takeOneOfNothing(), new Part.Touch(KEY, 1, Action.none()));
+        assertThat(List.of(3, 4)).allMatch(this::isDoubtful);
+
+        step(Verb.COMMIT, 3);
+        pend(5, new Part.Touch(KEY, 1, Action.none()));
+        assertThat(standing(5)).isEqualTo(Standing.staged());
+        assertThat(isDoubtful(5)).as("once the writer is overtaken").isFalse();
+    }
+
+    private boolean isDoubtful(int number) {
+        return rig.answers.stream()
+                .anyMatch(answer -> answer instanceof ToLedger.Stands stands
+                        && stands.ticket().sequence() == number
+                        && stands.doubtful());
+    }
+
     private static Part.Touch takeOneOfNothing() {
         return new Part.Touch(OTHER, Part.UNCHECKED, new Action.Add(-1, 0, Long.MAX_VALUE));
     }

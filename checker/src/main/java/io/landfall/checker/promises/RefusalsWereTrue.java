@@ -121,8 +121,7 @@ final class RefusalsWereTrue extends Promise {
     /// The checks must also have held together. So if this part checks a rival's write, no other part may rest on a
     /// state that the same rival ended. That goes for a failed add too if the write was read while it was staged.
     ///
-    /// Two things are not promised. An add need not count a credit that has landed only elsewhere. And once the
-    /// rival's hold has run out, a check may pass by revoking its part, which can still land after the loser.
+    /// It is not promised that an add counts a credit which has committed, but has landed only elsewhere.
     private static void requireWritersSeenWhole(Facts facts, Dossier dossier, Part part, Findings findings) {
         CommitOrder order = facts.order(part.getCollection());
         List<Check> checks = new ArrayList<>(part.getChecksList());
@@ -136,10 +135,6 @@ final class RefusalsWereTrue extends Promise {
             }
             String writer = order.change(seen).getTransaction();
             boolean wasStaged = check.getRevision() > TentativeReads.NO_REVISION;
-            Dossier rival = facts.dossier(writer);
-            if (!wasStaged && (rival == null || facts.safeUntilNanos(rival) <= dossier.finalNanos())) {
-                continue;
-            }
             for (Part other : dossier.parts()) {
                 findings.require(
                         other.equals(part) || !restsOnStateBefore(facts, dossier, other, writer, wasStaged),

@@ -199,8 +199,9 @@ final class Parts {
         receipts.forget(watermark);
     }
 
+    /// For a standing that was decided earlier. Nothing records which writers were revoked then, so it is doubtful.
     void tell(Address to, Ticket ticket, long question, Standing standing) {
-        rounds.answer(to, new ToLedger.Stands(ticket, host.group(), question, standing));
+        rounds.answer(to, new ToLedger.Stands(ticket, host.group(), question, standing, false, true));
     }
 
     private void reserve(LivePart part) {
@@ -240,7 +241,13 @@ final class Parts {
         if (part.asker != null) {
             rounds.answer(
                     part.asker,
-                    new ToLedger.Stands(part.ticket, host.group(), part.question, standing, part.blockedOnce));
+                    new ToLedger.Stands(
+                            part.ticket,
+                            host.group(),
+                            part.question,
+                            standing,
+                            part.blockedOnce,
+                            revoked.mayChangeWhatIsCheckedBy(part)));
             part.asker = null;
         }
     }

@@ -39,6 +39,16 @@ final class RevokedParts {
         }
     }
 
+    boolean mayChangeWhatIsCheckedBy(LivePart part) {
+        if (bySlot.isEmpty()) {
+            return false;
+        }
+        return part.needs.stream()
+                .filter(need -> need.touch.checks())
+                .flatMap(need -> bySlot.getOrDefault(need.slot, Map.of()).keySet().stream())
+                .anyMatch(mode -> mode != Mode.CHECK);
+    }
+
     /// The parts that this one overtakes by committing, each with a key of the conflict. Call it while the part is
     /// staged, before its writes are applied.
     Map<LivePart, Bytes> overtakenBy(LivePart committing) {

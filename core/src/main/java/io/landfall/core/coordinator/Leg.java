@@ -29,6 +29,7 @@ final class Leg {
     private long question;
     private boolean wantsFinalAnswer;
     private boolean started;
+    private boolean doubtful;
     /// Whether its collection has said that it waits for a rival, and has not since been told that it is the last.
     private boolean blocked;
     private long askedNanos;
@@ -64,6 +65,7 @@ final class Leg {
 
     /// A final answer is true for ever. Any other counts only for the question that is open.
     void hear(ToLedger.Stands stands) {
+        doubtful |= stands.doubtful();
         contact.heard();
         boolean current = request != null && !wantsFinalAnswer && stands.question() == question;
         if (!standing.isFinal() && (stands.standing().isFinal() || current)) {
@@ -127,6 +129,11 @@ final class Leg {
 
     boolean checks() {
         return body != null && Part.decode(body).checks();
+    }
+
+    /// Whether a revoked writer may yet change what its checks passed on. Only a commit would overtake that writer.
+    boolean hasDoubtfulChecks() {
+        return doubtful && checks();
     }
 
     boolean checksProvisionally() {

@@ -252,7 +252,7 @@ final class Run {
             loseToRefusal(cause);
         } else if (isInherited()) {
             loseToRefusal(Reason.INTERRUPTED);
-        } else if (mayHaveOutrunItsWriter()) {
+        } else if (mayHaveOutrunItsWriter() || any(Leg::hasDoubtfulChecks)) {
             loseToRefusal(Reason.BUSY);
         } else if (any(Leg::mayFailACheck)) {
             host.mark(Mark.REFUSAL_AWAITED_CHECKS);

@@ -142,19 +142,21 @@ public sealed interface ToLedger extends Message {
     /// A collection's answer. It is sent only once the collection's committed log says so.
     ///
     /// @param waited whether the part had to wait for a rival
-    record Stands(Ticket ticket, int collection, long question, Standing standing, boolean waited) implements ToLedger {
+    /// @param doubtful whether its checks may have passed only because a writer of their keys was revoked
+    record Stands(Ticket ticket, int collection, long question, Standing standing, boolean waited, boolean doubtful)
+            implements ToLedger {
         public Stands(Ticket ticket, int collection, long question, Standing standing) {
-            this(ticket, collection, question, standing, false);
+            this(ticket, collection, question, standing, false, false);
         }
 
         @Override
         public void write(Encoder out) {
             standing.write(ticket.write(out).number(collection).number(question));
-            out.flag(waited);
+            out.flag(waited).flag(doubtful);
         }
 
         static Stands read(Decoder in) {
-            return new Stands(Ticket.read(in), in.integer(), in.number(), Standing.read(in), in.flag());
+            return new Stands(Ticket.read(in), in.integer(), in.number(), Standing.read(in), in.flag(), in.flag());
         }
     }
 
