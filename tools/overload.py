@@ -46,7 +46,7 @@ def fresh_cluster():
         subprocess.run([LANDFALL, "cluster", "up", "--dir", folder, "--base-port", str(PORT)], check=True,
                        stdout=subprocess.DEVNULL)
         name = status(NODES[0])["cluster"]
-        yield
+        yield folder
     finally:
         subprocess.run([LANDFALL, "cluster", "down", "--dir", folder], check=False, stdout=subprocess.DEVNULL)
         shutil.rmtree(folder)

@@ -176,8 +176,10 @@ public class ValueLoad {
         void commit(Ticket ticket, TransactionId id, Part.Touch... touches) {
             Encoder body = new Encoder();
             new Part(Part.UNCHECKED, List.of(touches)).write(body);
-            new Header(id, 1, 1, 10_000, false).write(ticket.write(entry.number(0))).array(body.toArray());
-            ticket.write(entry.number(3)).number(++revision).array(new byte[0]);
+            new Header(id, 1, 1, 10_000).write(ticket.write(entry.number(0))).array(body.toArray());
+            Encoder notes = new Encoder().flag(false); // Every document is its key's first value.
+            for (Part.Touch touch : touches) notes.flag(touch.revision() == 0);
+            ticket.write(entry.number(3)).number(++revision).array(notes.toArray());
             last = ticket;
         }
 

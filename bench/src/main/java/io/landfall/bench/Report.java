@@ -55,6 +55,7 @@ record Report(
         Rivals.@Nullable Summary rivals,
         @Nullable Sale sale,
         @Nullable List<Tally.Second> timeline,
+        @Nullable List<Double> p99MsBySixth,
         List<String> problems,
         List<String> notChecked,
         List<String> errors) {
@@ -117,6 +118,7 @@ record Report(
                 extras.rivals,
                 extras.sale,
                 extras.timeline,
+                extras.timeline == null ? null : tally.p99MsBySixth(),
                 audit.problems().examples(),
                 audit.unchecked().examples(),
                 errors.examples());

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// The run's clock and its figures. Times are nanoseconds from the start. Counts cover the whole run, and waits only
 /// what was due after the warm-up.
@@ -139,6 +140,20 @@ final class Tally {
                             second, waits.count(), timeline.get(second).committed, waits.p50Ms(), waits.p99Ms());
                 })
                 .toList();
+    }
+
+    /// The p99 of each sixth of the seconds after the warm-up in which bookings were due.
+    synchronized List<Double> p99MsBySixth() {
+        List<Waits> seconds = timeline.stream()
+                .skip(Math.ceilDiv(warmup, SECOND))
+                .map(second -> second.waits)
+                .filter(waits -> waits.summary().count() > 0)
+                .toList();
+        List<Waits> sixths = Stream.generate(() -> new Waits(2)).limit(6).toList();
+        for (int i = 0; i < seconds.size(); i++) {
+            sixths.get(6 * i / seconds.size()).add(seconds.get(i));
+        }
+        return sixths.stream().map(waits -> waits.summary().p99Ms()).toList();
     }
 
     synchronized void write(DataOutput out) throws IOException {

@@ -26,6 +26,10 @@ final class Waits {
         micros.recordValue(served ? Math.clamp(nanos / 1_000, 0, INFINITE_MICROS) : INFINITE_MICROS);
     }
 
+    void add(Waits other) {
+        micros.add(other.micros);
+    }
+
     void write(DataOutput out) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
         int length = micros.encodeIntoByteBuffer(bytes);
