@@ -131,3 +131,18 @@ six runs were sampled each second:
 - **Others are not.** They came with flushes under 1 ms. Leaders were moved for load 6 to 17 times in a run, and a new leader has neither
   cached rows nor a filter. Whether that starts them was not examined.
 - RocksDB stalled writes only during the load, and the longest collection took 77 ms. Four in five existing keys that a leader did not hold came from its cache.
+
+### The cause is the disk
+
+The same arguments for 44 s, after [values were stored once](values-once.md), with the folders on the disk and on a memory file system in turn. Every answer was right.
+
+| | Committed/s | p50 | p99 | Shed | Steal |
+| --- | --- | --- | --- | --- | --- |
+| On the disk | 24,090; 27,585; 30,100 | 139; 30; 38 | never; 3,678; 5,100 | 191,333; 0; 63 | 0.6; 0.1; 0.1 |
+| In memory | 29,974; 30,003; 30,021 | 28; 28; 22 | 73; 134; 58 | 0; 0; 0 | 0.6; 0.8; 0.0 |
+
+So it is neither contention nor CPU. This disk takes 2 GB/s for a burst of about 15 GB, and then 450 to 650 MB/s. Loading the shippers on five replicas uses up the burst. The five nodes then want
+about that much, and more when they all merge their first eight runs at the same time. The log's writes wait behind the rest.
+
+**The target is still missed on one disk.** The least rate for background writes, 96 MiB/s, comes to 480 for five nodes, where they need about 250 on average. Halving it did not help when they needed 400, and may now. It would
+also slow the flush that a copy or a new collection waits for, and was not tried again.

@@ -82,7 +82,7 @@ public class ValueLoad {
                             Bytes.EMPTY, Bytes.of("order/" + random.nextInt(10)), Bytes.EMPTY, 1000)));
             if (pass == 1) System.out.println("us to read:" + figures);
         }
-        Runtime.getRuntime().halt(0);
+        io.landfall.replication.loop.Halt.exit(0); // Any other exit waits for RocksDB's threads.
     }
 
     static void book(long number) {
