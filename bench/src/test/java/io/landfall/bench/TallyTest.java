@@ -23,6 +23,18 @@ class TallyTest {
     }
 
     @Test
+    void eachSixthOfARunAfterItsWarmUpHasItsOwnP99() {
+        Tally tally = new Tally(3, true);
+        for (int second = 0; second < 15; second++) {
+            Fate fate = second == 2 || second == 13 ? Fate.STARVED : Fate.COMMITTED;
+            tally.booking(BOOKING, fate, 1, second * 1_000_000_000L, 0);
+        }
+        assertThat(tally.p99MsBySixth())
+                .map(p99 -> p99 == Waits.INFINITE_MS)
+                .containsExactly(false, false, false, false, false, true);
+    }
+
+    @Test
     void theWarmUpIsCountedButNotTimed() {
         Tally tally = new Tally(5, false);
         tally.booking(BOOKING, Fate.STARVED, 1, 4_000_000_000L, 0);
