@@ -26,6 +26,20 @@ bookings that took over 100 ms**, at a hop of 0.3 ms and a round of 1.8, in one 
 
 The setting `--rivalry` is gone, and readers no longer wound.
 
+| In simulated time | Before: p99 in ms, and over 100 ms | After |
+| --- | --- | --- |
+| 8184395 | 321, 5.9% | 18, 0.0% |
+| 4114589 | 797, 16% | 173, 1.2% |
+| 1367683 at 10,000/s | the run did not finish | 42, 0.0% |
+| Seeds 4 and 14 | 83, 0.6%; 284, 2.5% | 23, 0.4%; 48, 0.1% |
+| Seeds 12 and 20 | both collapsed: 86% and 64% | 493, 4.1%; 41, 0.1% |
+| `hot-parts`, at a hop of 1 ms and a round of 3.5 | 46, 0.5% | 44, 0.5% |
+
+**Some traffic is still too much.** At their full peaks of 25,000 to 54,000 a second, 1367683, 1273342, 6764738, 10 and 24 had 40% or more of their bookings unserved in
+every design that was tried, unless lines were also cut to 60 ms (27% for seed 24). Most of their bookings use several popular keys, each by adds or puts *and* by checks. Each change
+between the two costs that key a round, and a booking ties its keys' queues together. The benchmark's arithmetic does not count that, and was left as it is. Nor does it count the deletes of
+6764738, which all go to a few recent documents.
+
 ## Who gives way
 
 All rows have the new turns and rule 11.

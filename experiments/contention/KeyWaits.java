@@ -326,5 +326,6 @@ public class KeyWaits {
         public void put(Table table, byte[] key, byte[] value) { if (table == Table.KEYS) keys.put(new Bytes(key), value); }
         public void delete(Table table, byte[] key) { if (table == Table.KEYS) keys.remove(new Bytes(key)); }
         public void deleteRange(Table table, byte[] start, byte[] end) {}
+        public void copyToHistory(byte[] key, byte[] historyKey) {}
     }
 }
