@@ -171,8 +171,8 @@ public final class NettyLoop implements Loop {
     /// far more than a message does, so the next turn should have many.
     private void linger(long startNanos) {
         long now = nanoTime();
-        // Nodes with a long beat share their cores, and cannot afford the measuring.
-        if (beatNanos <= LONGEST_UNSTRETCHED_BEAT_NANOS) {
+        // Only groups ask about the strain. Nodes with a long beat share their cores, and cannot afford the measuring.
+        if (index >= 0 && beatNanos <= LONGEST_UNSTRETCHED_BEAT_NANOS) {
             strain.update(now);
         }
         long beat =

@@ -42,7 +42,6 @@ final class Codec {
                 begin(out, APPEND, message);
                 Wire.writeEnd(out, append.getPreviousLogTerm(), append.getPreviousLogIndex());
                 Wire.writeLong(out, append.getCommitIndex());
-                Wire.writeLong(out, append.getQuerySequenceNumber());
                 Wire.writeLong(out, append.getFlowControlSequenceNumber());
                 Wire.writeInt(out, append.getLogEntries().size());
                 for (LogEntry entry : append.getLogEntries()) {
@@ -51,12 +50,10 @@ final class Codec {
             }
             case AppendEntriesSuccessResponse ack -> {
                 Wire.writeLong(begin(out, APPENDED, message), ack.getLastLogIndex());
-                Wire.writeLong(out, ack.getQuerySequenceNumber());
                 Wire.writeLong(out, ack.getFlowControlSequenceNumber());
             }
             case AppendEntriesFailureResponse refusal -> {
                 Wire.writeLong(begin(out, NOT_APPENDED, message), refusal.getExpectedNextIndex());
-                Wire.writeLong(out, refusal.getQuerySequenceNumber());
                 Wire.writeLong(out, refusal.getFlowControlSequenceNumber());
             }
             case PreVoteRequest request ->
@@ -90,7 +87,6 @@ final class Codec {
                         .setSender(sender)
                         .setTerm(term)
                         .setLastLogIndex(Wire.readLong(in))
-                        .setQuerySequenceNumber(Wire.readLong(in))
                         .setFlowControlSequenceNumber(Wire.readLong(in))
                         .build();
             case NOT_APPENDED ->
@@ -99,7 +95,6 @@ final class Codec {
                         .setSender(sender)
                         .setTerm(term)
                         .setExpectedNextIndex(Wire.readLong(in))
-                        .setQuerySequenceNumber(Wire.readLong(in))
                         .setFlowControlSequenceNumber(Wire.readLong(in))
                         .build();
             case PRE_VOTE_REQUEST ->
@@ -155,7 +150,6 @@ final class Codec {
                 .setPreviousLogTerm(previousTerm)
                 .setPreviousLogIndex(previousIndex)
                 .setCommitIndex(Wire.readLong(in))
-                .setQuerySequenceNumber(Wire.readLong(in))
                 .setFlowControlSequenceNumber(Wire.readLong(in));
         int count = Wire.readCount(in);
         List<LogEntry> entries = new ArrayList<>(count);
@@ -202,7 +196,6 @@ final class Codec {
                                 : entries.get(from - 1).getTerm())
                 .setPreviousLogIndex(append.getPreviousLogIndex() + from)
                 .setCommitIndex(append.getCommitIndex())
-                .setQuerySequenceNumber(append.getQuerySequenceNumber())
                 .setFlowControlSequenceNumber(append.getFlowControlSequenceNumber())
                 .setLogEntries(entries.subList(from, to))
                 .build();

@@ -222,8 +222,6 @@ final class Feeder {
                         .setPreviousLogIndex(previous)
                         .setPreviousLogTerm(index.termAt(previous))
                         .setCommitIndex(state.commitIndex())
-                        .setQuerySequenceNumber(
-                                requireNonNull(state.leaderState()).querySequenceNumber(state.isVotingMember(to)))
                         .setLogEntries(entries)
                         .build());
     }

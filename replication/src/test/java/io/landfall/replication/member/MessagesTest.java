@@ -62,7 +62,6 @@ class MessagesTest {
                 .setPreviousLogTerm(76)
                 .setPreviousLogIndex(7)
                 .setCommitIndex(6)
-                .setQuerySequenceNumber(1000)
                 .setFlowControlSequenceNumber(Long.MAX_VALUE)
                 .setLogEntries(List.of(
                         entry(8, new byte[] {1, 2, 3}),
