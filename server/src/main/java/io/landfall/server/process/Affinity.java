@@ -23,10 +23,6 @@ final class Affinity {
 
     private Affinity() {}
 
-    static boolean isSupported() {
-        return System.getProperty("os.name").equals("Linux");
-    }
-
     /// The cores that the operator has given this process. They are those of its first thread, which is never moved.
     static BitSet ofProcess() {
         return of((int) ProcessHandle.current().pid());

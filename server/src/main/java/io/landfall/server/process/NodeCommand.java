@@ -48,6 +48,9 @@ public class NodeCommand implements Callable<Integer> {
     @Option(names = "--loops", paramLabel = "N", description = "Event loops (half the cores, from 1 to 4).")
     int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
+    @Option(names = "--share-cores", description = "Does not give each loop a core of its own.")
+    boolean shareCores;
+
     @Mixin
     SettingsOptions settings = new SettingsOptions();
 
@@ -65,6 +68,9 @@ public class NodeCommand implements Callable<Integer> {
             throw Halt.because("its thread " + thread.getName() + " failed. This is a bug; restart the node", thrown);
         });
         NodeProcess process = NodeProcess.start(options);
+        if (!shareCores) {
+            ThreadPinning.start(loops);
+        }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             process.prepareToStop();
             // An ordinary exit would run RocksDB's destructors under its running threads.

@@ -6,9 +6,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
@@ -63,8 +60,10 @@ final class Restart {
     }
 
     private static void exec(Path program, List<String> arguments) throws Throwable {
-        MethodHandle closeRange = function("close_range", JAVA_INT, JAVA_INT, JAVA_INT);
-        MethodHandle execv = function("execv", ADDRESS, ADDRESS);
+        MethodHandle closeRange = Libc.function("close_range", JAVA_INT, JAVA_INT, JAVA_INT);
+        MethodHandle execv = Libc.function("execv", ADDRESS, ADDRESS);
+        // The new process would otherwise have only the cores of this thread.
+        Affinity.set(Affinity.THIS_THREAD, Affinity.ofProcess());
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment path = arena.allocateFrom(program.toString());
             MemorySegment argv = arena.allocate(ADDRESS, arguments.size() + 1L);
@@ -78,12 +77,5 @@ final class Restart {
                 var _ = (int) execv.invokeExact(path, argv);
             }
         }
-    }
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle function(String name, MemoryLayout... parameters) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
     }
 }

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class RestartTest {
     @Test
-    void aRestartKeepsThePidAndArgumentsLetsGoOfSocketsAndTheLockAndDoesNotLoop(@TempDir Path data) throws Exception {
+    void aRestartKeepsThePidArgumentsAndCoresLetsGoOfSocketsAndTheLockAndDoesNotLoop(@TempDir Path data)
+            throws Exception {
         Process child = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
@@ -34,7 +36,8 @@ class RestartTest {
             List<String> lines = child.inputReader().lines().limit(20).toList();
 
             assertThat(lines.subList(0, lines.size() - 1))
-                    .isEqualTo(Collections.nCopies(Restart.MOST_IN_A_ROW + 1, child.pid() + " [two words, ] 0"));
+                    .isEqualTo(Collections.nCopies(
+                            Restart.MOST_IN_A_ROW + 1, child.pid() + " [two words, ] 0 " + Affinity.ofProcess()));
             assertThat(lines.getLast()).contains("3 times in a row");
         } finally {
             child.destroyForcibly();
@@ -48,7 +51,11 @@ class RestartTest {
             long inherited = inherited(args[0]);
             try (var _ = DataFolder.lock(Path.of(args[0]));
                     var _ = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                System.out.println(ProcessHandle.current().pid() + " " + List.of(args[1], args[2]) + " " + inherited);
+                BitSet cores = Affinity.ofProcess();
+                System.out.println(ProcessHandle.current().pid() + " " + List.of(args[1], args[2]) + " " + inherited
+                        + " " + cores);
+                // A loop that finds the damage has one core.
+                Affinity.set(Affinity.THIS_THREAD, cores.get(0, cores.nextSetBit(0) + 1));
                 System.out.println(Restart.because("it is a test"));
             }
         }
