@@ -4,9 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// One block of the shared log, from its first record until long after it is durable.
+/// One block of the shared log, from its first record until it is durable.
 final class Block {
-    private static final long NOT_YET = Long.MAX_VALUE;
+    /// The position of a block that is not durable, which is above every real one.
+    static final long NOT_YET = Long.MAX_VALUE;
 
     private long position = NOT_YET;
     private @Nullable List<Runnable> waiters;
@@ -21,7 +22,6 @@ final class Block {
         return position != NOT_YET;
     }
 
-    /// Until the block is durable, this is above every position.
     long position() {
         return position;
     }

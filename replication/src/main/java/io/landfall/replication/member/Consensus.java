@@ -64,6 +64,7 @@ final class Consensus
     private @Nullable Leader leader;
     private @Nullable Throwable failure;
     private int knownLeader = Peer.NOBODY;
+    private long appliedAtLastTick;
     private boolean busy;
     private boolean stopped;
 
@@ -238,6 +239,9 @@ final class Consensus
             run(leader::tick);
             return;
         }
+        // The collector's pauses grow with the entries on the heap, and a follower needs them only if it is elected.
+        compact(appliedAtLastTick);
+        appliedAtLastTick = state.lastApplied();
         if (elections.silentTicks() > 1) {
             applyCommitted();
         }

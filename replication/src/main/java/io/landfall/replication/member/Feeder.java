@@ -145,11 +145,11 @@ final class Feeder {
         long bytes = 0;
         for (long next = held + 1; next <= limit && bytes < MAX_BYTES; next++) {
             LogIndex.Location at = index.locate(next);
-            if (!at.block().isDurable()) {
+            if (at.block() == Block.NOT_YET) {
                 break;
             }
-            if (block == null || at.block().position() != blockPosition) {
-                blockPosition = at.block().position();
+            if (block == null || at.block() != blockPosition) {
+                blockPosition = at.block();
                 block = host.sharedLog().read(blockPosition);
             }
             long entry = next;

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /// The members on one loop, and what they share there. Call on that loop.
 public final class Host {
-    /// Committed entries stay on the heap for this many marks. There is a mark at each heartbeat, and whenever the
-    /// loop has applied this part of its share of the heap since the last.
+    /// A leader's committed entries stay on the heap for this many marks. There is a mark at each heartbeat, and
+    /// whenever the loop has applied this part of its share of the heap since the last.
     private static final int HEAP_MARKS = 3;
 
     private static final int MAX_HANDOVERS_AT_ONCE = 8;

@@ -11,7 +11,8 @@ import java.util.TreeMap;
 ///
 /// It covers the entries after [#origin], without gaps, and knows the term and members at the origin too.
 final class LogIndex {
-    record Location(Block block, int offset, int size) {}
+    /// @param block its position, or [Block#NOT_YET]
+    record Location(long block, int offset, int size) {}
 
     private final TreeMap<Long, Integer> termsFrom = new TreeMap<>();
     private final TreeMap<Long, Configuration> membersFrom = new TreeMap<>();
@@ -93,11 +94,7 @@ final class LogIndex {
 
     /// The last index up to which all entries are durable, given that they are up to `known`.
     long lastDurable(long known) {
-        long durable = Math.max(known, origin);
-        while (durable < last() && locations.block(slot(durable + 1)).isDurable()) {
-            durable++;
-        }
-        return durable;
+        return Math.max(known, origin + locations.durableCount());
     }
 
     boolean covers(long index) {
@@ -129,7 +126,7 @@ final class LogIndex {
     /// How far the shared log can be trimmed without losing an entry that comes after the index.
     long positionAfter(long index) {
         long first = Math.max(index, origin) + 1;
-        return first > last() ? Long.MAX_VALUE : locations.block(slot(first)).position();
+        return first > last() ? Long.MAX_VALUE : locations.position(slot(first));
     }
 
     /// The last index whose entry is below the position, or the origin.
@@ -137,7 +134,7 @@ final class LogIndex {
         int low = 0;
         for (int high = locations.count(); low < high; ) {
             int middle = (low + high) >>> 1;
-            if (locations.block(middle).position() < position) {
+            if (locations.position(middle) < position) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -310,12 +310,10 @@ final class Member {
         return ByteBufUtil.getBytes(out);
     }
 
-    /// Notes how far the log is committed. A leader drops from the heap what was committed `kept` marks ago.
-    /// A follower keeps only what it has applied since the last mark, because the collector's pauses grow
-    /// with what is kept, and it needs those entries only if it is elected.
+    /// Notes how far the log is committed, and drops from the heap what was committed `kept` marks ago.
     void markHeap(int kept) {
         heapMarks.addLast(log.committed());
-        while (heapMarks.size() > (leads() ? kept : 1)) {
+        while (heapMarks.size() > kept) {
             long old = heapMarks.removeFirst();
             if (consensus != null) {
                 consensus.compact(old);
