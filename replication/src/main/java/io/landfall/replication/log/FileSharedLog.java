@@ -42,9 +42,6 @@ public final class FileSharedLog implements SharedLog {
         /// For reading and trimming.
         Executor background();
 
-        /// Called on the writer before each batch. It may wait a moment, so that the batch grows.
-        default void pace() {}
-
         /// Waits for running tasks, and drops those that come later.
         default void stop() {}
     }
@@ -166,9 +163,6 @@ public final class FileSharedLog implements SharedLog {
     }
 
     private void writeBatch() throws IOException {
-        if (hasWaiting()) {
-            workers.pace();
-        }
         List<Append> appends = takeBatch();
         if (appends.isEmpty()) {
             return;
@@ -202,10 +196,6 @@ public final class FileSharedLog implements SharedLog {
         for (; spareBytes < Math.min(tailBytes, segmentBytes); spareBytes += piece * 3L / 4 + 1) {
             run(workers.background(), () -> segments.growSpare(piece, segmentBytes));
         }
-    }
-
-    private synchronized boolean hasWaiting() {
-        return !waiting.isEmpty();
     }
 
     private synchronized List<Append> takeBatch() {

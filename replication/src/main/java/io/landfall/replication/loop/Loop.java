@@ -2,7 +2,7 @@ package io.landfall.replication.loop;
 
 import java.util.concurrent.Executor;
 
-/// One thread shared by many groups. Nothing slow runs on it, and a task that throws stops the node.
+/// One thread at a time, shared by many groups. Nothing slow runs on it, and a task that throws stops the node.
 ///
 /// A *turn* runs the tasks that are ready, and then those that asked to run after it. Work is batched by turn.
 ///
@@ -45,7 +45,7 @@ public interface Loop extends Executor {
     }
 
     /// How much to take off a wait because this loop has time to spare: the most up to the easy strain, and nothing
-    /// from the full strain on. Its strain is the share of its time for which it has lately wanted a core.
+    /// from the full strain on. Its strain is the share of its time for which it has lately been busy.
     default long hasteNanos(long mostNanos, double easyStrain, double fullStrain) {
         return 0;
     }

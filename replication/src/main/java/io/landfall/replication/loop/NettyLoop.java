@@ -14,17 +14,18 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/// A [Loop] on one of Netty's threads, which reads its sockets, if it has any, between turns.
+/// A [Loop] on Netty's threads. The one that has the sockets reads them between turns.
+///
+/// A loop has a thread of its own, and borrows that of the sockets while the [LoopLoad] is light. It has at most one
+/// turn
+/// running or on its way, and the flag that ensures this also shows each turn what the last one wrote.
 public final class NettyLoop implements Loop {
     /// After this long a turn puts off the tasks that it has made itself, so that its messages leave and sockets are
     /// read.
     private static final long TURN_NANOS = 2_000_000;
 
-    /// A loop with little to do gains nothing by waiting for more, so its beat is only this many times as long as its
-    /// turn. That takes at most a millisecond off the beat that it was given.
-    private static final int TURN_LENGTHS_PER_BEAT = 5;
-
-    private static final long MOST_SHORTENING_NANOS = 1_000_000;
+    /// A light node gains nothing by waiting for more work, and takes this much off the beat that it was given.
+    private static final long SHORTENING_NANOS = 1_000_000;
 
     /// A shorter sleep would take longer than it was meant to.
     private static final long LEAST_SLEEP_NANOS = 50_000;
@@ -43,8 +44,14 @@ public final class NettyLoop implements Loop {
     private final int index;
     private final long beatNanos;
     private final EventLoop thread;
+    private final EventLoop threadWhenLight;
+    private final boolean hasSockets;
+    private final LoopLoad load;
     private final Runnable turn = this::turn;
-    private final Strain strain = new Strain(System.nanoTime());
+    private final Runnable onAlarm = () -> execute(this::forgetAlarm);
+
+    /// The thread that is in a turn. Another thread may read an old value, but never one that names itself.
+    private @Nullable Thread turning;
 
     private final Queue<Runnable> fromOtherThreads = new ConcurrentLinkedQueue<>();
     /// Set while a turn is running or on its way, so that most tasks need not wake the thread.
@@ -63,14 +70,23 @@ public final class NettyLoop implements Loop {
     private long alarmNanos;
     private long lastTurnEndNanos = System.nanoTime();
 
-    NettyLoop(int index, EventLoop thread, Duration beat) {
+    NettyLoop(int index, EventLoop thread, EventLoop socketThread, Duration beat, LoopLoad load) {
         beatNanos = beat.toNanos();
         this.index = index;
         this.thread = thread;
+        this.load = load;
+        // Loops that sleep between turns cannot share a thread.
+        threadWhenLight = beatNanos > SHORTENING_NANOS ? thread : socketThread;
+        hasSockets = thread.equals(socketThread);
     }
 
     public EventLoop eventLoop() {
         return thread;
+    }
+
+    /// Whether the caller is one of this loop's tasks.
+    public boolean isInTurn() {
+        return Thread.currentThread().equals(turning);
     }
 
     @Override
@@ -80,7 +96,7 @@ public final class NettyLoop implements Loop {
 
     @Override
     public void execute(Runnable task) {
-        (thread.inEventLoop() ? ready : fromOtherThreads).add(task);
+        (isOnLoop() ? ready : fromOtherThreads).add(task);
         wake();
     }
 
@@ -124,12 +140,20 @@ public final class NettyLoop implements Loop {
 
     @Override
     public long hasteNanos(long mostNanos, double easyStrain, double fullStrain) {
-        double ease = Math.clamp((fullStrain - strain.share()) / (fullStrain - easyStrain), 0, 1);
+        double ease = Math.clamp((fullStrain - load.share()) / (fullStrain - easyStrain), 0, 1);
         return (long) (ease * mostNanos);
     }
 
+    private boolean isOnLoop() {
+        return isInTurn() || (hasSockets && thread.inEventLoop());
+    }
+
+    private EventLoop nextThread() {
+        return load.isLight() ? threadWhenLight : thread;
+    }
+
     private void requireOwnThread() {
-        if (!thread.inEventLoop()) {
+        if (!isOnLoop()) {
             throw new IllegalStateException("called from " + Thread.currentThread() + ", not from loop " + index);
         }
     }
@@ -137,7 +161,7 @@ public final class NettyLoop implements Loop {
     private void wake() {
         if (!awake.get() && awake.compareAndSet(false, true)) {
             try {
-                thread.execute(turn);
+                nextThread().execute(turn);
             } catch (RejectedExecutionException closed) {
                 fromOtherThreads.clear();
             }
@@ -145,10 +169,11 @@ public final class NettyLoop implements Loop {
     }
 
     private void turn() {
-        if (thread.isShuttingDown()) {
+        if (threadWhenLight.isShuttingDown()) {
             return;
         }
         try {
+            turning = Thread.currentThread();
             long start = nanoTime();
             collect(start);
             // All that was waiting runs, however long that takes. Sockets are read without limit, so a limit here would
@@ -160,24 +185,25 @@ public final class NettyLoop implements Loop {
             } while (!(ready.isEmpty() && after.isEmpty()) && nanoTime() - start < TURN_NANOS);
             runPresent(closing);
             runPresent(last);
-            linger(start);
+            if (index >= 0) {
+                load.addTurn(start, nanoTime());
+            }
+            linger();
             rest();
         } catch (Throwable failure) {
+            if (failure instanceof RejectedExecutionException && threadWhenLight.isShuttingDown()) {
+                return;
+            }
             throw Halt.because("a task on loop " + index + " failed. This is a bug; restart the node", failure);
         }
     }
 
     /// A busy loop sleeps out the rest of its beat, deaf to its sockets. Waking a thread and sending a frame each cost
     /// far more than a message does, so the next turn should have many.
-    private void linger(long startNanos) {
-        long now = nanoTime();
-        // Only groups ask about the strain. Nodes with a long beat share their cores, and cannot afford the measuring.
-        if (index >= 0 && beatNanos <= LONGEST_UNSTRETCHED_BEAT_NANOS) {
-            strain.update(now);
-        }
-        long beat =
-                Math.clamp(TURN_LENGTHS_PER_BEAT * (now - startNanos), beatNanos - MOST_SHORTENING_NANOS, beatNanos);
-        long rest = lastTurnEndNanos + beat - now - LEAST_SLEEP_NANOS;
+    private void linger() {
+        // The load may have changed during the turn, and no loop sleeps on a thread that it has borrowed.
+        long beat = load.isLight() || !thread.inEventLoop() ? beatNanos - SHORTENING_NANOS : beatNanos;
+        long rest = lastTurnEndNanos + beat - nanoTime() - LEAST_SLEEP_NANOS;
         if (rest > 0 && ready.isEmpty() && after.isEmpty()) {
             LockSupport.parkNanos(rest);
         }
@@ -209,12 +235,16 @@ public final class NettyLoop implements Loop {
     }
 
     private void rest() {
-        awake.set(false);
-        if (ready.isEmpty() && after.isEmpty() && closing.isEmpty() && last.isEmpty() && fromOtherThreads.isEmpty()) {
+        boolean isIdle = ready.isEmpty() && after.isEmpty() && closing.isEmpty() && last.isEmpty();
+        if (isIdle) {
             setAlarm();
-        } else if (awake.compareAndSet(false, true)) {
+        }
+        turning = null;
+        // From here on another thread may be in the next turn.
+        awake.set(false);
+        if (!(isIdle && fromOtherThreads.isEmpty()) && awake.compareAndSet(false, true)) {
             // Netty would run a plain task at once. It looks at its sockets before it looks at its timers.
-            var _ = thread.schedule(turn, 0, NANOSECONDS);
+            var _ = nextThread().schedule(turn, 0, NANOSECONDS);
         }
     }
 
@@ -227,11 +257,10 @@ public final class NettyLoop implements Loop {
             alarm.cancel(false);
         }
         alarmNanos = first.dueNanos;
-        alarm = thread.schedule(this::onAlarm, alarmNanos - nanoTime(), NANOSECONDS);
+        alarm = nextThread().schedule(onAlarm, alarmNanos - nanoTime(), NANOSECONDS);
     }
 
-    private void onAlarm() {
+    private void forgetAlarm() {
         alarm = null;
-        wake();
     }
 }

@@ -31,10 +31,11 @@ public final class NettyLoops implements AutoCloseable {
 
     /// A lone loop runs the sockets itself, because its machine has no core for another thread.
     public NettyLoops(int count, Duration beat) {
-        start("loop", count).forEach(thread -> loops.add(new NettyLoop(loops.size(), (EventLoop) thread, beat)));
-        network = count == 1
-                ? loops.getFirst()
-                : new NettyLoop(NO_INDEX, start("network", 1).next(), beat);
+        LoopLoad load = new LoopLoad(count, System.nanoTime());
+        EventLoopGroup own = start("loop", count);
+        EventLoop sockets = count == 1 ? own.next() : start("network", 1).next();
+        own.forEach(thread -> loops.add(new NettyLoop(loops.size(), (EventLoop) thread, sockets, beat, load)));
+        network = count == 1 ? loops.getFirst() : new NettyLoop(NO_INDEX, sockets, sockets, beat, load);
     }
 
     private EventLoopGroup start(String name, int count) {

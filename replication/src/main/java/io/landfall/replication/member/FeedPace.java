@@ -13,8 +13,8 @@ final class FeedPace {
     /// A megabyte a second costs a loop next to nothing, however little the operator allows for copies.
     private static final double SLOWEST_BYTES_PER_NANO = 1e-3;
 
-    private static final double EASY_STRAIN = 0.3;
-    private static final double FULL_STRAIN = 0.5;
+    private static final double EASY_STRAIN = 0.2;
+    private static final double FULL_STRAIN = 0.35;
 
     private final Loop loop;
     private final double leastBytesPerNano;

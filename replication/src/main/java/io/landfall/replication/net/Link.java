@@ -108,7 +108,7 @@ final class Link implements Batcher.Route {
     private void enqueue(ByteBuf frame) {
         waitingBytes.addAndGet(frame.capacity());
         waiting.add(frame);
-        if (loop.eventLoop().inEventLoop()) {
+        if (loop.isInTurn()) {
             writeWaiting();
         } else if (!writeIsDue.get() && writeIsDue.compareAndSet(false, true)) {
             loop.execute(writeWaiting);

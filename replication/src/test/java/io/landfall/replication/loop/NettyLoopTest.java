@@ -14,8 +14,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +72,32 @@ class NettyLoopTest {
         }
         done.await();
         assertThat(seen).containsOnly(IntStream.range(0, tasks).boxed().toList());
+    }
+
+    /// Spells of hard work and of rest move the loops back and forth, while other threads and timers keep them turning.
+    @Test
+    void aLoopLosesNothingAndRunsOneTaskAtATimeWhileItChangesThreads() throws Exception {
+        try (NettyLoops two = new NettyLoops(2, NettyLoops.USUAL_BEAT)) {
+            NettyLoop moving = two.get(0);
+            List<Integer> seen = new ArrayList<>();
+            int sent = 0;
+            for (int move = 0; move < 6; move++) {
+                boolean toOwnThread = move % 2 == 0;
+                for (boolean moved = false; !moved; ) {
+                    CompletableFuture<Boolean> onOwnThread = new CompletableFuture<>();
+                    two.get(1).execute(() -> LockSupport.parkNanos(toOwnThread ? 5_000_000 : 0));
+                    for (int left = 20; left > 0; left--) {
+                        int number = sent++;
+                        moving.execute(() -> seen.add(number));
+                    }
+                    moving.execute(() -> moving.schedule(
+                            200_000,
+                            () -> onOwnThread.complete(moving.eventLoop().inEventLoop())));
+                    moved = onOwnThread.get() == toOwnThread;
+                }
+            }
+            assertThat(seen).isEqualTo(IntStream.range(0, sent).boxed().toList());
+        }
     }
 
     @Test

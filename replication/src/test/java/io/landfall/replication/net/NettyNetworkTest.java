@@ -62,7 +62,8 @@ class NettyNetworkTest {
 
         @Override
         public void receive(Loop loop, int from, int key, ByteBuf message) {
-            boolean onThatLoop = loops.get(key).eventLoop().inEventLoop();
+            boolean onThatLoop = loops.get(key).isInTurn()
+                    || (loops.count() == 1 && loops.network().eventLoop().inEventLoop());
             received.add(new Received(loop.index(), onThatLoop, from, key, ByteBufUtil.getBytes(message)));
         }
 
