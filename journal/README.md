@@ -40,6 +40,8 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [Bugs](bugs.md) | What fault tests, models and simulations found: symptom, cause, fix and test |
 | [Hosting the Raft groups](groups.md) | Catching up from the shared log, elections, and the fault simulation |
 | [Several rounds in flight](pipelining.md) | Overlapping slow rounds, and sending entries ahead of their acknowledgements |
+| [A core for each loop](pinned-loops.md) | Why loops waited for a core beside idle ones, and ten ways to place threads |
+| [One thread under light load](light-load.md) | Why a quiet cluster answered in 12 ms, and the rule that replaced the beat's adaptation |
 | [Tentative reads](tentative-reads.md) | Reads without a round, starting from a staged value, and what a check must name |
 | [Attacking the fast path](fast-path-review.md) | What a second reader found in the fast path and in tentative reads, and what held |
 | [Leaders decide](leaders-decide.md) | Why the log holds decisions and not requests |

@@ -33,7 +33,7 @@ A busy loop sleeps out the rest of its beat, so that its next turn has more to d
 the length of the turn, and 1 ms at most. That needs no measurement, follows a slow machine by itself, and serves the network thread too.
 
 On one 32-core machine at 5,000 a second, the old rule and sockets had a median of 25 ms, but with 10 cores of steal. With 5 cores of steal and no limit on syncs, this rule had 14, and no beat at all 12.
-The log syncs at most every 0.5 ms, where it was 1.2. With no limit its thread took 13% of a core in place of 8%.
+The log then synced at most every 0.5 ms, where it was 1.2. With no limit its thread took 13% of a core in place of 8%. [Both rules have since gone](light-load.md).
 
 ## Where the time goes on a busy host
 
@@ -50,7 +50,7 @@ A message between nodes took 6 ms, of which the idle network explains 1. The fou
 | Two such loops | 1 to 7% | 112 | never | 2.0 |
 
 **Giving the loops cores of their own is the one thing that helped,** by a fifth to two fifths of the median. It is not a default. Two nodes on one machine would choose the same cores, a container's
-cores are not its own, and reads and TLS would be left with half of the machine. It is the next thing to build for a node that is known to be alone.
+cores are not its own, and reads and TLS would be left with half of the machine. It was [built later](pinned-loops.md), for a node that is alone.
 Spinning removed the wait inside the machine, but the host then took the cores away for longer.
 
 ## The collector
