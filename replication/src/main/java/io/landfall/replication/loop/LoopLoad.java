@@ -2,47 +2,69 @@ package io.landfall.replication.loop;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/// How many threads a node's loops keep busy together, and so whether one thread would do. Any thread may call.
+/// How busy a node's loops are, and so how long they gather work, and whether they share a thread. Any thread may call.
 ///
 /// A light node runs all its loops on the thread of its sockets, and never waits for more work. A message then wakes
 /// one
-/// thread where it would wake three, and waking is most of its cost. A busy node gives each loop its own thread, and
-/// gathers work for a beat. See `journal/light-load.md`.
+/// thread where it would wake three, and waking is most of its cost. That ends once the loops queue for the thread. See
+/// `journal/light-load.md`.
 ///
 /// Time is taken from the clock, so a loop that waits for a core in its turn counts as busy.
 final class LoopLoad {
-    private static final long PERIOD_NANOS = 20_000_000;
-
-    /// One thread has then too little left for the sockets. A single such period ends a light spell.
-    private static final double FULL = 0.85;
-
-    /// A light spell begins once the average is below this. Larger batches cost less, so the gap keeps it from
-    /// flapping.
-    private static final double LIGHT = 0.6;
-
+    private static final long PERIOD_NANOS = 25_000_000;
     private static final long AVERAGED_NANOS = 10 * PERIOD_NANOS;
 
+    /// Handing a turn to another thread delays it about this much. A period with a longer mean wait ends a light spell.
+    private static final long HANDOVER_NANOS = 300_000;
+
+    /// A longer wait counts as this much, so that one pause does not end a light spell.
+    private static final long LONGEST_COUNTED_WAIT_NANOS = 10 * HANDOVER_NANOS;
+
+    /// One thread is tried whenever the loops keep less than this much of one busy.
+    private static final double LIGHT_THREADS = 0.9;
+
+    /// A try lasts one period, and one that fails is not repeated for this long.
+    private static final long RETRY_NANOS = 20 * PERIOD_NANOS;
+
+    /// Loops that are this busy take their whole beat.
+    private static final double FULL_BEAT_SHARE = 0.35;
+
     private final int loops;
+    private final AtomicLong turns = new AtomicLong();
+    private final AtomicLong waitedNanos = new AtomicLong();
     private final AtomicLong busyNanos = new AtomicLong();
     private final AtomicLong periodStartNanos;
-    private volatile double average;
-    private volatile boolean light = true;
+    private volatile long retryAtNanos;
+    private volatile double threads;
+    private volatile boolean light;
 
     LoopLoad(int loops, long nowNanos) {
         this.loops = loops;
         periodStartNanos = new AtomicLong(nowNanos);
+        retryAtNanos = nowNanos;
     }
 
-    void addTurn(long startNanos, long endNanos) {
+    /// @param dueNanos when the turn was asked for
+    void addTurn(long dueNanos, long startNanos, long endNanos) {
+        turns.incrementAndGet();
+        waitedNanos.addAndGet(Math.min(startNanos - dueNanos, LONGEST_COUNTED_WAIT_NANOS));
         busyNanos.addAndGet(endNanos - startNanos);
         long periodStart = periodStartNanos.get();
-        long period = endNanos - periodStart;
-        if (period >= PERIOD_NANOS && periodStartNanos.compareAndSet(periodStart, endNanos)) {
-            double latest = (double) busyNanos.getAndSet(0) / period;
-            double next = average + (latest - average) * Math.min(1, (double) period / AVERAGED_NANOS);
-            average = light && latest > FULL ? latest : next;
-            light = light ? latest <= FULL : next < LIGHT;
+        if (endNanos - periodStart >= PERIOD_NANOS && periodStartNanos.compareAndSet(periodStart, endNanos)) {
+            review(endNanos - periodStart, endNanos);
         }
+    }
+
+    private void review(long periodNanos, long nowNanos) {
+        double latest = (double) busyNanos.getAndSet(0) / periodNanos;
+        double before = threads;
+        threads = before + (latest - before) * Math.min(1, (double) periodNanos / AVERAGED_NANOS);
+        boolean queued = waitedNanos.getAndSet(0) > HANDOVER_NANOS * turns.getAndSet(0);
+        if (light && queued) {
+            retryAtNanos = nowNanos + RETRY_NANOS;
+        }
+        // A lone loop has the sockets' thread anyway. Its machine is small, and needs the batches.
+        light = loops > 1 && threads < LIGHT_THREADS && nowNanos - retryAtNanos >= 0;
     }
 
     boolean isLight() {
@@ -51,6 +73,11 @@ final class LoopLoad {
 
     /// The share of its time for which one loop has lately been busy.
     double share() {
-        return average / loops;
+        return threads / loops;
+    }
+
+    /// How much of its beat a loop should take, from 0 to 1. With little to do it gains nothing by waiting for more.
+    double beatShare() {
+        return light ? 0 : Math.min(1, share() / FULL_BEAT_SHARE);
     }
 }

@@ -24,7 +24,7 @@ public final class NettyLoop implements Loop {
     /// read.
     private static final long TURN_NANOS = 2_000_000;
 
-    /// A light node gains nothing by waiting for more work, and takes this much off the beat that it was given.
+    /// A loop with time to spare takes up to this much off the beat that it was given.
     private static final long SHORTENING_NANOS = 1_000_000;
 
     /// A shorter sleep would take longer than it was meant to.
@@ -68,6 +68,7 @@ public final class NettyLoop implements Loop {
     private @Nullable Future<?> alarm;
 
     private long alarmNanos;
+    private long dueNanos;
     private long lastTurnEndNanos = System.nanoTime();
 
     NettyLoop(int index, EventLoop thread, EventLoop socketThread, Duration beat, LoopLoad load) {
@@ -160,6 +161,7 @@ public final class NettyLoop implements Loop {
 
     private void wake() {
         if (!awake.get() && awake.compareAndSet(false, true)) {
+            dueNanos = nanoTime();
             try {
                 nextThread().execute(turn);
             } catch (RejectedExecutionException closed) {
@@ -186,7 +188,7 @@ public final class NettyLoop implements Loop {
             runPresent(closing);
             runPresent(last);
             if (index >= 0) {
-                load.addTurn(start, nanoTime());
+                load.addTurn(dueNanos, start, nanoTime());
             }
             linger();
             rest();
@@ -202,7 +204,10 @@ public final class NettyLoop implements Loop {
     /// far more than a message does, so the next turn should have many.
     private void linger() {
         // The load may have changed during the turn, and no loop sleeps on a thread that it has borrowed.
-        long beat = load.isLight() || !thread.inEventLoop() ? beatNanos - SHORTENING_NANOS : beatNanos;
+        double share = thread.inEventLoop() ? load.beatShare() : 0;
+        long beat = beatNanos - (long) ((1 - share) * SHORTENING_NANOS);
+        // Each message passes the sockets' own loop twice, and a turn there is cheap.
+        beat = index < 0 ? beat / 2 : beat;
         long rest = lastTurnEndNanos + beat - nanoTime() - LEAST_SLEEP_NANOS;
         if (rest > 0 && ready.isEmpty() && after.isEmpty()) {
             LockSupport.parkNanos(rest);
@@ -243,6 +248,7 @@ public final class NettyLoop implements Loop {
         // From here on another thread may be in the next turn.
         awake.set(false);
         if (!(isIdle && fromOtherThreads.isEmpty()) && awake.compareAndSet(false, true)) {
+            dueNanos = nanoTime();
             // Netty would run a plain task at once. It looks at its sockets before it looks at its timers.
             var _ = nextThread().schedule(turn, 0, NANOSECONDS);
         }

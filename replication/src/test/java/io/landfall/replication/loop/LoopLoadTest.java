@@ -11,38 +11,44 @@ class LoopLoadTest {
     private long now;
 
     @Test
-    void aBurstGivesEachLoopItsThreadWithinFortyMilliseconds() {
-        work(1000, 0.1);
+    void loopsThatQueueForTheSharedThreadGetTheirOwnWithinFiftyMilliseconds() {
+        work(1000, 0.3, 0.1);
         assertThat(load.isLight()).isTrue();
 
-        work(40, 0.95);
+        work(50, 0.6, 0.8);
         assertThat(load.isLight()).isFalse();
     }
 
     @Test
-    void aMiddlingLoadLeavesTheLoopsWhereTheyAre() {
-        work(2000, 0.7);
-        assertThat(load.isLight()).isTrue();
+    void onePauseDoesNotEndALightSpell() {
+        work(1000, 0.3, 0.1);
+        load.addTurn(now - 15 * MILLI, now, now);
 
-        work(100, 2);
-        work(2000, 0.7);
-        assertThat(load.isLight()).isFalse();
+        assertThat(work(100, 0.3, 0.1)).isEqualTo(100);
     }
 
     @Test
-    void aShortLullDoesNotBringABusyNodeBackToOneThreadButALongOneDoes() {
-        work(1000, 1.5);
-        work(60, 0);
-        assertThat(load.isLight()).isFalse();
-
-        work(1000, 0.4);
-        assertThat(load.isLight()).isTrue();
+    void whereSharingAlwaysQueuesItIsTriedForLessThanATenthOfTheTime() {
+        assertThat(work(10_000, 0.6, 0.8)).isBetween(1, 1000);
     }
 
-    private void work(int millis, double threads) {
-        for (int left = millis; left > 0; left--) {
-            now += MILLI;
-            load.addTurn(now - (long) (threads * MILLI), now);
+    @Test
+    void aBusyNodeTakesItsWholeBeatAndNeverTriesOneThreadEvenInAShortLull() {
+        work(1000, 1.6, 0.1);
+        assertThat(load.beatShare()).isEqualTo(1);
+
+        assertThat(work(5000, 1.6, 0.1) + work(60, 0, 0)).isZero();
+    }
+
+    /// Takes four turns in each millisecond, and returns in how many of those the load was light.
+    private int work(int millis, double threads, double waitMillis) {
+        int light = 0;
+        for (int left = 4 * millis; left > 0; left--) {
+            now += MILLI / 4;
+            long start = now - (long) (threads * MILLI / 4);
+            load.addTurn(start - (long) (waitMillis * MILLI), start, now);
+            light += load.isLight() ? 1 : 0;
         }
+        return light / 4;
     }
 }
