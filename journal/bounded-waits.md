@@ -70,7 +70,8 @@ nobody to retry it. So only a transaction that gives its `since_micros`, as `tra
 | **Stage a blind write once the holder is known to be wholly staged** | Chosen. The serial order is already that of those moments, so the argument gains one sentence. A key takes any number in a round |
 
 A transaction that is blocked in two collections is last in neither, and still takes one of the keys alone. The price of rule 11 is that a COMMIT can wait in
-a leader's memory for as long as the hold of a stuck part ahead, while the transaction's other parts have landed. It is not revoked meanwhile, and a new leader starts its hold again.
+its collection for as long as the hold of a stuck part ahead, while the transaction's other parts have landed. It is not revoked meanwhile. At first only the leader's memory knew of that wait,
+which [could make a partial](waits-review.md), so it is now logged.
 
 ## What did not help
 

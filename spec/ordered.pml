@@ -31,6 +31,7 @@
 byte kind[PARTS], state[PARTS];
 byte ahead[PARTS];    /* the parts that it was staged behind, as bits */
 byte writer[2];       /* the part that last wrote the key, plus 1 */
+bool commitWaits[PARTS];
 
 /* Only in the leader's memory. */
 bool last[PARTS], committing[PARTS];
@@ -66,7 +67,7 @@ hidden byte q, t, blocked, holders;
 #endif
 
 inline release(p, to) {
-  state[p] = to; ahead[p] = 0; committing[p] = false;
+  state[p] = to; ahead[p] = 0; committing[p] = false; commitWaits[p] = false;
   last[p] = last[p] && to < COMMITTED;
   for (q : 0 .. PARTS - 1) { ahead[q] = ahead[q] & ~bit(p) }
 }
@@ -132,12 +133,13 @@ end:
        if :: state[p] == ABSENT -> saw[p] = 0 :: else fi }
   :: d_step { state[p] <= STAGED && !last[p] && mayBeToldLast(p) -> last[p] = true }
   :: d_step { state[p] == STAGED && mayRevoke(p) ->                            /* its hold runs out */
-       assert(!committing[p]);   /* promise 6: its COMMIT came in time */
+       assert(!committing[p] && !commitWaits[p]);   /* promise 6: its COMMIT came in time */
        release(p, REVOKED); skip }
   :: d_step { state[p] == REVOKED || state[p] == OVERTAKEN -> admit(p); skip } /* RESTAGE, or COMMIT */
   :: d_step { state[p] == STAGED && everStaged[sibling(p)] && !committing[p] ->  /* COMMIT arrives */
        committing[p] = true; last[p] = true;
        reach(REACH_COMMIT_WAITS, ahead[p] != 0) }
+  :: d_step { committing[p] && ahead[p] != 0 && !commitWaits[p] -> commitWaits[p] = true }   /* its round ends */
   :: d_step { committing[p] && mayCommit(p) ->
 #ifdef BUG_READER_GOES_BEHIND_ITS_WRITER   /* the best that it can do is to drop the reader with its writer */
        if :: stale(p) -> release(p, FAILED) :: else -> commit(p) fi;
@@ -159,7 +161,11 @@ end:
        for (q : 0 .. PARTS - 1) {
          if
          :: q % 2 == c ->
+#ifdef BUG_A_WAITING_COMMIT_IS_FORGOTTEN
             last[q] = false; committing[q] = false;
+#else
+            last[q] = commitWaits[q]; committing[q] = commitWaits[q];
+#endif
 #ifdef BUG_ORDER_IS_NOT_LOGGED
             ahead[q] = 0
 #endif

@@ -219,13 +219,28 @@ class CoordinatorTest {
     }
 
     @Test
-    void onlyATransactionThatWillNotBeRetriedIsWounded() {
+    void whileItsPartsAreNewOnlyATransactionThatWillNotBeRetriedIsWounded() {
         submitRetried("retried", A, B);
         rig.receive(new ToLedger.Wound(lastPend().ticket()));
         assertThat(rig.answers).isEmpty();
 
         submit(1, 7);
         rig.receive(new ToLedger.Wound(lastPend().ticket()));
+        assertThat(outcome().reason()).isEqualTo(Reason.BUSY);
+    }
+
+    /// A part that has been revoked is never refused, so it could wait for an older rival that waits for its sibling.
+    @Test
+    void aTransactionThatWillBeRetriedIsWoundedWhileItWaitsToBeStagedAgain() {
+        submitRetried("retried", A, B);
+        Ticket ticket = lastPend().ticket();
+        rig.receive(new ToLedger.Stands(ticket, A, ToCollection.Pend.QUESTION, Standing.staged()));
+        rig.pass(1_500);
+        rig.receive(new ToLedger.Stands(ticket, B, ToCollection.Pend.QUESTION, Standing.staged()));
+        assertThat(verbs(A)).containsExactly(Verb.RESTAGE);
+
+        rig.receive(new ToLedger.Wound(ticket));
+        assertThat(rig.answers).hasSize(1);
         assertThat(outcome().reason()).isEqualTo(Reason.BUSY);
     }
 

@@ -120,6 +120,38 @@ class OrderedCommitsTest {
         assertThat(rivals.standing(2)).isEqualTo(new Standing.Committed(2));
     }
 
+    /// Its coordinator may never be heard again, and its transaction's other parts have landed.
+    @Test
+    void aCommitThatCameInTimeOutlivesTheLeaderThatHeardIt() {
+        rivals.pendLast(1, put(KEY, 1));
+        rivals.pend(2, put(KEY, 2), put(OTHER, 2));
+        rivals.step(Verb.COMMIT, 2);
+        rig.reload();
+        rivals.pend(3, put(OTHER, 3));
+        rig.pass(2 * HOLD_MILLIS);
+        rivals.step(Verb.COMMIT, 3);
+        rivals.step(Verb.INQUIRE, 2);
+
+        assertThat(List.of(2, 3))
+                .map(rivals::standing)
+                .containsExactly(new Standing.Committed(1), new Standing.Committed(2));
+    }
+
+    @Test
+    void aNewLeaderLoadsTheKeysOfAWaitingCommitBeforeItAppliesIt() {
+        rivals.pend(9, put(OTHER, 41));
+        rivals.step(Verb.COMMIT, 9);
+        rivals.pendLast(1, put(KEY, 1));
+        rivals.pend(2, put(KEY, 2), addOne(OTHER));
+        rivals.step(Verb.COMMIT, 2);
+        rig.slowLookUps(3 * HOLD_MILLIS);
+        rig.reload();
+        rig.pass(4 * HOLD_MILLIS);
+        rig.instantLookUps();
+
+        assertThat(rivals.read(OTHER).value()).isEqualTo(new Value.Int(42));
+    }
+
     /// Its place in the serial order may be before the holder's.
     @Test
     void aRevokedPartIsNotStagedAgainBehindAHolder() {

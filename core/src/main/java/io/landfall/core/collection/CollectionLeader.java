@@ -58,6 +58,11 @@ final class CollectionLeader implements Leader {
         watchers = new Watchers(host, replica::revision);
         ageClock = new AgeClock(host, rounds, replica);
         nextOverdueCheckNanos = host.nanoTime();
+        for (LivePart part : parts.live()) {
+            if (part.committing) {
+                cache.whenLoaded(part.slots, () -> commits.await(part));
+            }
+        }
     }
 
     @Override

@@ -40,7 +40,9 @@ public final class CollectionReplica extends Replica {
         /// A rival's commit has ruled out a revoked part; see [RevokedParts].
         OVERTAKE,
         /// A STAGE of a part that must commit after some that are staged already; see [OrderedCommits].
-        STAGE_BEHIND;
+        STAGE_BEHIND,
+        /// The COMMIT of such a part has arrived, and waits for those ahead.
+        COMMIT_WAITS;
 
         private static final List<Decision> ALL = List.of(values());
 
@@ -56,11 +58,13 @@ public final class CollectionReplica extends Replica {
     /// A part that is staged or revoked.
     ///
     /// @param place above that of every part that it was staged behind, or 0 if there was none
+    /// @param committing whether its COMMIT waits for those parts
     /// @param overtakenAt the key on which a rival overtook it, or null
     record OpenPart(
             Header header,
             byte[] body,
             long place,
+            boolean committing,
             boolean revoked,
             @Nullable Bytes overtakenAt) {
         void write(Encoder out) {
@@ -69,7 +73,7 @@ public final class CollectionReplica extends Replica {
                 out.bytes(overtakenAt);
             }
             if (place > 0) {
-                out.number(place);
+                out.number(place).flag(committing);
             }
         }
 
@@ -78,7 +82,8 @@ public final class CollectionReplica extends Replica {
             byte[] body = in.array();
             boolean revoked = in.flag();
             Bytes overtakenAt = in.flag() ? in.bytes() : null;
-            return new OpenPart(header, body, in.hasMore() ? in.number() : 0, revoked, overtakenAt);
+            long place = in.hasMore() ? in.number() : 0;
+            return new OpenPart(header, body, place, place > 0 && in.flag(), revoked, overtakenAt);
         }
     }
 
@@ -127,7 +132,7 @@ public final class CollectionReplica extends Replica {
         switch (decision) {
             case STAGE, STAGE_BEHIND -> {
                 long place = decision == Decision.STAGE ? 0 : entry.number();
-                OpenPart part = new OpenPart(Header.read(entry), entry.array(), place, false, null);
+                OpenPart part = new OpenPart(Header.read(entry), entry.array(), place, false, false, null);
                 open.put(ticket, part);
                 openBytes += part.body.length;
             }
@@ -135,7 +140,11 @@ public final class CollectionReplica extends Replica {
                 OpenPart part = requireNonNull(open.items().get(ticket));
                 Bytes overtakenAt = decision == Decision.OVERTAKE ? entry.bytes() : null;
                 boolean revoked = decision != Decision.RESTAGE;
-                open.put(ticket, new OpenPart(part.header, part.body, part.place, revoked, overtakenAt));
+                open.put(ticket, new OpenPart(part.header, part.body, part.place, false, revoked, overtakenAt));
+            }
+            case COMMIT_WAITS -> {
+                OpenPart part = requireNonNull(open.items().get(ticket));
+                open.put(ticket, new OpenPart(part.header, part.body, part.place, true, false, null));
             }
             case COMMIT -> commit(ticket, entry.number(), entry.array());
             default -> {

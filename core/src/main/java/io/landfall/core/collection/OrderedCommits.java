@@ -1,7 +1,6 @@
 package io.landfall.core.collection;
 
 import io.landfall.core.group.Host;
-import io.landfall.core.group.Mark;
 import io.landfall.core.group.Rounds;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +13,8 @@ import java.util.List;
 /// the holder commits, can be staged behind it at once, and any number of them can share a round.
 ///
 /// Invariant: a part commits only when no rival that it was staged behind is still staged. Until then it cannot be
-/// revoked, since its COMMIT came in time.
+/// revoked, since its COMMIT came in time. That can take as long as a stuck rival's hold, while the transaction's other
+/// parts have landed. So the wait is logged, and a later leader finishes it without the coordinator.
 final class OrderedCommits {
     private final Host host;
     private final Rounds rounds;
@@ -32,12 +32,16 @@ final class OrderedCommits {
         if (!part.hasRivalAhead()) {
             parts.commit(part);
         } else if (!part.committing) {
-            part.committing = true;
-            part.last = true;
-            waiting.add(part);
-            host.mark(Mark.COMMIT_WAITED);
-            rounds.request();
+            parts.deferCommit(part);
+            await(part);
         }
+    }
+
+    /// The part's wait must have been logged, and its slots must be loaded.
+    void await(LivePart part) {
+        part.last = true;
+        waiting.add(part);
+        rounds.request();
     }
 
     boolean isEmpty() {

@@ -60,6 +60,7 @@ final class Parts {
         part.inherited = true;
         part.standing = Standing.revoked();
         part.place = logged.place();
+        part.committing = logged.committing();
         part.overtakenAt = logged.overtakenAt();
         if (!logged.revoked()) {
             part.reserve(host.nanoTime());
@@ -138,6 +139,13 @@ final class Parts {
         part.release();
         revoked.add(part);
         host.mark(Mark.REVOKED);
+    }
+
+    /// The part must be staged, with a rival ahead of it.
+    void deferCommit(LivePart part) {
+        CollectionReplica.Decision.COMMIT_WAITS.of(part.ticket, rounds);
+        part.committing = true;
+        host.mark(Mark.COMMIT_WAITED);
     }
 
     /// The part must be staged with no rival ahead of it, or have just passed admission.

@@ -122,6 +122,10 @@ final class Leg {
         return request != null;
     }
 
+    boolean isRestaging() {
+        return request instanceof ToCollection.Step step && step.verb() == Verb.RESTAGE;
+    }
+
     /// Whether the part has checks that its collection has yet to pass.
     boolean mayFailACheck() {
         return request != null && checks();

@@ -143,9 +143,9 @@ final class Run {
     }
 
     /// Gives way to an older rival, unless it is waiting for no collection and so cannot be part of a deadlock. One
-    /// that will be retried needs no wound, since its parts give way by themselves.
+    /// that will be retried has parts that give way by themselves, but only until they have first been staged.
     void wound() {
-        if (!retried && mayGiveUp() && any(Leg::isUnanswered)) {
+        if (mayGiveUp() && any(retried ? Leg::isRestaging : Leg::isUnanswered)) {
             host.mark(Mark.WOUNDED);
             giveUp(Reason.BUSY);
         }
