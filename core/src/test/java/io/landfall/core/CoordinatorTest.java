@@ -67,6 +67,27 @@ class CoordinatorTest {
     }
 
     @Test
+    void aSubmitThatIsResolvedWhileItWaitsForTheStoreNeverBegins() {
+        rig.storeIsBehind = true;
+        submit(1, 7);
+        rig.receive(new ToLedger.Lookup(id(1), true, 0));
+        rig.storeIsBehind = false;
+        rig.pass(1_000);
+        assertThat(rig.sent).noneMatch(sent -> sent.message() instanceof ToCollection.Pend);
+        assertThat(rig.answers).hasSize(2);
+        assertThat(outcome().reason()).isEqualTo(Reason.RESOLVED);
+    }
+
+    @Test
+    void aSubmitThatTheMemoryHasNoRoomForIsRefusedAndNeverBegins() {
+        rig.budgetBytes = 0;
+        submit(1, 7);
+        rig.pass(1_000);
+        assertThat(rig.sent).isEmpty();
+        assertThat(rig.answers).containsExactly(ToGateway.Declined.NO_ROOM);
+    }
+
+    @Test
     void aSubmitThatIsCancelledWhileItWaitsForTheStoreNeverBegins() {
         rig.storeIsBehind = true;
         Header header = new Header(id(1), 7, 1, 10_000);

@@ -198,7 +198,9 @@ final class Booking {
         if (queueing || world.chance(attempts > 1 ? 0.7 : 0.1)) {
             read.setTurn(
                     Turn.newBuilder().setName(name).setSinceMicros(sinceMicros).setWhole(whole));
-            read.getTurnBuilder().setShared(shape == Shape.CHECKS_ALONE || shape == Shape.CHECK_ONE_WRITE_ANOTHER);
+            // A reader may take a key alone and then only check it, as no shared one can, at a provisional revision.
+            boolean onlyChecks = shape == Shape.CHECKS_ALONE || shape == Shape.CHECK_ONE_WRITE_ANOTHER;
+            read.getTurnBuilder().setShared(onlyChecks && world.chance(0.5));
             // So few clients never make a line of 2 s, so some accept none at all.
             if (name.hashCode() % 4 == 0) {
                 read.getTurnBuilder().setPatienceMillis(0);

@@ -24,6 +24,7 @@ class SimulationTest {
             "read_staged",
             "read_uncommitted",
             "turn_taken",
+            "wounded",
             "staged_behind",
             "commit_waited",
             "refusal_awaited_checks",
