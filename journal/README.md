@@ -59,3 +59,4 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [Ageing](ageing.md) | 100 million transactions, cheaper lookups, and a wiped node that filled its disk |
 | [Drawn workloads](drawn-workloads.md) | Whole workloads from a seed, and how waiting for one key while holding others makes five of nine collapse |
 | [Bounded waits](bounded-waits.md) | Who gives way when transactions wait for keys, blind writes that share a round, and why a reader cannot be staged behind its writer |
+| [A second reading of bounded waits](waits-review.md) | A waiting COMMIT that an election forgot, a deadlock after a revocation, and what held |

@@ -356,3 +356,23 @@ These await a second reader. [The reasons](raft-rules.md) have a page of their o
 | `FairnessTest` has an absolute count again, and two tests of bulk work beside another tenant. | It was too lenient. | Stricter. Beside a modest tenant bulk work gets half of a loop, as is now promised, where it once got a quarter. |
 | The audit makes half of its reads before a write tentative, and calls `transact`. | Additions. | Those reads are judged by `tentative-reads`, and no longer as fresh. `true-reasons` accepts any `STALE` at a provisional check, as the checker does. |
 | `transact-shown` first wanted `Tx.check` to be up to date, and failed 17 of 81,383 cases before its first commit. | Yes. `Tx` says that its reads may be out of date, and `check` promises only a real revision. | It still rejects a staged value from `check`. Other promises reject an outcome that rests on a stale read. |
+
+## Bounded waits, admission and pacing
+
+A reader who wrote none of them judged the changes to existing tests in `59934a8`, `735e7e6`, `31f92d1`, `a209fa7`, `e2814b8`, `e84fc95` and `526cd06`. [The review](waits-review.md) has the rest.
+
+| Change | Was the test wrong? | As strict? |
+| --- | --- | --- |
+| Every simulated turn of a part that only checks its key became shared. | No. Shared turns needed cover. | **Less strict.** A shared read is never provisional, so no seed checked a provisional revision without also writing that key, which `Tx.get` and the Node.js client do. **Restored:** half of those turns are shared. |
+| `Plan` draws a patience of 0 or 600 ms in half of the seeds, where it drew `--rivalry` in a fifth. | The setting is gone. | Yes. Both ways of giving way now meet in each seed. But fewer transactions can be wounded, and nothing demanded that any is. `SimulationTest` now does. |
+| `Workload` piles blind writers on a key, and `SimulationTest` wants three more paths. | Additions. | Stricter. The seeds draw other runs. |
+| `tentative-reads` rejects a provisional revision in a shared read. | An addition. | Stricter. |
+| `true-refusals` no longer excuses a writer whose hold has run out, and `SoldOutTest` expects that. | It was too lenient. | Stricter. |
+| `CoordinatorTest.submitWithCheck`, `SlowRoundsTest` and `Rig` follow new signatures, and three planted bugs follow the code. | Neither. | Yes. No assertion, limit or planted mistake changed. |
+| `aLeaderWhoseRoundsAreStuckShedsNewWork` became `…BeginsNoMoreWork`. | The promise changed: such a submit waits. | Yes for stuck rounds, with the same bound. **But it was the only test in which a coordinator refuses,** which it still does for lack of memory. **Restored** by `aSubmitThatTheMemoryHasNoRoomForIsRefusedAndNeverBegins`. |
+| `SessionTest` expects a session with no room to go on reading, and to refuse without limit. | The promise changed. | Yes. It has the same bound on memory and wants every answer. `refusalsCannotPileUpUnread` still bounds the refusals that are held. |
+| The Node.js window's test expects an unused limit to fall to twice its peak. | The rule changed. | Yes. The figures are still exact. |
+| `tools/overload.py` judges a surge by the median that it committed, if that beats the measured ceiling. It gives the generator a larger heap. | It was too lenient. | Stricter, since the ceiling can only rise. 85% and the limit on p99 are unchanged. |
+| The two commits on pacing changed no existing test. | | |
+
+The review itself renamed `onlyATransactionThatWillNotBeRetriedIsWounded`, which now says that it speaks of new parts, and changed none of its assertions. Its change to the seeds' shared turns awaits a second reader.
