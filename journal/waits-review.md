@@ -69,4 +69,7 @@ The nodes' counters, which a kill resets, showed over 1,300 parts staged behind 
 | `./landfall bench --workload drawn --seed 8311 --rate 150`, set to 10 collections, 60% blind puts and a `record_skew` of 1.2 | Of 17,139 offered, none was partial at the default hold, and every answer agreed with the data. 52 were shed and 2 starved, 51 of them in the first 14 s |
 | `./landfall simulate --from 83100000 --seeds 400` | Every promise was kept. A COMMIT waited in 204 seeds |
 
-No stall in that run outlasted a default hold, so only the scripted tests show the two defects themselves.
+It was all repeated at `8762751` with seed 8312, the torture at 250 clients a second and the benchmark at 400. The torture kept every promise in 109,940 operations, and the audit passed on 17,964 calls and
+6,610 of `transact`. Of 43,968 bookings, 70 were shed, none starved and none was partial. Seeds 83200000 to 83200299 kept every promise.
+
+No stall in those runs outlasted a default hold, so only the scripted tests show the two defects themselves.
