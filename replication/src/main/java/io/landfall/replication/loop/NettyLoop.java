@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// A [Loop] on Netty's threads. The one that has the sockets reads them between turns.
 ///
 /// A loop has a thread of its own, and borrows that of the sockets while the [LoopLoad] is light. It has at most one
-/// turn
-/// running or on its way, and the flag that ensures this also shows each turn what the last one wrote.
+/// turn running or on its way, and the flag that ensures this also shows each turn what the last one wrote.
 public final class NettyLoop implements Loop {
     /// After this long a turn puts off the tasks that it has made itself, so that its messages leave and sockets are
     /// read.
@@ -163,7 +162,13 @@ public final class NettyLoop implements Loop {
         if (!awake.get() && awake.compareAndSet(false, true)) {
             dueNanos = nanoTime();
             try {
-                nextThread().execute(turn);
+                EventLoop next = nextThread();
+                // Loops that woke each other on a borrowed thread would otherwise keep it from its sockets.
+                if (!hasSockets && next.inEventLoop()) {
+                    turnAfterSockets(next);
+                } else {
+                    next.execute(turn);
+                }
             } catch (RejectedExecutionException closed) {
                 fromOtherThreads.clear();
             }
@@ -249,9 +254,13 @@ public final class NettyLoop implements Loop {
         awake.set(false);
         if (!(isIdle && fromOtherThreads.isEmpty()) && awake.compareAndSet(false, true)) {
             dueNanos = nanoTime();
-            // Netty would run a plain task at once. It looks at its sockets before it looks at its timers.
-            var _ = nextThread().schedule(turn, 0, NANOSECONDS);
+            turnAfterSockets(nextThread());
         }
+    }
+
+    /// Netty runs plain tasks for up to a second on end, but it looks at its sockets before it looks at its timers.
+    private void turnAfterSockets(EventLoop next) {
+        var _ = next.schedule(turn, 0, NANOSECONDS);
     }
 
     private void setAlarm() {

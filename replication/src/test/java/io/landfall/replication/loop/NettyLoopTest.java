@@ -1,10 +1,12 @@
 package io.landfall.replication.loop;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -127,6 +129,43 @@ class NettyLoopTest {
                 socket.getOutputStream().write(i);
                 assertThat(ran.take()).isEqualTo("read");
             }
+        }
+    }
+
+    /// Neither loop ever has a task left at the end of its turn, and so neither gives way of its own accord.
+    @Test
+    void loopsThatWakeEachOtherOnTheThreadOfTheSocketsDoNotStarveThose() throws Exception {
+        try (NettyLoops two = new NettyLoops(2, NettyLoops.USUAL_BEAT)) {
+            EventLoop sockets = two.network().eventLoop();
+            CompletableFuture<Integer> longestRally = new CompletableFuture<>();
+            two.get(0).execute(new Runnable() {
+                private int turns;
+                private int sinceALook;
+                private int longest;
+                private volatile boolean looked = true;
+
+                @Override
+                public void run() {
+                    if (!sockets.inEventLoop()) {
+                        // The loops move to the thread of the sockets once they have little to do.
+                        two.get(0).schedule(10_000_000, this);
+                        return;
+                    }
+                    if (looked) {
+                        looked = false;
+                        sinceALook = 0;
+                        // Netty looks at its sockets before it looks at its timers.
+                        var _ = sockets.schedule(() -> looked = true, 0, NANOSECONDS);
+                    }
+                    longest = Math.max(longest, ++sinceALook);
+                    if (++turns < 1000) {
+                        two.get(1).execute(() -> two.get(0).execute(this));
+                    } else {
+                        longestRally.complete(longest);
+                    }
+                }
+            });
+            assertThat(longestRally.get()).isLessThan(5);
         }
     }
 
