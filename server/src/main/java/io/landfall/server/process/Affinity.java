@@ -37,8 +37,9 @@ final class Affinity {
         }
     }
 
-    /// Does nothing if the thread has ended, or if the system does not allow it.
-    static void set(int thread, BitSet cores) {
+    /// Does nothing if the thread has ended, or if the system does not allow it. While a thread holds this class's
+    /// monitor, no other can move it.
+    static synchronized void set(int thread, BitSet cores) {
         try (Arena arena = Arena.ofConfined()) {
             call(SET, thread, arena.allocateFrom(JAVA_LONG, Arrays.copyOf(cores.toLongArray(), MASK_WORDS)));
         }

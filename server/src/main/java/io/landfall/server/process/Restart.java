@@ -62,8 +62,6 @@ final class Restart {
     private static void exec(Path program, List<String> arguments) throws Throwable {
         MethodHandle closeRange = Libc.function("close_range", JAVA_INT, JAVA_INT, JAVA_INT);
         MethodHandle execv = Libc.function("execv", ADDRESS, ADDRESS);
-        // The new process would otherwise have only the cores of this thread.
-        Affinity.set(Affinity.THIS_THREAD, Affinity.ofProcess());
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment path = arena.allocateFrom(program.toString());
             MemorySegment argv = arena.allocate(ADDRESS, arguments.size() + 1L);
@@ -74,7 +72,11 @@ final class Restart {
             // of its own, so that none which another thread opens meanwhile is inherited either.
             if ((int) closeRange.invokeExact(AFTER_STDERR, LAST_DESCRIPTOR, CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC)
                     == 0) {
-                var _ = (int) execv.invokeExact(path, argv);
+                // The new process has only the cores of this thread, so nothing may pin that again meanwhile.
+                synchronized (Affinity.class) {
+                    Affinity.set(Affinity.THIS_THREAD, Affinity.ofProcess());
+                    var _ = (int) execv.invokeExact(path, argv);
+                }
             }
         }
     }

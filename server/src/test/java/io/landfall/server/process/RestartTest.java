@@ -54,8 +54,16 @@ class RestartTest {
                 BitSet cores = Affinity.ofProcess();
                 System.out.println(ProcessHandle.current().pid() + " " + List.of(args[1], args[2]) + " " + inherited
                         + " " + cores);
-                // A loop that finds the damage has one core.
-                Affinity.set(Affinity.THIS_THREAD, cores.get(0, cores.nextSetBit(0) + 1));
+                // A loop that finds the damage has one core, and may be given it again at any moment.
+                BitSet one = cores.get(0, cores.nextSetBit(0) + 1);
+                Affinity.set(Affinity.THIS_THREAD, one);
+                int loop = Integer.parseInt(
+                        Path.of("/proc/thread-self").toRealPath().getFileName().toString());
+                Thread.ofPlatform().daemon().start(() -> {
+                    while (true) {
+                        Affinity.set(loop, one);
+                    }
+                });
                 System.out.println(Restart.because("it is a test"));
             }
         }
