@@ -44,6 +44,7 @@ failed or was guessed wrong. Entries are history; [the design](../docs/design.md
 | [One thread under light load](light-load.md) | Why a quiet cluster answered in 12 ms, and the rule that replaced the beat's adaptation |
 | [Tentative reads](tentative-reads.md) | Reads without a round, starting from a staged value, and what a check must name |
 | [Attacking the fast path](fast-path-review.md) | What a second reader found in the fast path and in tentative reads, and what held |
+| [Attacking stored values and moving loops](storage-and-loops-review.md) | What a second reader found in values that are stored once, shared threads and pinned cores, and what held |
 | [Leaders decide](leaders-decide.md) | Why the log holds decisions and not requests |
 | [Placement](placement.md) | Cells, moving groups one member at a time, giving up on a node, and spreading load |
 | [From 5 nodes to 1,000](scale.md) | Thin batches, the grid of porters, and the costs that grew with the cluster |

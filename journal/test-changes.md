@@ -343,7 +343,7 @@ cuts the Java window, a burst cuts it once, refusals end with no answers at all,
 
 ## Made strict again
 
-These await a second reader. [The reasons](raft-rules.md) have a page of their own, and [the first row's](old-copies.md#the-campaign-at-9f8c695) another. No seed, load or time limit changed.
+[A second reader](#a-reading-of-all-that-changed-after-cc9535d) has since judged these. [The reasons](raft-rules.md) have a page of their own, and [the first row's](old-copies.md#the-campaign-at-9f8c695) another. No seed, load or time limit changed.
 
 | Change | Was the test wrong? | As strict? |
 | --- | --- | --- |
@@ -375,4 +375,33 @@ A reader who wrote none of them judged the changes to existing tests in `59934a8
 | `tools/overload.py` judges a surge by the median that it committed, if that beats the measured ceiling. It gives the generator a larger heap. | It was too lenient. | Stricter, since the ceiling can only rise. 85% and the limit on p99 are unchanged. |
 | The two commits on pacing changed no existing test. | | |
 
-The review itself renamed `onlyATransactionThatWillNotBeRetriedIsWounded`, which now says that it speaks of new parts, and changed none of its assertions. Its change to the seeds' shared turns awaits a second reader.
+The review itself renamed `onlyATransactionThatWillNotBeRetriedIsWounded`, which now says that it speaks of new parts, and changed none of its assertions. Its change to the seeds' shared turns is judged below.
+
+## A reading of all that changed after `cc9535d`
+
+A reader who wrote none of these read every change to an existing test, the checker, the audit and the simulator up to `8762751`, apart from those
+that came with [bounded waits](bounded-waits.md). New tests and pure additions are not listed.
+
+| Change | Wrong test, or new promise? | As strict? |
+| --- | --- | --- |
+| An old disk that may match a note is trusted only after one process has been seen to catch up and to have caught up (`55e829e`). | Yes. Such a disk is still bad after a crash. | Yes. No verdict changed. A third disk may be spoiled later, at worst in the next quiet period. |
+| `Disaster` counts distinct bad members, demands a leader in every sound group, and judges all but five promises (`456ac62`). | It was too lenient. | Stricter in each. The late confirmation makes every seed play differently, and the regressions of old seeds are scripts. |
+| `true-refusals` and `SoldOutTest` no longer excuse a writer whose hold has run out (`735e7e6`). | They were too lenient. | Stricter. |
+| The simulator's `Archive` decodes a row of the history beside the keys of the same save, and ignores rot meanwhile (`f39f407`). | The row no longer holds every value. | Yes. It still compares every save of every replica. It does not see a displaced copy, which only reads of changes and the census do. |
+| `RocksStoreTest` counts the rows of all four families (`32026fb`). | The layout changed. | Yes. |
+| Format 4 is recorded again (`cae9665`). | It had not been released. | Yes, but its values are short and its IDs plain, and `export` reads no history. So **it pins none of the new forms:** a value that is left out, a displaced row, or a packed ID. |
+| The benchmark checks what a retention has left of a collection (`81a7f05`). | It used to count all of that as unchecked. | Stricter. A collection that is not pruned is checked as before. |
+| `aLeaderWhoseRoundsAreStuckShedsNewWork` became `...BeginsNoMoreWork` (`a209fa7`). | The promise changed: a submit waits. | Yes for what is begun. **But it was the only test in which a coordinator refuses a submit,** which it still does when the budget is full. `aSubmitThatTheMemoryHasNoRoomForIsRefusedAndNeverBegins` restores that. With the refusal taken out, no other test of `core` fails. |
+| `SessionTest` expects a session with no room to refuse and read on (`a209fa7`). | The promise changed. | Yes. The bound on memory is the same, the count of refusals is now exact, and `refusalsCannotPileUpUnread` is unchanged. |
+| The Node.js client's `Limit` has other numbers, and shrinks when it is not used (`e2814b8`, `35457ac`). | The rule changed. | Yes. They are exact, as before. |
+| `tools/overload.py` gives its generator a larger heap, and judges a surge by its own median if that beats the ceiling (`31f92d1`, `e2814b8`). | It measured the generator, and could take too low a ceiling. | Stricter on the 85%. The load, the times and the limits are the same. It prints how many times the ceiling it offered, and does not demand two. |
+| The audit reads tentatively before half of its writes, and accepts any `STALE` at a provisional check (`f2178a5`). | Additions. | Yes. An answer escapes the test of freshness only if it says that it is tentative, and was asked to be. A false `STALE` there is allowed by the design. Half as many of those reads are judged as fresh. |
+| `transact-shown` no longer wants `Tx.check` to be up to date (`02697cd`; the stricter rule is in the commits before it). | Yes. `Tx` and the manual already promised only a real revision. | Looser by exactly that. A staged value, or one that nobody wrote, still fails. |
+| `MessagesTest` lost the query number. | The field is gone, and nothing calls MicroRaft's queries. | Yes. |
+| `EntryLocationsTest` also syncs blocks, and `RestartTest` also compares the cores. | Neither. | Stricter. |
+| `NettyNetworkTest` asks whether a message arrives in its loop's turn, and not on its thread. | A loop now changes threads. | Yes. A lone loop still takes messages between turns. |
+| `LoopLoadTest` is rewritten. | The rule changed within a day of its making. | Yes for the new rule. A burst may take 50 ms and not 40, which is two of its periods. |
+| Half of the simulated readers that only check take their turn alone, `SimulationTest` wants a wound, and a test of wounds is renamed (`60fc5b4`, `8bf7093`). | All shared turns left a path without cover. | Stricter. Both kinds of turn are drawn, and no assertion was taken out. |
+| `RestartTest`'s child is pinned again and again while it restarts, by this reader. | It missed [a race](storage-and-loops-review.md). | Stricter. No assertion changed. |
+
+So no fault test was loosened beyond what the documents promise. One unit test had lost a rule that still holds, and has it again.
