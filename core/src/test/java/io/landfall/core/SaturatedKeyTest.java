@@ -74,6 +74,15 @@ class SaturatedKeyTest {
         assertThat(refusalsOf(turn(HOT, 30, 800))).isEmpty();
     }
 
+    @Test
+    void aSlowSecondDoesNotMakeTheKeyLookSlow() {
+        for (int reader = 9; reader < 15; reader++) {
+            rig.pass(160);
+            rig.receive(new ToCollection.EndTurn(new ToCollection.Read(List.of()), name(reader)));
+        }
+        assertThat(refusalsOf(turn(HOT, 30, 600))).isEmpty();
+    }
+
     private List<ToGateway.Saturated> refusalsOf(Message request) {
         rig.answers.clear();
         rig.receiveNow(request);

@@ -13,8 +13,8 @@ final class Line {
 
     private static final int TURNS_AVERAGED = 16;
 
-    /// A turn counts for at most four times the mean, or this much. One pause of a process must not make the key look
-    /// slow to those who come after it.
+    /// A turn counts for at most a quarter more than the mean, or this much. A second or two in which the whole cluster
+    /// is slow must not make the key look slow to those who come after it.
     private static final long ALWAYS_COUNTED_NANOS = MILLISECONDS.toNanos(40);
 
     /// Oldest first, which is the order in which they are served.
@@ -50,7 +50,7 @@ final class Line {
     void serve(Turn turn, long nowNanos) {
         remove(turn);
         if (served > 0) {
-            long nanos = Math.min(nowNanos - lastServedNanos, Math.max(ALWAYS_COUNTED_NANOS, 4 * meanTurnNanos));
+            long nanos = Math.min(nowNanos - lastServedNanos, Math.max(ALWAYS_COUNTED_NANOS, meanTurnNanos * 5 / 4));
             meanTurnNanos += (nanos - meanTurnNanos) / served;
         }
         served = Math.min(served + 1, TURNS_AVERAGED);
