@@ -19,7 +19,8 @@ but the deadline. And its waiters filled the gate, the window and the budget, an
 
 The expected wait is the number of *older* readers times the mean of the last 16 turns. Counting only older ones means that
 neither a retry nor a resend needs a flag to keep its place. The first guess is 1 ms a turn, so that a burst is refused only on
-evidence, and one turn counts for at most four times the mean: a pause of 1 s would otherwise make a line of 31 look 2 s long.
+evidence, and one turn counts for at most a quarter more than the mean, or 40 ms. At four times the mean, three slow turns of the whole cluster
+made a line of 15 look 2 s long. A key whose turns really take 150 ms is recognised only after some 10 s, and its line can be 5 s long until then.
 
 A transaction that holds a turn on another key can still be refused. Exempting it would leave unbounded the line of any key
 that is read second. Its client releases the other turns at once.
@@ -39,12 +40,19 @@ that is read second. Its client releases the other turns at once.
 - **Only a request that ran its transaction from the start, and waited for no key, is timed.** A resend that joins at the end would
   drag the baseline down, and blind writes to one hot key would slow all their client's other work.
 
-### The backlog has its own, lower target
+### A backlog is caught up on, unless that has failed
 
 Thirty seconds at twice the ceiling leave 7.5 s of calls in the client. Served at the usual target, they keep the cluster full, and new
-calls slow, until they run out of time. Shedding them after 2 or 3 s would also fail the calls that a change of leader delayed.
-So calls older than a second are started only while the delay is under 10 ms. Newest-first alone starves callers that each wait for
-their last answer, so one start in eight goes to the oldest.
+calls slow, until they run out of time. But a backlog that a cold start or a change of leader left should be served as fast as possible.
+
+| Option | Verdict |
+| --- | --- |
+| Shed after 2 or 3 s, or sooner the longer the queue has grown, as CoDel does | Not built. It fails calls that have time left, and that a short burst would have let through |
+| A second limit for the backlog, with a target of 10 ms | The first design, [kept as a patch](../experiments/admission/second-limit.patch). It still filled the cluster: p99 was 139 and 160 ms five seconds after a surge. Under a delay that others cause, it also starved a backlog that could have been served |
+| **All the room, oldest first, until one call has been shed for every eight that wait. Then an eighth of the allowance** | Chosen. It needs no second controller. In the run below, p99 was 63 ms in the second second after the surge |
+
+The price is goodput after a long overload: of the backlog, about 4,000 a second are served, where the second limit served 16,000.
+Newest-first alone starves callers that each wait for their last answer, so one start in eight goes to the oldest.
 
 ### The window has a floor
 
@@ -84,14 +92,14 @@ brakes had only made that slow. An answer is now charged on the thread that made
 | 1 | The memory budget, with 64 MiB for a tenant | Kept. No cap for a tenant alone, a reserve for admitted work, and no `BUSY` for a PEND | 4 |
 | 2 | Connections closed past a share | The budget's rule, unchanged | 4 |
 | 3 | Oversized input, and answers left unread | Kept | 9 |
-| 4 | A session's 1 MiB charge, its count of refusals and its 50 ms pause | **Deleted.** What arrives is charged to the budget | |
+| 4 | A session's 1 MiB charge, its count of refusals and its 50 ms pause | **Deleted,** and so is its pause for room. It still stops while answers pile up unread | 9 |
 | 5 | `FairScheduler`, thrice on a call's way, with allowances, quotas and rests | Plain turns, and a rest only in company. Once for a batch at a gateway, and not at all for a small request at a leader | 5 |
 | 6 | Its bulk lane | **Deleted.** Bulk work is one more flow | |
 | 7 | `Intake`'s window for large calls | Kept. It rests only for another tenant, and no longer counts small calls | 6 |
 | 8 | `Gate`, `CallCounts`, and 50,000 calls for a loop | **Deleted.** Its replacement refuses only callers that ignore the signal | 3 |
 | 9 | Short and long store reads | **Deleted.** With values in their rows, no page is long | |
 | 10 | Slower lanes for lookups | Kept | 7 |
-| 11 | A group's bytes in flight | Kept | 7 |
+| 11 | A group's bytes in flight | Kept. A submit now waits for room, where it was refused | 7 |
 | 12 | Unsaved writes | Kept | 7 |
 | 13 | Polls for room | **Deleted** for a PEND. A followed stream still looks every 500 ms | 4 |
 | 14 | Fewer passes over a long queue | Kept. A key bounds its readers, but nothing bounds the parts that wait for it | 8 |
@@ -102,33 +110,69 @@ brakes had only made that slow. An answer is now charged on the thread that made
 | 19 | Going to the back at 85 to 95% of the deadline | **Deleted.** The back-off after a loss is kept | 10 |
 | 20 | `BulkQueue`, and a count of open calls | The count is now the window's. The queue is kept: weighted by size in the window, an import would shut out its client's bookings, and be shed | 6 |
 
-The manual has ten entries, but that is partly by grouping. Counted strictly, four rows are gone (4, 6, 8 and 9), two mostly (13 and 19),
-and one is new. **So the aim of ten mechanisms is met only as a reader meets them, and not in the code.**
+The manual has ten entries, but that is partly by grouping. Counted strictly, only rows 6 and 9 have left nothing behind. Row 8 has
+a replacement, and 4, 13 and 19 each have a remnant. **So eighteen rows still have code, and the aim of ten is not met.** Rows 1, 3, 5, 8, 11, 12 and 15 to 18
+are the ten that we would keep. Each of the others answers one abuse or serves imports, and nothing has been built that would do that in its place.
+
+## Why the rate fell after a million bookings
+
+`tools/overload.py surge --explain` shows each second of the nodes and the disk. We had suspected RocksDB's write stalls, unsaved writes and hot keys.
+It was none of those: unsaved writes stayed under 150 MiB, and saturated keys refused under 1% of the bookings. There were four causes.
+
+1. **The disk.** This machine's virtual disk takes 1 to 2 GB a second for some 15 GB, and then about 500 MB. `dd` alone shows that. Five nodes wrote
+   800 to 1,000 MB a second. In the second in which a device flush went from under 1 ms to 23, a round went from 9 ms to 119, and the rate fell from about
+   45,000 to under 20,000 with half the cores idle. Callers that wait for their answers showed the same, with no backlog at all. With the data in memory there is no fall.
+   No admission can mend that: such a disk has two ceilings.
+2. **Tentative reads hid the delay.** They were two thirds of the samples, and need no round. While commits stalled they were the only samples, so the window
+   doubled from 8,000 to 50,000, and 12,000 turns a second ran out. They are no longer timed.
+3. **A lone tenant was often told of no delay.** A tenant with under half as many calls open as the busiest is exempt, and its present count was compared
+   with its own peak. So the last answers of each burst, which are the latest, reported nothing. Peaks are now compared with peaks.
+4. **The generator's heap.** A backlog of 600,000 bookings in a heap of 3 GiB kept four cores collecting, 60% of the generator's time. The tool gives it 12 GiB.
+
+The window now opens to the allowance with the first answer. It had grown from 64, and only to four times what was running, which held back a burst that the
+cluster had room for. In all the runs at 30,000 a second below, no call waited in the client once the cold start's backlog had gone.
+
+## Late health checks
+
+Confined to six cores that others also used, `landfall torture --scenario hostile-clients --seed 22085` failed every time. Stack samples showed single
+turns of an API thread of up to 13 s, spent parsing: Netty reads every ready socket in a turn, one read can hold 1,400 pipelined requests or a thousand new streams, and
+Armeria goes on parsing them after it has been told to close. All that comes before the first place where tenants took turns.
+
+| Option | Longest turn | Health checks |
+| --- | --- | --- |
+| As it was | 12.2 and 8.7 s | late |
+| Smaller reads for a socket whose reads are slow ([patch](../experiments/admission/read-sizes.patch)) | 13.0 s. The time moved to the first reads of new connections | late |
+| Whole reads take turns by address | 3.8 s | in time |
+| The same in slices of 8 KiB, and none after a close ([patch](../experiments/admission/fair-input.patch)) | 1.8 s | in time |
+
+Each is one run, at a load average of 36 to 61. **The last is not in the code yet, so health checks can still be late.** It holds a read of up to 64 KiB for each
+connection that waits, and charges for that without asking. One address can so use up its share for connections, which `SmallHeapTest` showed, or with enough of them the whole budget.
+Reads of at most 16 KiB would bound that by what a connection is already charged.
+
+## A cold start, and the JDK's AOT cache
+
+On a quiet host, p99 at 30,000 a second is under 100 ms after 6 s. With a cache of classes and method profiles from a training run (`-XX:AOTCacheOutput`, and
+`jcmd PID AOT.end_recording`), it took 6 s too, and 5 s when the generator also had one. The largest backlog was about half as long. The cache is 84 MB, is tied to
+one build of the JDK and one class path, and takes a cluster and 45 s to make. So it is not the default.
 
 ## Results
 
-All are single runs on one 32-core virtual machine with five nodes and default settings. **They were taken before the two changes of
-the last section, on a host that often withheld cores, and the targets are not yet shown to be met.**
+Five nodes with default settings and the generator share one 32-core virtual machine, with their data in memory (`TMPDIR=/dev/shm`) unless a row says otherwise.
+Each is one run, and all but the first had the patch for health checks, which made no difference to the ceiling.
 
-| Run | Result |
+| `tools/overload.py` | Result |
 | --- | --- |
-| Cold at 30,000 a second, with no ramp | 7,000, 17,000, 20,000 and 31,000 commits in the first seconds. A second's p99 was 79 ms at 8 s, and 44 to 71 ms after that |
-| Then `--surge 4,16,30` | 45,000 to 60,000 a second for 10 s, and then 20,000 to 60,000. Afterwards it committed 19,000 to 45,000, and p99 was still over 1 s after 10 s. **Missed** |
-| `--rate 15000 --surge 4,20,20 --instances 300` | 21,000 to 28,000 a second throughout. p50 was back at 19 ms after 8 s, but p99 was still 128 ms. **Missed** |
-| The first version with a target of 25 ms, offered 90,000 a second for 16 s | 51,000 to 75,000 a second. A second's p99 was 144 ms after 5 s, and then 61 to 188 ms |
-| The headline, with 13 and 8 cores withheld | The old code shed 206,000 of 1,050,000, and the new 85,000 |
-| Beside one key that is asked for 2,000 times a second, on a busy machine | All of 494 other bookings a second commit. The key serves 166 a second, and its excess is told after 2 ms |
-| Pages of 1,000 and of 300 rows, likewise | 557,000 and 305,000 rows a second |
-
-In the surge, the rate fell after about a million bookings, with a third of the cores idle and 20 GB written. The old code's headline
-fell at about the same point. So the ceiling itself probably fell, with the store or the host, but that was not examined.
+| `surge`, before this work, on the disk | 62% of 55,000 a second, and 30% in the worst second. p99 was 1,434 ms after 5 s. With 300 clients, 40% and never |
+| `surge` | 102% of 60,600 a second, and 92% in the worst second. From 5 s after, the worst second's p99 was 66 ms |
+| `surge --instances 300` | 100% of 33,000, but 67% in the worst second. p99 was 230 and 115 ms in the sixth and seventh second after, and then under 100. **Missed** |
+| `cold` | p99 under 100 ms after 6 s, and 52 ms from 10 s on. Hot keys refused 14 bookings in the first 5 s. With 2.7 cores withheld: 12 s, and 314 refused. **Missed there** |
+| `hostile` | 53 bookings were not served before this work. Now 3, which hot keys refused in the first 5 s. p99 was 692 ms. **Missed** |
 
 ## Left
 
-- **`landfall torture --scenario hostile-clients` does not always pass.** On 512 MiB heaps, with a load average near 100, no node died in
-  three runs after the mend above. But in one of them (seed 22085), and in one before it (546209), one or two of about 900 health checks
-  took over 5 s. The old code passed its one run there. The cause is not known. Try the old scheduler's quota first.
 - Distant regions are tested only in a model, in `WindowTest` and `CongestionTest`. A window that doubles sends its growth in one burst.
 - The allowance is for each tenant. With hundreds of tenants, only refusal bounds the queue.
-- A ledger shard whose store is behind still refuses a submit that has begun, and a session with no room pauses begun work with the rest.
+- The allowance does not follow the ceiling. With 300 clients on the nodes' own machine the ceiling is half, so calls queue for 100 to 300 ms outside the gateways, and
+  5,000 turns a second run out. That may be why that surge is uneven. The same happens on a machine that other work has filled.
+- Work that has begun is still refused when its tenant's reserve of memory is gone, and it waits, as all work must, for a store that is behind.
 - Blind writes to one key are not refused early. They wait until their timeout.

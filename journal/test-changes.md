@@ -405,3 +405,14 @@ that came with [bounded waits](bounded-waits.md). New tests and pure additions a
 | `RestartTest`'s child is pinned again and again while it restarts, by this reader. | It missed [a race](storage-and-loops-review.md). | Stricter. No assertion changed. |
 
 So no fault test was loosened beyond what the documents promise. One unit test had lost a rule that still holds, and has it again.
+
+## Admission, the second design
+
+These await a second reader. No fault test's seed, load or limit changed.
+
+| Change | Was the test wrong? | As strict? |
+| --- | --- | --- |
+| `SessionTest` wants a session with no room to refuse new work and go on, where it wanted it to stop reading. | The promise changed: the pause also held work that had begun. | The bound on memory is the same, every call is still answered, and begun work must now get through. The number of refusals is no longer bounded. |
+| `aLeaderWhoseRoundsAreStuckShedsNewWork` is now `aLeaderWhoseRoundsAreStuckBeginsNoMoreWork`. | The promise changed: a submit waits. | Yes. The leader must stop within the same 10,000 submits. |
+| The Node.js client's test of `Limit` expects a limit to follow twice what runs, down as well as up. | The rule changed. | Yes. It still has exact sizes. |
+| `tools/overload.py cold` allows bookings to be refused in the first 10 s. Its first version allowed none, and failed on 12 to 314. | Yes. The promise is about the time after the warm-up. | Less strict. It still prints the whole count. |

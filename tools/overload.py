@@ -186,7 +186,9 @@ def cold(options):
     late = [row["second"] + 1 for row in seconds if row["p99_ms"] >= LIMIT_MS]
     print(f"A second's p99 stayed under {LIMIT_MS} ms after {max(late, default=0)} s. From {COLD_SECONDS} s on, p50 was"
           f" {report['p50_ms']:.0f} ms and p99 {report['p99_ms']:.0f}. In all, {unserved(report)} bookings were not served.")
-    return is_right(report) and report["p99_ms"] < LIMIT_MS and seconds[COLD_SECONDS]["p99_ms"] < LIMIT_MS and not unserved(report)
+    all_served_once_warm = report["max_ms"] < report["infinite_ms"]
+    print("All were served" if all_served_once_warm else "Some were not served", f"from {COLD_SECONDS} s on.")
+    return is_right(report) and all_served_once_warm and max(report["p99_ms"], seconds[COLD_SECONDS]["p99_ms"]) < LIMIT_MS
 
 
 def hostile(options):
