@@ -31,6 +31,7 @@ All of this ran on five real nodes on one machine, with three loops each unless 
 - **Racing `init`s.** Four at once, with the nodes in different orders and under different names, and with and without one `--cluster-id`: in five tries of five, one formed the cluster and all succeeded.
   The node that is asked first answers only once it has started, so its crash cannot give a rival a second chance.
 - With the mends, 400 new seeds from 970200000 kept every promise. So did the audit, in 154,358 calls while nodes were killed, paused and emptied nine times.
+- The check of values and the audit were repeated at `ce62c30`. The first made 340,072 comparisons of 22,730 commits under 10 faults, and the audit judged 144,305 calls under 11. Both passed.
 
 ## What was left
 
