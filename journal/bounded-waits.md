@@ -99,3 +99,27 @@ After those mends, 6,000 new seeds kept every promise.
 | `ordered-order-is-not-logged`, `ordered-revoked-while-its-commit-waits`, `tentative-sold-out-after-a-revoked-check` | 0 | |
 
 A scripted test catches each of them.
+
+## On real processes
+
+**Both targets are still missed.** One 32-core virtual machine with five nodes, at `1c4f74b`. Every run is given, and no answer was wrong.
+In brackets is the steal in cores. The runs are short: 34 s for `hot-parts`, of which 14 count, and 26 s for a drawn workload.
+
+| `hot-parts` at 30,000/s, alternately | p50/p99 in ms | Shed |
+| --- | --- | --- |
+| Before (`02697cd`) | 69/2,388 (3.7), 30/169 (0.8), 24/247 (0.1) | 5,810, 1,358, 1,407 |
+| After | 73/2,020 (4.2), 38/142 (1.6), 29/345 (0.2) | 4,621, 1,439, 1,042 |
+
+So it gained nothing, as the simulation had said. Its hottest key is read and then written, which still takes a round and two hops, or a trip to the client. Only shorter hops can help.
+One key alone served 417 a second, in one run of 16 s with none of the old code beside it.
+
+| Newly drawn seed | | p50, p99 | Served | |
+| --- | --- | --- | --- | --- |
+| 3982205 | held | 12, 20 | 100% | One key is used 1,769 times a second |
+| 2512312 | **collapsed** by the rule of 1% unserved, at 18,800/s (1.2) | 32, never | 95% | 3% of its bookings use a saturated key, and over 1% of the others were shed too |
+| 4139614 | **collapsed** to 1,100/s | never | 31% | No key is used over 12 times a second, so it is not contention. A booking writes 3 KB |
+| 3593764 | **collapsed** to 9,300/s | 7,188, never | 78% | A booking writes 3.8 KB, and its hottest key has 101 turns a second. Not examined |
+| 1352616, 9240261 | not run: they must write 1.3 and 1.5 GB a second | | | |
+
+Two of the first hunt's collapses were run again, once each, on a machine that was far overloaded by other work. 4114589 committed 19,300 a second, where it had fallen to 4,100, and shed 3.4%.
+8184395 committed 20,500, where it had fallen to 5,700, and shed 1.2%. So the thrashing is gone on those two, but each still counts as collapsed.
