@@ -37,7 +37,6 @@ All of this ran on five real nodes on one machine, with three loops each unless 
 
 These cost speed or need more than is promised.
 
-- **An empty node sizes its store's threads after it has been pinned.** Java counts the cores of the calling thread, and the store first asks when `init` comes. So on eight cores a node's first process has 4 read threads
-  and 8 for lookups, and later ones have 8 and 16. Mending that changes the configuration that was measured, so it needs a measurement of its own.
+- Java counts the cores of the calling thread, so a node that is started without its launcher may size its store's threads after it has been pinned. The launcher fixes that count with a flag.
 - A node with `--share-cores` does not show itself to its neighbours. Nor does one that runs as another user, and so cannot write their file. A neighbour may then pin its loops.
 - The network's loop can run two tasks of one other loop out of order, when that loop moves between them. Frames wait in a queue of their own, so only an injected delay can show it.
