@@ -416,3 +416,12 @@ These await a second reader. No fault test's seed, load or limit changed.
 | `aLeaderWhoseRoundsAreStuckShedsNewWork` is now `aLeaderWhoseRoundsAreStuckBeginsNoMoreWork`. | The promise changed: a submit waits. | Yes. The leader must stop within the same 10,000 submits. |
 | The Node.js client's test of `Limit` expects a limit to follow twice what runs, down as well as up. | The rule changed. | Yes. It still has exact sizes. |
 | `tools/overload.py cold` allows bookings to be refused in the first 10 s. Its first version allowed none, and failed on 12 to 314. | Yes. The promise is about the time after the warm-up. | Less strict. It still prints the whole count. |
+
+## A second opinion on the last two
+
+The reader of [the changes after `cc9535d`](#a-reading-of-all-that-changed-after-cc9535d) made two changes too. Someone else checked them at `9e1f49c`.
+
+| Change | As strict? | Evidence |
+| --- | --- | --- |
+| Half of the simulated readers that only check take their turn alone, and `SimulationTest` wants a wound (`60fc5b4`). | Yes. No assertion, limit or seed changed. Shared turns are drawn half as often, and no rare path demands one. | The new draw makes the seeds play differently, which could hide a failure. It hides none: seeds 0 to 299 keep every promise on the present code, with the old `Booking` and with the new. |
+| `RestartTest`'s child is pinned again and again (`f5f5a2a`). | Stricter. The assertions are the same, and the first pinning is still there. | With the old `Restart` and `Affinity` the child came back on one core in five runs of five. With the new ones it kept all 32 in five of five. |

@@ -73,3 +73,38 @@ It was all repeated at `8762751` with seed 8312, the torture at 250 clients a se
 6,610 of `transact`. Of 43,968 bookings, 70 were shed, none starved and none was partial. Seeds 83200000 to 83200299 kept every promise.
 
 No stall in those runs outlasted a default hold, so only the scripted tests show the two defects themselves.
+
+## A third reading, of the last three changes
+
+Someone who wrote none of them read the two mends above (`8bf7093`), the sold-out answer beside a revoked writer (`735e7e6`), and the new bound on a
+turn's weight (`ae293b9`). None of them gives a wrong answer. One breaks a promise about time, and is not mended.
+
+**A key whose turns are uneven keeps a line of over 5 s for good.** `Line` counts a turn for at most 40 ms, or a quarter more than the mean. Only long turns
+are cut, so the mean settles below the true one: turns of 20 and 140 ms give 30 ms, and not 80. [The design](../docs/design.md#admission) says that every line drains within 2 s, and
+[the journal](admission.md) admits to a longer one only for the first 10 s. A script on `Rig`, which is not in this repository, offered one key a reader every 20 ms for two minutes, each with a patience of 2 s.
+These are the longest waits of a reader that was let in:
+
+| Turns take | Before `ae293b9` | In its second minute | Now | In its second minute |
+| --- | --: | --: | --: | --: |
+| 30 ms | 2.0 s | 2.0 s | 2.0 s | 2.0 s |
+| 100 ms | 2.3 s | 2.1 s | 3.4 s | 2.1 s |
+| 150 ms | 3.3 s | 2.1 s | 5.7 s | 2.1 s |
+| 20 and 140 ms, alternately | 2.5 s | 2.1 s | 5.4 s | **5.4 s** |
+
+Callers in two regions would do that. Going back brings back the false refusals after a slow second. A mend must tell slow turns that recur from those that pass,
+for example by cutting a turn only while no earlier second had one as long. That was not tried.
+
+**A revoked writer that nobody settles turns *sold out* into *busy*.** A loser's checks never commit, so they never overtake that writer, and each retry is doubtful again. In a script all four of four were,
+over 30 s. It lasts until the writer's ledger shard answers or some rival commits. The answer is safe, and costs the caller its time.
+
+| Suspicion | Why it is not so |
+| --- | --- |
+| An election among several waiting COMMITs reorders or strands them | Scripted: three wait behind a stuck part, over two keys, with every choice of four elections, and with the middle one cancelled or not. All 32 end as they do with no election |
+| An inherited COMMIT is cancelled before its keys have loaded | `commitDue` skips and removes a part that is no longer staged |
+| A waiting COMMIT is revoked by a rival of its other key | Both places that revoke look at `committing`, which a new leader sets before it takes a message |
+| The new wound gives up after a COMMIT was sent | It needs `mayGiveUp`, as every wound does |
+| A whole-collection check misses a revoked writer | Every writer has a need on the collection's own slot |
+| A resend or an election hides the doubt | An answer that was decided earlier is always doubtful, and a successor never reports sold out |
+| A check passes beside a writer that was overtaken | That writer never lands there, so the check is true |
+
+Only the first row was run. The others were argued from the code.
