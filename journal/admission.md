@@ -176,3 +176,8 @@ Each is one run, and all but the first had the patch for health checks, which ma
   5,000 turns a second run out. That may be why that surge is uneven. The same happens on a machine that other work has filled.
 - Work that has begun is still refused when its tenant's reserve of memory is gone, and it waits, as all work must, for a store that is behind.
 - Blind writes to one key are not refused early. They wait until their timeout.
+
+## Two known defects
+
+- **A key's line can take longer than its 2 s.** Since `ae293b9` only long turns are clipped, so uneven turns keep the mean too low. With turns of 20 and 140 ms, admitted readers waited 5.4 s. Reverting brings back false refusals after a slow second.
+- **Hostile pipelines can hold an API thread for seconds** before any fair turn applies, which delays health checks. [A mend](../experiments/speed/fair-input.patch) exists, but its cost has not been measured.

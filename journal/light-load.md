@@ -44,3 +44,11 @@ This replaced three things: the beat of five times a turn, the reading of the sc
 We had blamed them on unsaved writes. Taking those off the heap left the pause at 30 ms. Histograms then showed that **the pause follows the number of references that survive, and not the bytes.**
 Most were in the index of the log, which referred to a block for each of a million entries, and in MicroRaft's entries. The index now holds numbers, and a follower drops an entry from the heap a tick after it has applied it.
 In three alternating runs at 30,000 a second, pauses went from 19 to 37 ms to 8 to 19, and p99 from 53, 87 and 63 to 46, 37 and 74. Those runs had the first rule above.
+
+## The result
+
+Against `cc9535d`, three times alternately, the median at 5,000 a second fell from 10.3, 8.2 and 10.3 ms to 5.0, 4.6 and 4.9. **Its p99 did not move, and its p99.9 rose** from about 19 to about 27.
+The kept rule had one run at that rate on separate machines, on hosts too busy to show anything. [The results](../docs/performance.md) have the rest.
+
+`CoordinatorCrashTest` once took 5,504 ms against its limit of 5,000 with these changes, at a load average near 140. We changed nothing. On a quiet machine the same scenario took 1,269, 1,357 and 1,345 ms before them,
+and 1,379, 1,340 and 1,328 after, so they do not seem to be the cause.

@@ -63,3 +63,8 @@ In simulated time, with 40 ms between nodes, the median fell from 418 to 410 ms.
 - Faster rounds exposed a gap in recovery. A leader logged the news of a newly confirmed run only at its next heartbeat, and a test's three old disks now came back before that. It logs the news at once.
 - The first version sent a stalled follower its entries again, and addressed a batch to the loop of its first group. An independent reader showed that the first loads a follower that is
   merely slow, and that the second reorders batches between nodes with unlike numbers of loops.
+
+## Feeding MicroRaft, a second time
+
+At 30,000 a second on five machines, `--hand-back 1` had p50 75 and p99 215 with 1.8 cores of steal. The fast path had 55/87 and 45/72 in the same sitting, with 1.3 and 1.8. The CPU was the same, 0.55 ms.
+That is again one run, and the network's round trip rose during it, so it only suggests that the fast path earns its place.

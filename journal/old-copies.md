@@ -93,3 +93,10 @@ We first suspected the simulator, which trusts a node again once it has seen it 
 The simulator had a like gap of its own: it trusted an old disk with a matching note once *any* process had been seen catching up on it. It must now be the process that then reports having caught up.
 
 That campaign was weak evidence for [the fast path](fast-path-review.md). The simulator has since been given [Raft's rules](raft-rules.md).
+
+## A seed that is not explained
+
+100,800 new seeds, from 981004800, passed at `9e1f49c`. But seed 22002056 failed on a draft of other work, which is `c833c14` with [this patch](../experiments/seeds/22002056.patch). No seed plays the same on later code.
+
+Node 11 was emptied just after `ledger/0` had moved to it. The simulator counted it as good again although that member never caught up, and emptied two more of the group, which then refused for good.
+Either the node reported no group catching up before it knew of this one, which would mislead an operator, or `Observer.missesAGroup` is wrong. **That is open.**
