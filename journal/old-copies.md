@@ -99,4 +99,7 @@ That campaign was weak evidence for [the fast path](fast-path-review.md). The si
 100,800 new seeds, from 981004800, passed at `9e1f49c`. But seed 22002056 failed on a draft of other work, which is `c833c14` with [this patch](../experiments/seeds/22002056.patch). No seed plays the same on later code.
 
 Node 11 was emptied just after `ledger/0` had moved to it. The simulator counted it as good again although that member never caught up, and emptied two more of the group, which then refused for good.
-Either the node reported no group catching up before it knew of this one, which would mislead an operator, or `Observer.missesAGroup` is wrong. **That is open.**
+Either the node reported no group catching up before it knew of this one, which would mislead an operator, or `Cluster.missesAGroup` is wrong. **That is open.**
+
+Two leads come from reading, and are not proved. At the end node 11 says `SERVING` while that member is still empty, so it takes the group for one that is arriving (`CatalogCache.isArriving`): an emptied node that starts from an old
+catalog would see the move as news. And all nodes had crashed at 33.1 s, so for a moment `missesAGroup` may have had no status in which to find the group.
