@@ -37,8 +37,7 @@ public interface Rows {
         }
 
         /// Puts into [Table#HISTORY] a copy of a row that [Table#KEYS] had before this write. Call it before that row
-        /// is
-        /// put or deleted. The copy may take effect earlier than the rest, so a crash may leave it alone.
+        /// is put or deleted. The copy may take effect earlier than the rest, so a crash may leave it alone.
         void copyToHistory(byte[] key, byte[] historyKey);
 
         void delete(Table table, byte[] key);

@@ -5,9 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /// How busy a node's loops are, and so how long they gather work, and whether they share a thread. Any thread may call.
 ///
 /// A light node runs all its loops on the thread of its sockets, and never waits for more work. A message then wakes
-/// one
-/// thread where it would wake three, and waking is most of its cost. That ends once the loops queue for the thread. See
-/// `journal/light-load.md`.
+/// one thread where it would wake three, and waking is most of its cost. That ends once the loops queue for the
+/// thread. See `journal/light-load.md`.
 ///
 /// Time is taken from the clock, so a loop that waits for a core in its turn counts as busy.
 final class LoopLoad {

@@ -53,8 +53,7 @@ public final class Hops {
     }
 
     /// The call's name or ID if it is traced, or else null. Any thread may call, and the one that decoded the call has
-    /// it
-    /// in its cache.
+    /// it in its cache.
     public static @Nullable String idIfTraced(Call call) {
         ByteString id = call.hasRead()
                 ? call.getRead().getTurn().getNameBytes()
