@@ -26,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AfterTestExecutionCallback;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /// `./landfall` as an operator types it.
@@ -35,6 +37,20 @@ class CommandsTest {
     private final List<Command> running = new ArrayList<>();
     private final Path temp;
     private final Path dir;
+
+    /// Runs before [#stopEverything], so it shows which of them had ended by themselves.
+    @RegisterExtension
+    final AfterTestExecutionCallback keepLogs = context -> {
+        if (context.getExecutionException().isPresent() && !running.isEmpty()) {
+            Path kept = Files.createDirectories(Path.of(
+                    "target", "node-logs", context.getRequiredTestMethod().getName()));
+            for (int i = 0; i < running.size(); i++) {
+                String transcript = running.get(i).transcript();
+                Files.writeString(kept.resolve("command-" + i + ".log"), transcript);
+                System.err.println("Command " + i + ": " + transcript);
+            }
+        }
+    };
 
     CommandsTest(@TempDir Path temp) {
         this.temp = temp;

@@ -26,6 +26,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /// `export` and `set-aside`, which read what a node has left on its disk. `NewClusterTest` goes on to `import`.
 class StoppedNodeTest {
@@ -68,8 +72,12 @@ class StoppedNodeTest {
         String spoiled = cluster.newCollection("spoiled");
         put(orders, "k", "intact");
         Path data = flushedCopy(spoiled, copy);
+        // If the part was flushed while it was staged, its body is in another table too, beside other groups' rows.
         for (Map.Entry<Path, String> file : contents(data.resolve("state")).entrySet()) {
-            Files.writeString(file.getKey(), file.getValue().replace(spoiled + "-mid", spoiled + "-mud"), ISO_8859_1);
+            if (isTableOfKeys(file.getKey())) {
+                String damaged = file.getValue().replace(spoiled + "-mid", spoiled + "-mud");
+                Files.writeString(file.getKey(), damaged, ISO_8859_1);
+            }
         }
 
         assertThat(landfall("export", data, spoiled).error()).contains("no readable copy of " + spoiled);
@@ -104,20 +112,22 @@ class StoppedNodeTest {
     }
 
     /// A copy of a stopped node's folder in which only the state has the collection's key `COLLECTION-mid`. Other keys
-    /// lie on both sides of that one, so that it shares no block with another group.
+    /// lie on both sides of that one, so that its row shares no block with another group.
     private Path flushedCopy(String collection, Path to) {
         Draft keys = new Draft().put(collection, "m", collection + "-mid");
         for (int key = 0; key < 2000; key++) {
             keys.put(collection, "a" + key, unique("a")).put(collection, "z" + key, unique("z"));
         }
         assertThat(landfall.submit(keys.build(unique("keys")))).isInstanceOf(Outcome.Committed.class);
+        // A staged part is flushed too, so only a later write shows that the commit has left the log.
+        put(collection, "n", collection + "-later");
         String filler = cluster.newCollection("filler");
         Await.until("the write is flushed, and trimmed from the log", () -> {
             byte[] noise = new byte[50_000];
             new Random().nextBytes(noise);
             var _ = landfall.transact(unique("filler"), tx -> tx.put(filler, "k", noise));
-            return holds(nodes.data(0).resolve("state"), collection + "-mid")
-                    && !holds(nodes.data(0).resolve("log"), collection + "-mid");
+            return holds(nodes.data(0).resolve("state"), collection + "-later")
+                    && !holds(nodes.data(0).resolve("log"), collection + "-later");
         });
         nodes.kill(0);
         nodes.copyData(0, to);
@@ -129,6 +139,17 @@ class StoppedNodeTest {
         Outcome outcome = landfall.transact(unique("put"), tx -> tx.put(collection, key, text));
         assertThat(outcome).isInstanceOf(Outcome.Committed.class);
         return outcome.id();
+    }
+
+    private static boolean isTableOfKeys(Path file) {
+        RocksDB.loadLibrary();
+        try (Options options = new Options();
+                SstFileReader table = new SstFileReader(options)) {
+            table.open(file.toString());
+            return new String(table.getTableProperties().getColumnFamilyName(), ISO_8859_1).startsWith("keys-");
+        } catch (RocksDBException noWholeTable) {
+            return false;
+        }
     }
 
     private static boolean holds(Path folder, String text) {
