@@ -67,6 +67,11 @@ public final class LandfallException extends RuntimeException {
         return code == Status.Code.DEADLINE_EXCEEDED || code == Status.Code.CANCELLED;
     }
 
+    /** Whether it comes of silence or of general overload, and so says only that the call should be made again. */
+    boolean isPassing() {
+        return isUnanswered() || (code == Status.Code.RESOURCE_EXHAUSTED && !failure.hasSaturatedKey());
+    }
+
     /** What a future really failed with. */
     static Throwable unwrap(Throwable error) {
         return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
