@@ -5,8 +5,9 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.landfall.replication.log.Rereads;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,12 +43,11 @@ public interface FileTree {
 
         @Override
         public byte[] read(Path file) throws IOException {
-            try (InputStream in = Files.newInputStream(file)) {
-                try {
-                    return in.readAllBytes();
-                } catch (IOException _) {
-                    return new byte[0];
-                }
+            try (FileChannel channel = FileChannel.open(file, READ)) {
+                return new Rereads()
+                        .attempt(() ->
+                                Channels.newInputStream(channel.position(0)).readAllBytes())
+                        .orElse(new byte[0]);
             }
         }
 
