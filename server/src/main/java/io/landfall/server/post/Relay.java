@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /// Carries the protocol's messages through the [Grid] once a cluster is large. Every coordinator talks to every
 /// collection, so sent directly each message would have a packet, and each pair of nodes a connection, to itself.
 ///
-/// A stop that does not answer is passed over, and each hop leaves a message fewer stops. So nodes need not agree
+/// A stop that does not answer, or cannot send, is passed over, and each hop leaves a message fewer stops. So nodes
+/// need not agree
 /// on the grid, and a failure on the way only loses messages, which their senders repeat.
 public final class Relay implements Network {
     private static final Stop[] STOPS = Stop.values();
@@ -31,6 +32,7 @@ public final class Relay implements Network {
     private final Network network;
     private final Supplier<Catalog> catalog;
     private final int aboveNodes;
+    private final Neighbours neighbours;
     private volatile Layout layout;
     private final Map<Channel, Receiver> receivers = new ConcurrentHashMap<>();
 
@@ -42,6 +44,7 @@ public final class Relay implements Network {
         this.network = network;
         this.catalog = catalog;
         this.aboveNodes = aboveNodes;
+        neighbours = new Neighbours(network);
         layout = layOut(catalog.get());
         network.listen(Channel.RELAYED, this::arrived);
     }
@@ -56,9 +59,10 @@ public final class Relay implements Network {
     }
 
     /// ```
-    /// relayed = from:4 to:4 channel:1 nextStop:1 bytes
+    /// relayed = from:4 to:4 channel:1 nextStop:1 bytes | ping or pong:1
     /// ```
     private void arrived(Loop loop, int neighbour, int key, ByteBuf message) {
+        neighbours.heard(loop, neighbour, key, message);
         if (message.readableBytes() < 2 * Integer.BYTES + 2) {
             return;
         }
@@ -91,12 +95,15 @@ public final class Relay implements Network {
             if (node == self) {
                 continue;
             }
-            if (network.isAnswering(loop, node)) {
+            if (node == to ? network.isAnswering(loop, node) : neighbours.passesOn(loop, node, key)) {
                 carry(loop, node, journey, stop + 1, key, writer);
                 return;
             }
             int first = grid == null ? self : grid.nodeAt(Stop.FIRST_PORTER, from, to);
-            if (STOPS[stop] == Stop.LAST_PORTER && first != self && from != self && network.isAnswering(loop, first)) {
+            if (STOPS[stop] == Stop.LAST_PORTER
+                    && first != self
+                    && from != self
+                    && neighbours.passesOn(loop, first, key)) {
                 // The fault may lie only between this corner and that machine, so the first porter tries from there.
                 carry(loop, first, journey, Stop.DESTINATION.ordinal(), key, writer);
                 return;

@@ -1,11 +1,13 @@
 package io.landfall.server.post;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.directory.Catalog;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.loop.NettyLoops;
 import io.landfall.replication.net.Network;
+import io.landfall.server.watch.ManualLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -76,12 +78,37 @@ class RelayTest {
         assertAllArrive(0, node -> machine(node) != 2);
     }
 
-    private void assertAllArrive(int relayAbove, IntPredicate among) {
-        Loop loop = loops.get(0);
-        List<Integer> nodes = IntStream.range(0, NODES).filter(among).boxed().toList();
-        List<Relay> relays = wires.stream()
+    @Test
+    void aPorterThatCanBeCalledButCannotSendIsPassedOverWithinTwoSeconds() {
+        int mute = 7 * PER_MACHINE + PER_MACHINE - 1;
+        ManualLoop loop = new ManualLoop();
+        List<Relay> relays = relays(0);
+        assertAllArrive(relays, loop, _ -> true);
+
+        isCut = (from, _) -> from == mute;
+        relays.forEach(relay -> relay.listen(Network.Channel.APPLICATION, (_, _, _, _) -> {}));
+        for (int second = 0; second < 2; second++) {
+            IntStream.range(0, NODES * NODES)
+                    .forEach(pair ->
+                            relays.get(pair / NODES).send(loop, pair % NODES, Network.Channel.APPLICATION, 0, _ -> {}));
+            loop.run(SECONDS.toNanos(1));
+        }
+
+        assertAllArrive(relays, loop, node -> node != mute);
+    }
+
+    private List<Relay> relays(int relayAbove) {
+        return wires.stream()
                 .map(wire -> new Relay(wire.self, wire, () -> CATALOG, relayAbove))
                 .toList();
+    }
+
+    private void assertAllArrive(int relayAbove, IntPredicate among) {
+        assertAllArrive(relays(relayAbove), loops.get(0), among);
+    }
+
+    private void assertAllArrive(List<Relay> relays, Loop loop, IntPredicate among) {
+        List<Integer> nodes = IntStream.range(0, NODES).filter(among).boxed().toList();
         for (int to : nodes) {
             List<Integer> senders = new ArrayList<>();
             relays.get(to).listen(Network.Channel.APPLICATION, (_, from, key, message) -> {
