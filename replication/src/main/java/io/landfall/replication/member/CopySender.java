@@ -5,15 +5,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Serves pages of this member's state to members that ask for a copy, whoever leads meanwhile.
 ///
 /// A copy pins the entries that follow it until well after its last page, so it is of use however long it takes.
-/// Only if that would fill this node's disk is it ended, and then its receiver starts again.
+/// Only if that would fill this node's disk is it ended, and then its receiver starts again. At the same rate it would
+/// only be outrun again, so the rate for copies gives way first: once half of the log that may be pinned is used, and
+/// from the start of a copy that follows one which was outrun.
 final class CopySender {
+    private static final Logger LOG = LoggerFactory.getLogger(CopySender.class);
+
     private final Member member;
     private final Host host;
     private final Map<Long, Copy> copies = new TreeMap<>();
+    private boolean lastWasOutrun;
 
     CopySender(Member member) {
         this.member = member;
@@ -71,9 +78,29 @@ final class CopySender {
         void tick() {
             if (host.now() - askedAt > Ticks.COPY_TIMEOUT) {
                 end();
-            } else if (host.sharedLog().end() - pin() > host.settings().pinnedLogBytes()) {
+            } else if (pinnedBytes() > host.settings().pinnedLogBytes()) {
                 host.count(Event.COPIES_OUTRUN);
+                if (latest == null || latest.bytes().length > 0) {
+                    lastWasOutrun = true;
+                    LOG.warn(
+                            "The log grew by more than --pinned-log while group {} was copied to node {}. The copy will"
+                                    + " begin again, and ignore --copy-rate. If this recurs, raise --pinned-log.",
+                            member.group(),
+                            receiver);
+                }
                 end();
+            }
+        }
+
+        private long pinnedBytes() {
+            return host.sharedLog().end() - pin();
+        }
+
+        private void whenPaced(int bytes, Runnable task) {
+            if (lastWasOutrun || pinnedBytes() > host.settings().pinnedLogBytes() / 2) {
+                task.run();
+            } else {
+                host.throttleCopy(bytes, task);
             }
         }
 
@@ -114,7 +141,7 @@ final class CopySender {
             busy = true;
             host.await(
                     from.nextPage(),
-                    bytes -> host.throttleCopy(bytes.length, () -> {
+                    bytes -> whenPaced(bytes.length, () -> {
                         busy = false;
                         latest = new Note.Page(
                                 id, number, member.log().hardState().term(), point, bytes);
@@ -122,6 +149,7 @@ final class CopySender {
                             closeExport();
                         }
                         if (!ended) {
+                            lastWasOutrun &= bytes.length > 0;
                             member.send(receiver, latest);
                         }
                     }));
