@@ -75,6 +75,7 @@ public final class Overviews {
             Survey.Group leader = leaders.get(group.id());
             List<Integer> voters = leader != null ? leader.getVotersList() : group.members();
             int able = (int) voters.stream()
+                    .filter(voter -> leader == null || !leader.getSilentList().contains(voter))
                     .filter(voter -> counts(nodes.get(voter), group.id()))
                     .count();
             int spare = able - (voters.size() / 2 + 1);

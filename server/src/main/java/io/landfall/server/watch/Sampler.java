@@ -8,10 +8,10 @@ import io.landfall.api.LongPending;
 import io.landfall.api.NodeOverview;
 import io.landfall.api.Rates;
 import io.landfall.api.Survey;
-import io.landfall.core.directory.Catalog;
 import io.landfall.core.group.OpenTransaction;
 import io.landfall.replication.Groups;
 import io.landfall.replication.loop.Loop;
+import io.landfall.server.gateway.CatalogCache;
 import io.landfall.server.member.Activity;
 import io.landfall.server.member.Contention;
 import io.landfall.server.member.Members;
@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +37,13 @@ public final class Sampler {
     private final Meters meters;
     private final Groups groups;
     private final Members members;
-    private final Supplier<Catalog> catalog;
+    private final CatalogCache catalog;
     private @Nullable CompletableFuture<Survey> latest;
     private long latestNanos;
     private @Nullable Readings before;
     private long beforeNanos;
 
-    public Sampler(Post post, Meters meters, Groups groups, Members members, Supplier<Catalog> catalog) {
+    public Sampler(Post post, Meters meters, Groups groups, Members members, CatalogCache catalog) {
         self = post.self();
         loop = post.loop();
         this.meters = meters;
@@ -57,18 +56,20 @@ public final class Sampler {
     public CompletableFuture<Survey> sample() {
         if (latest == null || (latest.isDone() && loop.nanoTime() - latestNanos >= SHARED_NANOS)) {
             latestNanos = loop.nanoTime();
+            // Read first, since the members that the directory's answer starts are only in a later list.
+            boolean knewItsGroups = catalog.knowsItsGroups();
             CompletableFuture<Readings> readings = meters.read();
             CompletableFuture<List<Groups.Status>> held = groups.status();
             CompletableFuture<Map<Integer, Activity>> led = meters.visitLoops(
                     new HashMap<>(),
                     (services, found) -> members.look(services.loop()).forEach(each -> found.put(each.group(), each)));
             latest = CompletableFuture.allOf(readings, held, led)
-                    .thenApplyAsync(_ -> describe(readings.join(), held.join(), led.join()), loop);
+                    .thenApplyAsync(_ -> describe(readings.join(), held.join(), led.join(), knewItsGroups), loop);
         }
         return latest;
     }
 
-    private Survey describe(Readings now, List<Groups.Status> held, Map<Integer, Activity> led) {
+    private Survey describe(Readings now, List<Groups.Status> held, Map<Integer, Activity> led, boolean knewItsGroups) {
         long elapsedNanos = loop.nanoTime() - beforeNanos;
         Readings earlier = elapsedNanos > 0 && elapsedNanos <= Contention.WATCH_NANOS ? before : null;
         before = now;
@@ -76,7 +77,7 @@ public final class Sampler {
         float perSecond = earlier == null ? 0 : 1e9f / (float) elapsedNanos;
 
         Survey.Builder survey = Survey.newBuilder();
-        Survey.Node.Builder node = describeNode(held, led.size());
+        Survey.Node.Builder node = describeNode(held, led.size(), knewItsGroups);
         if (earlier != null) {
             node.setMeasured(true).getOverviewBuilder().setRates(rates(now, earlier, perSecond));
             for (Phase phase : Phase.values()) {
@@ -92,6 +93,7 @@ public final class Sampler {
                         .setId(group.group())
                         .setTerm(group.term())
                         .addAllVoters(group.voters())
+                        .addAllSilent(group.silent())
                         .setOverview(describeGroup(activity, perSecond));
             }
         }
@@ -106,13 +108,13 @@ public final class Sampler {
         return survey.setLongPendingTotal(longPending.size()).addNodes(node).build();
     }
 
-    private Survey.Node.Builder describeNode(List<Groups.Status> held, int led) {
+    private Survey.Node.Builder describeNode(List<Groups.Status> held, int led, boolean knewItsGroups) {
         // A member that knows of no leader may be cut off, or be an older run that has yet to meet a peer.
         List<Integer> counted = held.stream()
                 .filter(group -> !group.catchingUp() && group.leader() >= 0)
                 .map(Groups.Status::group)
                 .toList();
-        boolean counts = held.stream().noneMatch(Groups.Status::catchingUp) && !groups.isFenced();
+        boolean counts = knewItsGroups && held.stream().noneMatch(Groups.Status::catchingUp) && !groups.isFenced();
         return Survey.Node.newBuilder()
                 .addAllGroupsCounted(counted)
                 .setOverview(NodeOverview.newBuilder()

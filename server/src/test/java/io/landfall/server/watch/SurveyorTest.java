@@ -60,6 +60,7 @@ class SurveyorTest {
     private final ManualLoop loop = new ManualLoop();
     private final Set<Integer> dead = new HashSet<>();
     private final Set<Integer> emptied = new HashSet<>();
+    private final Set<Integer> silent = new HashSet<>();
     private final List<Peer> peers =
             IntStream.range(0, NODES).mapToObj(Peer::new).toList();
 
@@ -107,6 +108,13 @@ class SurveyorTest {
     @Test
     void aVoterThatAnswersButLacksItsGroupsIsOneOfTheFailures() {
         emptied.add(7);
+
+        assertThat(overview().getFailuresTolerated()).isEqualTo(1);
+    }
+
+    @Test
+    void soIsOneThatDoesNotAnswerItsLeaders() {
+        silent.add(7);
 
         assertThat(overview().getFailuresTolerated()).isEqualTo(1);
     }
@@ -193,6 +201,7 @@ class SurveyorTest {
                     .forEach(group -> survey.addGroupsBuilder()
                             .setId(group.id())
                             .addAllVoters(group.members())
+                            .addAllSilent(silent)
                             .getOverviewBuilder()
                             .addContendedKeysBuilder()
                             .setKey("key-of-" + group.name()));

@@ -1,0 +1,102 @@
+package io.landfall.replication.member;
+
+import static io.landfall.replication.member.ScriptedGroup.FOUNDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.replication.Groups.Tie;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// A node's status lists every member that may have a vote, however old the disk that says otherwise.
+class RetirementTest {
+    private static final List<Integer> LATER = List.of(1, 2, 3, 4, 5);
+    private static final Configuration REMOVAL = new Configuration(10, LATER, LATER);
+    private static final LogEnd AFTER_REMOVAL = new LogEnd(1, 11);
+    private static final LogEnd MUCH_LATER = new LogEnd(2, 50);
+    private static final Duration UNTIL_IT_ASKS = Duration.ofSeconds(4);
+
+    private final ScriptedGroup group = ScriptedGroup.born();
+
+    @Test
+    void aMemberThatWasPlacedOnceStaysRetired() {
+        retire();
+        group.restartAfterAPowerCut(LATER, Tie.ONCE);
+
+        assertThat(group.statuses()).isEmpty();
+    }
+
+    /// Its disk may be from before it was given its second vote.
+    @Test
+    void oneThatWasPlacedAgainIsCatchingUpUntilItsRemovalIsShownToStand() {
+        retire();
+        group.restartAfterAPowerCut(LATER, Tie.REPEATED);
+        assertThat(group.status().catchingUp()).isTrue();
+
+        confirm(MUCH_LATER);
+        group.runFor(UNTIL_IT_ASKS);
+        answer(AFTER_REMOVAL);
+        assertThat(group.statuses()).as("after a stale answer").hasSize(1);
+
+        answer(MUCH_LATER);
+        group.runFor(UNTIL_IT_ASKS);
+        assertThat(group.statuses()).isEmpty();
+    }
+
+    /// The disk is from before the first removal, and the member that answers has been off since just after it.
+    @Test
+    void anOldCopyThatIsGivenUpOnAStaleWordDoesNotHideALaterVote() {
+        group.tellEntries(1, LogEnd.EMPTY, 1, Wire.EMPTY);
+        group.restartAfterAPowerCut(LATER, Tie.REPEATED);
+        answer(AFTER_REMOVAL);
+        assertThat(group.count(Event.MEMBERS_RETIRED)).as("set-up").isOne();
+
+        group.runFor(UNTIL_IT_ASKS);
+        assertThat(group.statuses()).singleElement().matches(status -> status.catchingUp() && !status.newcomer());
+    }
+
+    @Test
+    void aMemberIsANewcomerOnlyUntilItHasFirstCaughtUp() {
+        retire();
+        group.place(2, FOUNDERS, Tie.ARRIVING);
+        confirm(new LogEnd(2, 1));
+        assertThat(group.status().newcomer()).isTrue();
+
+        group.tellEntries(2, LogEnd.EMPTY, 1, Wire.EMPTY);
+        group.runFor(Duration.ofMillis(200));
+        assertThat(group.status().catchingUp()).as("set-up").isFalse();
+        assertThat(group.status().newcomer()).isFalse();
+    }
+
+    /// Otherwise the node would never be let go while this member led a quiet group.
+    @Test
+    void aRemovedNodeIsNoLongerListedAlthoughTheEntryThatRecordedThatWasReplaced() {
+        Object removal = Configuration.founding(FOUNDERS).without(4).asChange();
+        group.tellEntries(1, LogEnd.EMPTY, 0, removal);
+        group.tellEntries(1, new LogEnd(1, 1), 1, Wire.EMPTY, Wire.EMPTY, Wire.EMPTY);
+        assertThat(group.status().voters()).contains(4);
+
+        group.tellEntries(2, new LogEnd(1, 1), 2, Wire.EMPTY);
+        assertThat(group.status().voters()).doesNotContain(4);
+    }
+
+    private void retire() {
+        group.tellEntries(1, LogEnd.EMPTY, 1, Wire.EMPTY);
+        group.place(1, LATER, Tie.ONCE);
+        group.runFor(UNTIL_IT_ASKS);
+        answer(AFTER_REMOVAL);
+        assertThat(group.statuses()).as("set-up: it has retired").isEmpty();
+    }
+
+    private void confirm(LogEnd entry) {
+        group.tell(1, new Note.Confirmed(group.lastSent(Note.Ask.class).nonce(), entry));
+    }
+
+    /// Node 1 has applied its log, in which the removal is the last change.
+    private void answer(LogEnd end) {
+        Note.Ask ask = group.lastSent(Note.Ask.class);
+        group.tell(
+                1,
+                new Note.Answer(ask.nonce(), ask.round(), end.term(), end, end, true, LogEnd.EMPTY, REMOVAL, REMOVAL));
+    }
+}
