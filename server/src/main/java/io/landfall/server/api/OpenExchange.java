@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /// What one HTTP exchange or gRPC call holds of the node's memory, from its headers until its last byte has been sent
 /// or its client has gone. Use it on the connection's thread.
-final class OpenExchange {
+final class OpenExchange implements UnreadInput.Behind {
     static final AttributeKey<OpenExchange> KEY = AttributeKey.valueOf(OpenExchange.class, "exchange");
 
     /// The objects around one piece of a body, which may be a single byte.
@@ -40,9 +40,12 @@ final class OpenExchange {
     private final Duration patience;
     private final Runnable disconnect;
     private Consumer<Refusal> whenBodyIsRefused = _ -> {};
+    private Runnable whenClosed = () -> {};
     private @Nullable Refusal refusalOfBody;
     private long untakenBytes;
     private boolean behind;
+    private boolean closed;
+    private long messagesTaken;
     private boolean awaitingReader;
     private long awaitingSinceNanos;
     private @Nullable Future<?> readerCheck;
@@ -57,8 +60,9 @@ final class OpenExchange {
             Duration patience,
             Runnable disconnect) {
         requester = new Requester(client);
+        // The message that a session is taking may use the reserve, or the input that waits behind it could end it.
         input = isSession
-                ? new Reservation(budget, client, Use.SESSIONS, Use.SESSIONS)
+                ? Reservation.admitted(budget, client, Use.SESSIONS)
                 : new Reservation(budget, client, Use.SMALL_CALLS, Use.UPLOADS);
         call = Reservation.forCall(budget, client);
         this.unread = unread;
@@ -95,6 +99,10 @@ final class OpenExchange {
         whenBodyIsRefused = listener;
     }
 
+    void whenClosed(Runnable listener) {
+        whenClosed = listener;
+    }
+
     @Nullable
     Refusal refusalOfBody() {
         return refusalOfBody;
@@ -110,11 +118,23 @@ final class OpenExchange {
     void setBehind(boolean isBehind) {
         if (isBehind && !behind && !requester.isGone()) {
             behind = true;
-            unread.fellBehind(requester.client());
+            unread.fellBehind(this, requester.client());
         } else if (!isBehind && behind) {
             behind = false;
-            unread.caughtUp();
+            unread.caughtUp(this);
         }
+    }
+
+    @Override
+    public long awaitedMessage() {
+        return awaitingReader ? messagesTaken : -1;
+    }
+
+    @Override
+    public void giveUp() {
+        whenBodyIsRefused.accept(Failures.noRoom());
+        setBehind(false);
+        disconnect.run();
     }
 
     /// An answer that was charged for as objects has been encoded. The socket will take a copy of it.
@@ -129,20 +149,23 @@ final class OpenExchange {
             awaitingReader = true;
             awaitingSinceNanos = System.nanoTime();
         }
-        if (readerCheck == null && !requester.isGone()) {
+        if (readerCheck == null && !closed) {
             readerCheck = thread.schedule(this::checkReader, patience.toNanos() / 4, TimeUnit.NANOSECONDS);
         }
     }
 
     void readerCaughtUp() {
         awaitingReader = false;
+        messagesTaken++;
     }
 
     void close() {
+        closed = true;
         requester.leave();
         setBehind(false);
         input.close();
         call.close();
+        whenClosed.run();
         if (readerCheck != null) {
             readerCheck.cancel(false);
         }

@@ -107,10 +107,18 @@ final class UnsentAnswers {
         release(beingSent);
     }
 
+    /// Drops what has not been sent. The transport keeps what it was given, even if the session has ended.
     void clear() {
-        queue.forEach(unsent -> beingSent.add(unsent.bytes));
+        Charges dropped = new Charges();
+        queue.forEach(unsent -> dropped.add(unsent.bytes));
         queue.clear();
         queuedBytes = 0;
+        release(dropped);
+        settle(0);
+    }
+
+    /// The transport has let go of the stream.
+    void releaseAll() {
         release(beingSent);
         release(first);
         settle(0);

@@ -36,6 +36,11 @@ public final class Reservation implements AutoCloseable {
         return new Reservation(budget, client, Use.SMALL_CALLS, Use.BULK_CALLS, true);
     }
 
+    /// For what something that has been admitted holds, whatever its size.
+    public static Reservation admitted(MemoryBudget budget, int client, Use use) {
+        return new Reservation(budget, client, use, use, true);
+    }
+
     /// Says whether the charge is now this much. If it is not, it is unchanged. Shrinking always works until it
     /// closes.
     public synchronized boolean tryResize(long newBytes) {

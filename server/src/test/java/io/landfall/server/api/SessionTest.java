@@ -3,6 +3,7 @@ package io.landfall.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.linecorp.armeria.common.HttpData;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -50,8 +51,9 @@ class SessionTest {
     private final Intake intake = new Intake(budget, 1, Duration.ofMinutes(1));
     private final UnreadInput unread = new UnreadInput(budget);
     private final EmbeddedChannel socket = new EmbeddedChannel(unread);
+    private boolean disconnected;
     private final OpenExchange exchange =
-            new OpenExchange(budget, CLIENT, true, unread, thread, Duration.ofMinutes(1), () -> {});
+            new OpenExchange(budget, CLIENT, true, unread, thread, Duration.ofMinutes(1), () -> disconnected = true);
     private final Session session = new Session(
             stream,
             (calls, answers) -> unanswered.addAll(Collections.nCopies(calls.size(), answers)),
@@ -164,6 +166,72 @@ class SessionTest {
     }
 
     @Test
+    void aSessionWhoseWindowUpdateCannotBeReadIsEndedInWordsAndNotLeftSilent() {
+        fallBehindWithNoRoom();
+        look(2 * UnreadInput.LOOKS_UNTIL_GIVING_UP);
+        budget.add(CLIENT, Use.SESSIONS, -100 << 20);
+
+        assertThat(stream.closed).extracting(Status::getCode).containsExactly(Status.Code.UNAVAILABLE);
+        assertThat(disconnected).isTrue();
+        assertThat(socket.config().isAutoRead())
+                .as("so that the status gets its window")
+                .isTrue();
+    }
+
+    @Test
+    void anUnreadSocketIsReadAgainOnceThereIsRoom() {
+        fallBehindWithNoRoom();
+        look(UnreadInput.LOOKS_UNTIL_GIVING_UP / 2);
+        budget.add(CLIENT, Use.SESSIONS, -100 << 20);
+        look(2 * UnreadInput.LOOKS_UNTIL_GIVING_UP);
+
+        assertThat(socket.config().isAutoRead()).isTrue();
+        assertThat(stream.closed).isEmpty();
+    }
+
+    @Test
+    void aSessionWithNoRoomIsNotEndedWhileItsClientTakesAnswers() {
+        fallBehindWithNoRoom();
+        for (int messages = 0; messages < 4; messages++) {
+            look(UnreadInput.LOOKS_UNTIL_GIVING_UP / 2);
+            exchange.readerCaughtUp();
+            exchange.awaitReader();
+        }
+        budget.add(CLIENT, Use.SESSIONS, -100 << 20);
+        assertThat(stream.closed).isEmpty();
+    }
+
+    @Test
+    void aSessionTakesItsNextMessageAlthoughUnreadInputHasUsedTheShare() {
+        while (budget.tryCharge(CLIENT, Use.SESSIONS, 1024)) {}
+        long held = budget.requestBytes();
+        try {
+            exchange.receive(HttpData.wrap(new byte[16_000])).close();
+        } finally {
+            budget.add(CLIENT, Use.SESSIONS, -held);
+        }
+        assertThat(stream.closed).isEmpty();
+    }
+
+    private void fallBehindWithNoRoom() {
+        socket.freezeTime();
+        stream.ready = false;
+        receive(1);
+        answerAll(ONE_MIB);
+        receive(1);
+        budget.add(CLIENT, Use.SESSIONS, 100 << 20);
+        socket.writeInbound(Unpooled.wrappedBuffer(new byte[1_000]));
+        assertThat(socket.config().isAutoRead()).isFalse();
+    }
+
+    private void look(int times) {
+        for (int i = 0; i < times; i++) {
+            socket.advanceTimeBy(UnreadInput.LOOK_MILLIS, TimeUnit.MILLISECONDS);
+            socket.runScheduledPendingTasks();
+        }
+    }
+
+    @Test
     void aClientThatDoesNotReadIsNotReadFrom() {
         stream.ready = false;
         receive(10);
@@ -259,6 +327,7 @@ class SessionTest {
 
     private static final class Stream extends ServerCall<Encoded, Answers> {
         final List<Answers> sent = new ArrayList<>();
+        final List<Status> closed = new ArrayList<>();
         int requested;
         boolean ready = true;
 
@@ -281,7 +350,9 @@ class SessionTest {
         }
 
         @Override
-        public void close(Status status, Metadata trailers) {}
+        public void close(Status status, Metadata trailers) {
+            closed.add(status);
+        }
 
         @Override
         public boolean isCancelled() {
