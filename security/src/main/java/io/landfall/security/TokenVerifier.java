@@ -1,7 +1,10 @@
 package io.landfall.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.SignedJWT;
 import java.security.interfaces.ECPublicKey;
 import java.text.ParseException;
@@ -20,6 +23,11 @@ public final class TokenVerifier {
     public Optional<Token> verify(String text) {
         try {
             SignedJWT jwt = SignedJWT.parse(text);
+            // The parser skips junk in a signature, so one token would have any number of texts, of any length.
+            String signed = new String(jwt.getSigningInput(), UTF_8);
+            if (!text.equals(signed + "." + Base64URL.encode(jwt.getSignature().decode()))) {
+                return Optional.empty();
+            }
             for (ECPublicKey key : keys) {
                 if (jwt.verify(new ECDSAVerifier(key))) {
                     return Optional.of(Token.of(jwt.getJWTClaimsSet()));
