@@ -1,5 +1,6 @@
 package io.landfall.server.budget;
 
+import com.google.common.base.Throwables;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ public final class FairSemaphore {
         private final int client;
         private final long weight;
         private final Work work;
+        private boolean released;
 
         private Permit(int client, long weight, Work work) {
             this.client = client;
@@ -20,9 +22,13 @@ public final class FairSemaphore {
             this.work = work;
         }
 
-        /// Call once, when the work has finished.
+        /// Call when the work has finished. A second call does nothing.
         public void release() {
             synchronized (FairSemaphore.this) {
+                if (released) {
+                    return;
+                }
+                released = true;
                 count(this, -weight);
             }
             startWhatFits();
@@ -64,6 +70,7 @@ public final class FairSemaphore {
         return permit;
     }
 
+    /// Work that throws gives up its permit, and the first exception is passed on once the rest have started.
     private void startWhatFits() {
         synchronized (this) {
             if (starting) {
@@ -71,8 +78,17 @@ public final class FairSemaphore {
             }
             starting = true;
         }
+        Throwable thrown = null;
         for (Permit next = takeNext(); next != null; next = takeNext()) {
-            next.work.start(next);
+            try {
+                next.work.start(next);
+            } catch (RuntimeException | Error e) {
+                thrown = thrown == null ? e : thrown;
+                next.release();
+            }
+        }
+        if (thrown != null) {
+            Throwables.throwIfUnchecked(thrown);
         }
     }
 

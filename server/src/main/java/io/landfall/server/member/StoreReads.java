@@ -48,8 +48,11 @@ final class StoreReads {
                     ? CompletableFuture.completedFuture(new Abandoned())
                     : store.read(group, rows -> run(request, reader, new Stoppable(rows, request.requester())));
             var _ = reading.whenComplete((result, failure) -> {
-                permit.release();
-                var _ = failure == null ? done.complete(result) : done.completeExceptionally(failure);
+                try {
+                    permit.release();
+                } finally {
+                    var _ = failure == null ? done.complete(result) : done.completeExceptionally(failure);
+                }
             });
         });
         return done;

@@ -79,6 +79,23 @@ class FairnessTest {
         assertThat(greedyDone).isEqualTo(3);
     }
 
+    @Test
+    void workThatThrowsNeitherKeepsItsPermitNorStopsTheSemaphore() {
+        FairSemaphore one = new FairSemaphore(1, 1);
+        FairSemaphore.Permit first = one.acquire(GREEDY, 1, _ -> {});
+        var _ = one.acquire(GREEDY, 1, _ -> {
+            throw new IllegalStateException("a bug");
+        });
+        FairSemaphore.Work work = permit -> {
+            greedyDone++;
+            permit.release();
+        };
+        var _ = one.acquire(GREEDY, 1, work);
+        assertThatIllegalStateException().isThrownBy(first::release);
+        var _ = one.acquire(GREEDY, 1, work);
+        assertThat(greedyDone).isEqualTo(2);
+    }
+
     /// Of 10,000 that take 0.1 ms each.
     private int smallTasksDoneInASecond(int client) {
         int[] done = {0};
