@@ -47,6 +47,9 @@ public final class MemoryBudget implements Memory {
     /// For each use, unless the tenant is alone. All that it holds is work that others must queue behind.
     private static final long MOST_IN_COMPANY = 32 << 20;
 
+    /// A group loads up to 2 MiB of long rows at a time, uncharged. All together hold an eighth as much as the budget.
+    private static final long BUDGET_PER_LOADER = 16 << 20;
+
     private static final int USES = Use.values().length;
 
     private final long forClients;
@@ -59,7 +62,11 @@ public final class MemoryBudget implements Memory {
     private final Company company = new Company(System::nanoTime);
     private final Throttles throttles = new Throttles(System::nanoTime);
 
+    private final FairSemaphore longRows;
+
     public MemoryBudget(long bytes) {
+        long loaders = Math.max(1, bytes / BUDGET_PER_LOADER);
+        longRows = new FairSemaphore(loaders, loaders);
         forUnsaved = bytes / 4;
         forClients = bytes - forUnsaved;
     }
@@ -140,6 +147,11 @@ public final class MemoryBudget implements Memory {
     @Override
     public long roomForUnsaved() {
         return forUnsaved - unsaved.get();
+    }
+
+    /// Starts the work once few enough groups are loading long rows. They take turns.
+    public void whenLongRowsFit(FairSemaphore.Work work) {
+        var _ = longRows.acquire(NO_CLIENT, 1, work);
     }
 
     /// Whether more than one tenant is active.
