@@ -84,15 +84,13 @@ class TransportBacklogTest {
     void aBodyThatWaitsInSingleBytesIsChargedForItsObjects() throws Exception {
         beginHttp2(0);
         openSession();
-        for (int calls = 1; calls <= 2; calls++) {
-            send(message(readCall()));
-            node.calls.take();
-        }
-        await(() -> node.budget.requestBytes() > 4 << 20);
-        send(message(readCall()));
+        // More answers than one message takes, so that the session stops reading.
+        send(message(repeated(readCall(), 3)));
+        await(() -> node.budget.requestBytes() > 6 << 20);
+        pingAndAwaitTheAnswer();
         long before = node.budget.requestBytes();
-        send(repeated(frame(DATA, 0, 1, new byte[1]), 20_000));
-        await(() -> node.budget.requestBytes() > before + 64 * 20_000);
+        send(repeated(frame(DATA, 0, 1, new byte[1]), 60_000));
+        await(() -> node.budget.requestBytes() > before + 64 * 60_000);
     }
 
     @Test
@@ -137,12 +135,10 @@ class TransportBacklogTest {
     /// Or a client could leave megabytes behind on one stream after another, at no charge.
     @Test
     void aMessageThatWaitsForItsWindowIsChargedAfterItsSessionHasEnded() throws Exception {
-        beginHttp2(0);
+        beginHttp2(1);
         openSession();
         send(message(readCall()));
-        await(() -> node.budget.requestBytes() > 1 << 20);
-        pingAndAwaitTheAnswer();
-        Thread.sleep(200);
+        awaitFrame(DATA);
         send(message(HexFormat.of().parseHex("0aff")));
         pingAndAwaitTheAnswer();
         Thread.sleep(200);
@@ -151,8 +147,12 @@ class TransportBacklogTest {
 
     private void pingAndAwaitTheAnswer() throws IOException {
         send(frame(PING, 0, 0, new byte[8]));
+        awaitFrame(PING);
+    }
+
+    private void awaitFrame(int wanted) throws IOException {
         DataInputStream in = new DataInputStream(socket.getInputStream());
-        for (int kind = -1; kind != PING; ) {
+        for (int kind = -1; kind != wanted; ) {
             int length = in.readUnsignedShort() << 8 | in.readUnsignedByte();
             kind = in.readUnsignedByte();
             in.skipNBytes(5 + length);
