@@ -42,7 +42,7 @@ public final class Ledger {
         this.replica = replica;
         // Few IDs are asked for again once their outcome is saved, so they would only crowd the cache.
         cache = new RowCache<>(host, rounds, RecentRows.NONE, IdRow::new);
-        horizon = new Horizon(host, rounds, replica.horizonMillis());
+        horizon = new Horizon(host, rounds, replica.expired());
     }
 
     public Rounds rounds() {
