@@ -24,7 +24,7 @@ Founders are sorted by zone and machine and dealt like cards, which spreads both
 by the cheapest addition. That is exact, because machines lie within zones.
 
 One trap: a single node with a mistyped third zone would be "needed" by every group of a large cluster. So a spread
-counts only if there is one such set for every 25 nodes.
+counts only if there is one such set for every 25 nodes. For zones that broke a promise, and [it now holds only for machines](bug-small-zone.md).
 
 From `StewardTest`, which runs the real decisions against scripted reports:
 

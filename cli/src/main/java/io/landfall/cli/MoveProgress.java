@@ -1,14 +1,25 @@
 package io.landfall.cli;
 
+import io.landfall.local.Resizing;
 import java.time.Duration;
 import java.util.function.IntConsumer;
 
-/// Prints how many groups are left to move, once a second.
-final class MoveProgress implements IntConsumer {
+/// Prints how many groups are left to move, once a second, and why a drain waits.
+final class MoveProgress implements IntConsumer, Resizing.Progress {
     /// Whoever watches the progress can decide when to give up.
     static final Duration NO_LIMIT = Duration.ofDays(365);
 
     private long nextNanos = System.nanoTime();
+
+    @Override
+    public void stalled(String reason) {
+        System.err.println(reason);
+    }
+
+    @Override
+    public void groupsLeft(int count) {
+        accept(count);
+    }
 
     @Override
     public void accept(int groupsLeft) {

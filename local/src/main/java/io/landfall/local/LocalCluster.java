@@ -183,11 +183,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /// Returns once the node is safe to stop for good.
-    public void drain(int index, Duration limit, IntConsumer groupsLeft) {
+    public void drain(int index, Duration limit, Resizing.Progress progress) {
         Resizing resizing = new Resizing(admins, health().reachable());
         NodeInfo node = resizing.drain(
                 DrainRequest.newBuilder().setNode(node(index).id()).build());
-        resizing.awaitDrained(node, limit, groupsLeft);
+        resizing.awaitDrained(node, limit, progress);
     }
 
     /// Replaces a dead node with a new one, and returns that one's index once no group is moving.

@@ -4,12 +4,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.Duration;
 import com.google.protobuf.util.Durations;
+import io.grpc.Status;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.model.Retention;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.gateway.CatalogCache;
 import io.landfall.server.member.Members;
-import java.util.function.LongSupplier;
+import java.util.concurrent.CompletableFuture;
 
 /// Carries the operator's retention from the API to the directory, and from the catalog to the groups' leaders.
 final class Retentions {
@@ -19,13 +20,11 @@ final class Retentions {
     private final CatalogCache catalog;
     private final Members members;
     private final WallClocks clocks;
-    private final LongSupplier wallMicros;
 
-    Retentions(CatalogCache catalog, Members members, WallClocks clocks, LongSupplier wallMicros) {
+    Retentions(CatalogCache catalog, Members members, WallClocks clocks) {
         this.clocks = clocks;
         this.catalog = catalog;
         this.members = members;
-        this.wallMicros = wallMicros;
     }
 
     /// Call once, on the catalog's loop. Pruning cannot be undone, so a node that may have missed a longer retention
@@ -38,11 +37,24 @@ final class Retentions {
         loop.schedule(TICK_NANOS, () -> keepTicking(loop));
     }
 
-    ToDirectory.Retain request(io.landfall.api.Retention asked) {
-        return new ToDirectory.Retain(new Retention(
-                asked.hasOutcomes() ? millis(asked.getOutcomes()) : ToDirectory.Retain.UNCHANGED,
-                asked.hasChanges() ? millis(asked.getChanges()) : ToDirectory.Retain.UNCHANGED,
-                wallMicros.getAsLong() / 1000));
+    /// The shards' clocks may jump to the time in the request, so that must not be one node's alone.
+    CompletableFuture<ToDirectory.Retain> request(io.landfall.api.Retention asked) {
+        long outcomes = asked.hasOutcomes() ? millis(asked.getOutcomes()) : ToDirectory.Retain.UNCHANGED;
+        long changes = asked.hasChanges() ? millis(asked.getChanges()) : ToDirectory.Retain.UNCHANGED;
+        int knownVersion = catalog.get().version();
+        CompletableFuture<Long> setAt = new CompletableFuture<>();
+        if (outcomes == ToDirectory.Retain.UNCHANGED || outcomes == Retention.FOR_EVER) {
+            setAt.complete(0L);
+        } else {
+            clocks.agreeOnce(agreed -> agreed.ifPresentOrElse(
+                    setAt::complete,
+                    () -> setAt.completeExceptionally(new Refusal(
+                            Status.Code.UNAVAILABLE,
+                            "too few of the directory's nodes told this one the time, so nothing was changed;"
+                                    + " check `landfall status`, and send this again"))));
+        }
+        return setAt.thenApply(
+                millis -> new ToDirectory.Retain(new Retention(outcomes, changes, millis), knownVersion));
     }
 
     static io.landfall.api.Retention describe(Retention retention) {

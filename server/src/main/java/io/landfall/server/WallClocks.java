@@ -1,32 +1,67 @@
 package io.landfall.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToGateway;
 import io.landfall.server.post.Post;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-/// A wall time that no minority of nodes can push ahead, for decisions that cannot be undone.
-///
-/// The node asks the members of one group that it belongs to, so the cost does not grow with the cluster. A reading is
-/// from the past by the time it is used, so a delay only makes the result earlier.
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
+/// A wall time that no minority of nodes can push ahead, for decisions that cannot be undone.
+///
+/// The node asks the members of one group, so the cost does not grow with the cluster. A reading is from the past by
+/// the time it is used, so a delay only makes the result earlier.
 final class WallClocks {
     private static final int INBOX = -1;
+    private static final long LOOK_NANOS = MILLISECONDS.toNanos(20);
+    private static final long AWAIT_ALL_NANOS = MILLISECONDS.toNanos(500);
+    private static final int MOST_TRIES = 8;
+
+    private final class Poll {
+        final List<Integer> asked;
+        final Map<Integer, Long> readings = new HashMap<>();
+
+        Poll(List<Integer> asked) {
+            this.asked = asked;
+        }
+
+        void ask() {
+            asked.forEach(node -> send(node, new ToGateway.AskClock()));
+        }
+
+        void hear(int node, long wallMillis) {
+            if (asked.contains(node)) {
+                readings.put(node, wallMillis);
+            }
+        }
+
+        /// The latest time that this node's clock and a majority of the readings have all reached.
+        OptionalLong agreed() {
+            return readings.values().stream()
+                    .sorted(Comparator.reverseOrder())
+                    .skip(asked.size() / 2)
+                    .mapToLong(millis -> Math.min(millis, ownMillis()))
+                    .findFirst();
+        }
+    }
 
     private final Post post;
     private final Supplier<Catalog> catalog;
     private final LongSupplier wallMicros;
 
     /// These belong to the post's loop.
-    private final Map<Integer, Long> readings = new HashMap<>();
+    private final List<Poll> forCallers = new ArrayList<>();
 
-    private List<Integer> asked = List.of();
+    private Poll regular = new Poll(List.of());
 
     WallClocks(Post post, Supplier<Catalog> catalog, LongSupplier wallMicros) {
         this.post = post;
@@ -34,22 +69,42 @@ final class WallClocks {
         this.wallMicros = wallMicros;
     }
 
-    /// Gives the latest time that this node's clock and a majority of the last round's readings have all reached, or
-    /// nothing if too few answered. It then starts the next round. Call on the post's loop.
+    /// Gives what the last round agreed on, or nothing if too few answered. It then starts the next round, among the
+    /// members of a group that this node belongs to. Call on the post's loop.
     OptionalLong agreeAndAskAgain() {
-        OptionalLong agreed = readings.values().stream()
-                .sorted(Comparator.reverseOrder())
-                .skip(asked.size() / 2)
-                .mapToLong(millis -> Math.min(millis, ownMillis()))
-                .findFirst();
-        readings.clear();
-        asked = catalog.get().groups().stream()
+        OptionalLong agreed = regular.agreed();
+        regular = new Poll(catalog.get().groups().stream()
                 .map(Catalog.Group::members)
                 .filter(members -> members.contains(post.self()))
                 .findFirst()
-                .orElse(List.of());
-        asked.forEach(node -> send(node, new ToGateway.AskClock()));
+                .orElse(List.of()));
+        regular.ask();
         return agreed;
+    }
+
+    /// Asks the directory's members now, since this node may belong to no group. Gives nothing if too few answer
+    /// within a few seconds. Any thread may call.
+    void agreeOnce(Consumer<OptionalLong> result) {
+        post.loop().execute(() -> {
+            Poll poll = new Poll(catalog.get().groups().get(Catalog.DIRECTORY).members());
+            forCallers.add(poll);
+            poll.ask();
+            await(poll, post.loop().nanoTime(), 1, result);
+        });
+    }
+
+    /// It waits a little for all answers, because the first three may include a clock that is far behind.
+    private void await(Poll poll, long askedNanos, int tries, Consumer<OptionalLong> result) {
+        long now = post.loop().nanoTime();
+        if (poll.readings.size() < poll.asked.size() && now - askedNanos < AWAIT_ALL_NANOS) {
+            post.loop().schedule(LOOK_NANOS, () -> await(poll, askedNanos, tries, result));
+        } else if (poll.agreed().isEmpty() && tries < MOST_TRIES) {
+            poll.ask();
+            await(poll, now, tries + 1, result);
+        } else {
+            forCallers.remove(poll);
+            result.accept(poll.agreed());
+        }
     }
 
     void asked(Address from) {
@@ -58,9 +113,8 @@ final class WallClocks {
 
     void answered(int node, long wallMillis) {
         post.loop().execute(() -> {
-            if (asked.contains(node)) {
-                readings.put(node, wallMillis);
-            }
+            regular.hear(node, wallMillis);
+            forCallers.forEach(poll -> poll.hear(node, wallMillis));
         });
     }
 

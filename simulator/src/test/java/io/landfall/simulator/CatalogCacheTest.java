@@ -3,14 +3,55 @@ package io.landfall.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.GroupStatus;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.Retention;
 import io.landfall.checker.Conditions;
 import io.landfall.checker.History;
+import io.landfall.server.NodeSettings;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CatalogCacheTest {
     private static final Duration A_WHILE = Duration.ofSeconds(10);
+
+    /// The history goes in pages, here three of them.
+    @Test
+    void aNodeThatJoinsGetsAllOfALongHistory() {
+        World world = new World(1);
+        Plan plan = new Plan(
+                5,
+                1,
+                List.of(),
+                0,
+                0,
+                0,
+                List.of(),
+                Duration.ZERO,
+                Duration.ZERO,
+                1 << 20,
+                NodeSettings.defaults(),
+                false);
+        Cluster cluster = new Cluster(world, plan);
+        Diary diary = new Diary(world, History.builder(Conditions.ANY_FAULTS), null);
+        cluster.members().forEach(Host::start);
+        assertThat(world.runUntil(cluster::isWhole, A_WHILE)).isTrue();
+        Host old = cluster.host(0);
+        while (old.status().getCatalogVersion() < 11_000) {
+            for (int i = 0; i < 20; i++) {
+                var _ = old.front().retain(Retention.getDefaultInstance());
+            }
+            world.runFor(Duration.ofMillis(50));
+        }
+
+        new Operator(world, plan, cluster, new FaultBudget(cluster), diary).join();
+        assertThat(world.runUntil(() -> cluster.members().size() == 6, A_WHILE)).isTrue();
+        Host fresh = cluster.host(5);
+        assertThat(world.runUntil(() -> fresh.status().getState() == NodeStatus.State.SERVING, A_WHILE))
+                .isTrue();
+        assertThat(fresh.status().getCatalogVersion()).isGreaterThan(11_000);
+    }
 
     @Test
     void aNodeThatCrashesSoonAfterACollectionIsMadeKnowsItWithoutTheDirectory() {

@@ -102,6 +102,54 @@ class StaleRetentionTest {
         }
     }
 
+    @Test
+    void aLeapOfAllClocksPrunesNothingFreshThoughTheNodeThatTookTheCallWasAhead() {
+        cluster.members().forEach(Host::start);
+        COLLECTIONS.forEach(new Workload(world, plan, calls)::create);
+        world.runFor(A_WHILE);
+        long yearMicros = Duration.ofDays(365).toMillis() * 1000;
+        cluster.host(0).machine.skewClocks(2 * yearMicros, 1);
+        var set = cluster.host(0)
+                .front()
+                .retain(Retention.newBuilder()
+                        .setOutcomes(Durations.fromHours(1))
+                        .setChanges(Durations.fromHours(1))
+                        .build());
+        world.runFor(A_WHILE);
+        assertThat(set).isCompleted();
+        submitNamed(0, 0);
+
+        for (long skew : new long[] {yearMicros, 0}) {
+            cluster.members().forEach(host -> host.machine.skewClocks(skew, 1));
+            world.runFor(A_WHILE);
+        }
+
+        for (int name = 1; name < 20; name++) {
+            assertThat(submitNamed(60_000, name).getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+        }
+        Answer kept = ask(
+                cluster.host(0),
+                Call.newBuilder().setChanges(ChangesRequest.newBuilder().setCollection("a")));
+        assertThat(kept.getChanges().getChangesList()).as("%s", kept).hasSize(20);
+    }
+
+    @Test
+    void aRequestThatArrivesLateDoesNotShortenARetentionThatWasSetSince() {
+        cluster.members().forEach(Host::start);
+        world.runFor(A_WHILE);
+        Host directory = leaderOf("directory/0");
+        Host far = cluster.host((directory.id() + 1) % 5);
+        world.wires().delay(far.id(), directory.id(), Duration.ofMillis(400));
+        var _ = far.front()
+                .retain(Retention.newBuilder()
+                        .setChanges(Durations.fromSeconds(1))
+                        .build());
+        world.runFor(Duration.ofMillis(100));
+        keepChanges(directory, 3600);
+
+        assertThat(directory.status().getRetention().getChanges().getSeconds()).isEqualTo(3600);
+    }
+
     private Answer submitNamed(long ageMillis, int number) {
         long millis = cluster.members().stream()
                         .mapToLong(host -> host.machine.process().wallMicros() / 1000)

@@ -42,11 +42,21 @@ final class Placer {
 
     /// Gives a node's cell and all its groups to a new one. The old one is only draining, because it may hold the
     /// last copy of a group until that group's own log has removed it.
+    ///
+    /// A new node in another zone could be a group's third there. If that can be avoided, [Swaps] moves that group.
     static List<Event> replace(Catalog catalog, Node dead, Node fresh) {
-        List<Event> events = new ArrayList<>(List.of(dead.as(Node.State.DRAINING), fresh.inCell(dead.cell())));
+        List<Event> events = new ArrayList<>(List.of(
+                new Catalog.DrainOrder(dead.id(), true), dead.as(Node.State.DRAINING), fresh.inCell(dead.cell())));
+        List<Node> nodes = catalog.with(events).nodes();
+        boolean zonesCount = !fresh.zone().equals(dead.zone()) && new Cells(nodes).surviveAnyZone();
         for (Group group : catalog.groups()) {
             if (group.members().contains(dead.id())) {
-                events.add(group.swap(dead.id(), fresh.id()));
+                Group next = group.swap(dead.id(), fresh.id());
+                if (!zonesCount
+                        || Spread.survivesAnyZone(
+                                next.members().stream().map(nodes::get).toList())) {
+                    events.add(next);
+                }
             }
         }
         return events;

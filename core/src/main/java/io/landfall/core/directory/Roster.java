@@ -33,38 +33,39 @@ final class Roster {
         return DONE;
     }
 
+    /// Each request that is granted is logged, also if it changes nothing, so that it bars the copies of earlier ones.
     ToGateway drain(ToDirectory.Drain request) {
         if (request.node() >= nodes().size()) {
             return unknown(request.node());
         }
         Node node = nodes().get(request.node());
-        if (request.cancel()) {
-            return cancelDrain(node);
-        }
-        if (node.retired() || node.state() == Node.State.DRAINING) {
-            return DONE;
-        }
-        List<Node> after = new ArrayList<>(nodes());
-        after.set(node.id(), node.as(Node.State.DRAINING));
-        if (after.stream().filter(Node::isActive).count() < Spread.MEMBERS) {
-            return invalid("a group needs five nodes, and fewer would be left; join another node first");
-        }
-        if (!request.force() && new Cells(nodes()).surviveAnyZone() && !new Cells(after).surviveAnyZone()) {
-            return invalid("without node " + node.id() + ", losing one zone would cost groups their majority;"
-                    + " join another node in zone " + node.zone() + " first, or add --force");
-        }
-        steward.change(List.of(after.get(node.id())));
-        return DONE;
-    }
-
-    private ToGateway cancelDrain(Node node) {
         if (node.retired()) {
-            return invalid(
-                    "node " + node.id() + " is retired for good; join its machine anew, with another data folder");
+            return request.cancel()
+                    ? invalid("node " + node.id()
+                            + " is retired for good; join its machine anew, with another data folder")
+                    : DONE;
         }
-        if (node.state() == Node.State.DRAINING) {
-            steward.change(List.of(node.as(Node.State.ACTIVE)));
+        Catalog.Ordered last = steward.catalog().lastDrainOrder(node.id());
+        boolean drains = !request.cancel();
+        boolean force = drains && (request.force() || last.force());
+        boolean changesState = drains != (node.state() == Node.State.DRAINING);
+        if (request.knownVersion() < last.version() && (changesState || force != last.force())) {
+            return outdated("the drain of node " + node.id());
         }
+        Node next = node.as(drains ? Node.State.DRAINING : Node.State.ACTIVE);
+        if (drains && changesState) {
+            List<Node> after = new ArrayList<>(nodes());
+            after.set(node.id(), next);
+            if (after.stream().filter(Node::isActive).count() < Spread.MEMBERS) {
+                return invalid("a group needs five nodes, and fewer would be left; join another node first");
+            }
+            if (!force && new Cells(nodes()).surviveAnyZone() && !new Cells(after).surviveAnyZone()) {
+                return invalid("without node " + node.id() + ", losing one zone would cost groups their majority;"
+                        + " join another node in zone " + node.zone() + " first, or add --force");
+            }
+        }
+        steward.decide(List.of(new Catalog.DrainOrder(node.id(), force)));
+        steward.change(changesState ? List.of(next) : List.of());
         return DONE;
     }
 
@@ -102,6 +103,10 @@ final class Roster {
 
     private static ToGateway unknown(int node) {
         return invalid("there is no node " + node + "; `landfall status` lists them");
+    }
+
+    static ToGateway outdated(String subject) {
+        return new ToGateway.Declined(ToGateway.Declined.Why.OUTDATED, subject);
     }
 
     static ToGateway invalid(String message) {

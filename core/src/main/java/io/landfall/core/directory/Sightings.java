@@ -65,6 +65,11 @@ final class Sightings {
         return of(group.id()).current && !of(group.id()).voters.contains(node);
     }
 
+    /// As last reported, which may be before the group's members were last changed.
+    List<Integer> voters(Group group) {
+        return of(group.id()).voters;
+    }
+
     boolean isOnItsWayTo(Group group, int member) {
         List<Integer> voters = of(group.id()).voters;
         return !voters.isEmpty() && !voters.contains(member);

@@ -5,11 +5,13 @@ import static java.util.Comparator.comparingInt;
 
 import io.landfall.core.directory.Catalog.Group;
 import io.landfall.core.directory.Catalog.Node;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /// Changes groups' members. A group swaps one member at a time, and its next swap waits until its leader has
 /// reported that one done. The leader adds the new voter before it drops the old, so a group never has fewer than five.
@@ -18,15 +20,23 @@ import java.util.Optional;
 final class Swaps {
     private record Swap(Node out, Node in) {}
 
+    private record Handover(int out, String toZone) {}
+
     /// Within a cell, a node may hold this share more than another.
     private static final double SLACK = 0.05;
 
+    /// Evening out the rest waits for later looks; see [Walks].
+    private static final int MOST_WEIGHED_TO_LEVEL = 100_000;
+
     private final Layout layout;
+    private final Walks walks;
     private final int movesPerNode;
     private final Map<Integer, Integer> arriving = new HashMap<>();
+    private int weighedToLevel;
 
-    Swaps(Layout layout, int movesPerNode) {
+    Swaps(Layout layout, Walks walks, int movesPerNode) {
         this.layout = layout;
+        this.walks = walks;
         this.movesPerNode = movesPerNode;
         for (Group group : layout.groups()) {
             for (int member : group.members()) {
@@ -39,7 +49,7 @@ final class Swaps {
 
     /// Takes groups off the nodes in this state.
     void vacate(Node.State state) {
-        for (Group group : layout.groups()) {
+        walks.walk("vacate " + state, layout.groups(), group -> {
             List<Node> leaving = layout.membersOf(group).stream()
                     .filter(node -> node.state() == state)
                     .toList();
@@ -52,12 +62,65 @@ final class Swaps {
             if (!free.isEmpty()) {
                 best(group, free).ifPresent(swap -> make(group, swap));
             }
+        });
+    }
+
+    /// A silent node is given up only after a long time, and never if its whole zone is gone. So a group that must
+    /// leave a draining node does not wait for one: it takes a node that answers, in any cell,
+    /// and [#gather] brings it back later. Unless the drain was forced, it still waits rather than make the
+    /// spread worse.
+    void passOverTheSilent() {
+        List<Node> active =
+                layout.cells.byNumber().values().stream().flatMap(List::stream).toList();
+        if (active.stream().noneMatch(layout.presence::isSilent)) {
+            return;
         }
+        List<Node> heard = active.stream().filter(layout.presence::isHeard).toList();
+        walks.walk("pass over", layout.groups(), group -> {
+            List<Node> draining = layout.drainingIn(group);
+            if (!draining.isEmpty()) {
+                boolean forced = draining.stream().anyMatch(layout::isForcedOut);
+                heldUp(group, draining)
+                        .flatMap(out -> bestAmong(heard, group, out, forced))
+                        .ifPresent(swap -> make(group, swap));
+            }
+        });
+    }
+
+    /// The member to swap out if the group waits for a silent node: that node, if the group is already on its way
+    /// there.
+    private Optional<Node> heldUp(Group group, List<Node> draining) {
+        if (!layout.sightings.isSettled(group)) {
+            return layout.membersOf(group).stream()
+                    .filter(node -> layout.presence.isSilent(node) && layout.sightings.isWithout(group, node.id()))
+                    .findFirst();
+        }
+        boolean waits = goal(group).stream()
+                .anyMatch(node -> !group.members().contains(node.id()) && layout.presence.isSilent(node));
+        return waits ? draining.stream().max(comparing(layout::isForcedOut)) : Optional.empty();
+    }
+
+    private Optional<Swap> bestAmong(List<Node> candidates, Group group, Node out, boolean forced) {
+        walks.weighed(candidates.size());
+        Spread spread = layout.cells.spread();
+        Shares shares = layout.shares(layout.kindOf(group));
+        int before = spread.cost(layout.membersOf(group));
+        return candidates.stream()
+                .filter(in -> !group.members().contains(in.id()))
+                .map(in -> new Swap(out, in))
+                .min(comparingInt((Swap swap) -> spread.cost(after(group, swap)))
+                        .thenComparing(swap -> !hasRoom(swap.in))
+                        .thenComparing(swap -> !layout.belongs(swap.in, group))
+                        .thenComparingInt(swap -> shares.held(swap.in)))
+                .filter(swap -> hasRoom(swap.in))
+                .filter(swap -> forced
+                        || spread.cost(after(group, swap)) <= before
+                        || layout.cells.isSound(after(group, swap)));
     }
 
     /// Takes each group that is out of place one step towards a well spread five in its cell.
     void gather() {
-        for (Group group : layout.groups()) {
+        walks.walk("gather", layout.groups(), group -> {
             if (!layout.isInPlace(group) && layout.sightings.isSettled(group) && allAnswer(group)) {
                 List<Node> members = layout.membersOf(group);
                 List<Node> goal = goal(group);
@@ -68,28 +131,45 @@ final class Swaps {
                                         .toList())
                         .ifPresent(swap -> make(group, swap));
             }
-        }
+        });
     }
 
     /// Evens out how many groups of a kind the nodes of a cell hold.
     void level(int cell, Layout.Kind kind) {
-        boolean moved = true;
-        while (moved) {
-            moved = levelOnce(cell, kind);
+        Map<Integer, List<Integer>> held = new HashMap<>();
+        for (Group group : layout.groupsOf(cell, kind)) {
+            group.members()
+                    .forEach(node ->
+                            held.computeIfAbsent(node, _ -> new ArrayList<>()).add(group.id()));
         }
+        // The nodes of a small zone hold the most and can give away the least, which is found out only once.
+        Map<Handover, List<Integer>> known = new HashMap<>();
+        boolean zonesCount = layout.cells.surviveAnyZone();
+        Function<Swap, List<Integer>> candidates = swap -> known.computeIfAbsent(
+                new Handover(swap.out.id(), swap.in.zone()),
+                _ -> held.getOrDefault(swap.out.id(), List.of()).stream()
+                        .filter(id -> !zonesCount || Spread.survivesAnyZone(after(layout.group(id), swap)))
+                        .toList());
+        boolean moved;
+        do {
+            moved = levelOnce(cell, kind, candidates);
+        } while (moved && weighedToLevel < MOST_WEIGHED_TO_LEVEL);
     }
 
-    private boolean levelOnce(int cell, Layout.Kind kind) {
+    private boolean levelOnce(int cell, Layout.Kind kind, Function<Swap, List<Integer>> candidates) {
         Shares shares = layout.shares(kind);
         List<Node> emptiestFirst =
                 layout.nodesOf(cell).stream().sorted(comparingInt(shares::held)).toList();
+        weighedToLevel += emptiestFirst.size();
         for (Node in : emptiestFirst) {
             for (Node out : emptiestFirst.reversed()) {
                 if (!hasRoom(in) || shares.held(out) - shares.held(in) <= Math.max(1, SLACK * shares.held(out))) {
                     break;
                 }
+                weighedToLevel++;
                 Swap swap = new Swap(out, in);
-                Optional<Group> movable = layout.groupsOf(cell, kind).stream()
+                Optional<Group> movable = candidates.apply(swap).stream()
+                        .map(layout::group)
                         .filter(group -> group.members().contains(out.id())
                                 && !group.members().contains(in.id()))
                         .filter(group -> layout.sightings.isSettled(group) && layout.isInPlace(group))
@@ -106,6 +186,7 @@ final class Swaps {
 
     /// The best five of its cell, which keeps as many of its members as it can.
     private List<Node> goal(Group group) {
+        walks.weighed(layout.nodesOf(group.cell()).size());
         Shares shares = layout.shares(layout.kindOf(group));
         return layout.cells
                 .spread()

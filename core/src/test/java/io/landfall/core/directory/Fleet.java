@@ -24,6 +24,7 @@ final class Fleet {
 
     final Set<Integer> silent = new HashSet<>();
     ToDoubleFunction<Group> load = _ -> 0;
+    Runnable afterEachPeriod = () -> {};
     int swaps;
     int homeChanges;
 
@@ -56,10 +57,13 @@ final class Fleet {
     }
 
     void replace(int dead) {
-        Catalog.Node old = catalog().nodes().get(dead);
+        replace(dead, catalog().nodes().get(dead).zone());
+    }
+
+    void replace(int dead, String zone) {
         var _ = new Roster(steward)
                 .replace(new ToDirectory.Replace(
-                        dead, PlacementTest.node(catalog().nodes().size(), old.zone(), "new")));
+                        dead, PlacementTest.node(catalog().nodes().size(), zone, "new")));
         // A replacement is given all of its groups at once, which the limit on moves does not cover.
         catalog().groups().stream()
                 .filter(group -> group.members().contains(catalog().nodes().size() - 1))
@@ -67,7 +71,15 @@ final class Fleet {
     }
 
     ToGateway drain(int node) {
-        return new Roster(steward).drain(new ToDirectory.Drain(node, false, false));
+        return ask(new ToDirectory.Drain(node, false, false, catalog().version()));
+    }
+
+    ToGateway drainByForce(int node) {
+        return ask(new ToDirectory.Drain(node, false, true, catalog().version()));
+    }
+
+    ToGateway ask(ToDirectory.Drain request) {
+        return new Roster(steward).drain(request);
     }
 
     Node.State stateOf(int node) {
@@ -85,6 +97,7 @@ final class Fleet {
             Catalog before = catalog();
             report();
             follow(before);
+            afterEachPeriod.run();
         }
     }
 
