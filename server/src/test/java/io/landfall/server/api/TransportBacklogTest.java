@@ -84,9 +84,9 @@ class TransportBacklogTest {
     void aBodyThatWaitsInSingleBytesIsChargedForItsObjects() throws Exception {
         beginHttp2(0);
         openSession();
-        // More answers than one message takes, so that the session stops reading.
-        send(message(repeated(readCall(), 3)));
-        await(() -> node.budget.requestBytes() > 6 << 20);
+        // More answers than two messages take, so that the session stops reading.
+        send(message(repeated(readCall(), 5)));
+        await(() -> node.budget.requestBytes() > 10 << 20);
         pingAndAwaitTheAnswer();
         long before = node.budget.requestBytes();
         send(repeated(frame(DATA, 0, 1, new byte[1]), 60_000));
