@@ -10,6 +10,7 @@ import io.landfall.api.Call;
 import io.landfall.api.Calls;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
+import io.landfall.api.Route;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -24,6 +25,9 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
     final List<Call> calls = new CopyOnWriteArrayList<>();
 
     volatile boolean silent;
+
+    /** What it tells a ping. */
+    volatile long wallMicros;
 
     /** As the latest message asked. */
     volatile int lingerMicros;
@@ -62,7 +66,10 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
                     if (!isPing) {
                         calls.add(call);
                     }
-                    Answer.Builder answer = isPing ? failure(Status.Code.INVALID_ARGUMENT) : script.apply(call);
+                    Answer.Builder answer = isPing
+                            ? failure(Status.Code.INVALID_ARGUMENT)
+                                    .setRoute(Route.newBuilder().setWallMicros(wallMicros))
+                            : script.apply(call);
                     if (!silent) {
                         answers.onNext(Answers.newBuilder()
                                 .addAnswers(answer.setTag(call.getTag()))

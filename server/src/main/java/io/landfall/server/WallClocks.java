@@ -107,8 +107,10 @@ final class WallClocks {
         }
     }
 
+    /// The answer repeats the call's number, which is 0 for this class's questions and not for [ClusterClock]'s.
     void asked(Address from) {
-        post.loop().execute(() -> send(from.node(), new ToGateway.Clock(ownMillis())));
+        Address self = new Address(post.self(), INBOX, from.call());
+        post.loop().execute(() -> post.sendTo(from.node(), INBOX, self, new ToGateway.Clock(ownMillis())));
     }
 
     void answered(int node, long wallMillis) {

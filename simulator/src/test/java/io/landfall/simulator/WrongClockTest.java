@@ -1,0 +1,114 @@
+package io.landfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Check;
+import io.landfall.api.Entry;
+import io.landfall.api.Outcome;
+import io.landfall.api.Put;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.Transaction;
+import io.landfall.checker.Conditions;
+import io.landfall.checker.History;
+import io.landfall.server.NodeSettings;
+import io.landfall.server.budget.Requester;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// Node 0's clock is a minute behind, and node 1's a minute ahead. All times are simulated.
+class WrongClockTest {
+    private static final long MINUTE_MICROS = 60_000_000;
+    private static final int CALLERS_AT_EACH_NODE = 4;
+
+    private final World world = new World(1);
+    private final Plan plan = new Plan(
+            5,
+            3,
+            List.of("stock"),
+            0,
+            0,
+            0,
+            List.of(),
+            Duration.ZERO,
+            Duration.ZERO,
+            1 << 20,
+            NodeSettings.defaults(),
+            false);
+    private final Cluster cluster = new Cluster(world, plan);
+    private final Calls calls =
+            new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));
+    private final int[] commitsByNode = new int[3];
+    private int begun;
+
+    @BeforeEach
+    void start() {
+        cluster.host(0).machine.skewClocks(-MINUTE_MICROS, 1);
+        cluster.host(1).machine.skewClocks(MINUTE_MICROS, 1);
+        cluster.members().forEach(Host::start);
+        plan.collections().forEach(new Workload(world, plan, calls)::create);
+        world.runFor(Duration.ofSeconds(10));
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.switchOff();
+    }
+
+    @Test
+    void callersThatGiveNoAgeShareAHotKeyWhicheverNodeTheyUse() {
+        for (int i = 0; i < CALLERS_AT_EACH_NODE * commitsByNode.length; i++) {
+            book(i % commitsByNode.length);
+        }
+        world.runUntil(() -> begun >= 600, Duration.ofSeconds(60));
+        for (int commits : commitsByNode) {
+            assertThat(commits).isGreaterThan(100);
+        }
+    }
+
+    @Test
+    void everyNodeTellsClientsTheTimeOfTheMajority() {
+        for (Host host : cluster.members()) {
+            List<Answer> answers = new ArrayList<>();
+            host.front().call(Requester.NODE, List.of(Call.getDefaultInstance()), answers::add);
+            world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(1));
+            assertThat(answers.getFirst().getRoute().getWallMicros())
+                    .isCloseTo(cluster.host(4).machine.process().wallMicros(), within(50_000L));
+        }
+    }
+
+    private void book(int node) {
+        String name = "b" + begun++;
+        var read = ReadRequest.newBuilder().setCollection("stock").addKeys("lane");
+        read.getTurnBuilder().setName(name);
+        calls.send(
+                cluster.host(node), Call.newBuilder().setDeadlineMillis(10_000).setRead(read), seen -> {
+                    if (!seen.heard().hasRead()) {
+                        book(node);
+                        return;
+                    }
+                    Entry lane = seen.heard().getRead().getEntries(0);
+                    var transaction = Transaction.newBuilder().setId(name);
+                    transaction
+                            .addPartsBuilder()
+                            .setCollection("stock")
+                            .addChecks(Check.newBuilder().setKey("lane").setRevision(lane.getRevision()))
+                            .addActionsBuilder()
+                            .setPut(Put.newBuilder().setKey("lane").setInt(lane.getInt() + 1));
+                    calls.send(
+                            cluster.host(node),
+                            Call.newBuilder().setDeadlineMillis(10_000).setSubmit(transaction),
+                            result -> {
+                                commitsByNode[node] += result.outcome().getOutcome() == Outcome.Kind.COMMITTED ? 1 : 0;
+                                book(node);
+                            });
+                });
+    }
+}
