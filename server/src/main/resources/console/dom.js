@@ -53,7 +53,10 @@ export const number = (value = 0) => (value < 10 ? FINE : WHOLE).format(value);
 export const millis = (value = 0) => value < 1000 ? `${number(value)} ms` : `${number(value / 1000)} s`;
 export const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? '' : 's'}`;
 
-export const transactionLink = id => h('a.id', {href: `#/transaction/${encodeURIComponent(id)}`}, id);
+/** Spaces count in an ID, so one that has any which would not show is quoted. */
+export const idText = id => (/^\s|\s\s|\s$/.test(id) ? JSON.stringify(id) : id);
+
+export const transactionLink = id => h('a.id', {href: `#/transaction/${encodeURIComponent(id)}`}, idText(id));
 
 export function table(headings, rows) {
   return h('table', h('thead', h('tr', headings.map(heading => h('th', heading)))),

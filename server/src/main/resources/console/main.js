@@ -32,7 +32,7 @@ function decode(typed) {
 
 document.getElementById('find').onsubmit = event => {
   event.preventDefault();
-  location.hash = `#/transaction/${encodeURIComponent(new FormData(event.target).get('id').trim())}`;
+  location.hash = `#/transaction/${encodeURIComponent(new FormData(event.target).get('id'))}`;
   event.target.reset();
 };
 addEventListener('hashchange', route);

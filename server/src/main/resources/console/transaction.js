@@ -1,6 +1,6 @@
 // One name and one attempt of it: what landed where, at which revision, and why the rest did not.
-import {call, poll} from './api.js';
-import {h, plural, show, table, transactionLink} from './dom.js';
+import {call, Failure, poll} from './api.js';
+import {h, idText, plural, show, table, transactionLink} from './dom.js';
 
 const MOST_WRITES = 20;
 const MOST_CHARS = 200;
@@ -47,7 +47,7 @@ export function openTransaction(page, id, signal, report) {
     } catch (failure) {
       if (![400, 403, 404, 410].includes(failure.status)) return signal.aborted || report(failure);
       const unknown = failure.status === 404 && failure.fate?.state !== 'WITHHELD';
-      view = [h('section.verdict.lost', h('h1', unknown ? 'Unknown' : 'Not shown', ' ', h('span.id', id)),
+      view = [h('section.verdict.lost', h('h1', unknown ? 'Unknown' : 'Not shown', ' ', h('span.id', idText(id))),
         h('p', sentence(failure.message)), unknown && h('p.quiet', 'Unknown is not the same as lost.')), attempts(failure.fate)];
     }
     if (signal.aborted) return;
@@ -68,6 +68,9 @@ const pathOf = id => `/v1/transactions/${encodeURIComponent(id)}`;
 
 /** An ID that has no outcome may still belong to a name that another attempt has decided. */
 async function lookUp(id) {
+  if (id === '.' || id === '..') {
+    throw new Failure(400, 'a URL cannot carry this ID; use `landfall outcome` and `landfall partials` instead');
+  }
   try {
     const asked = await call(pathOf(id));
     return {asked, fate: asked.fate};
@@ -93,7 +96,7 @@ async function evidenceFor(part, landed) {
 /** Above a lost attempt, so that nobody takes it for the end of its name. */
 function nameVerdict({name, state, attempt} = {}) {
   const [tone, words] = FATES[state] ?? [];
-  return words && h(`section.verdict.${tone}`, {id: 'fate'}, h('h1', words, ' ', h('span.id', name)),
+  return words && h(`section.verdict.${tone}`, {id: 'fate'}, h('h1', words, ' ', h('span.id', idText(name))),
     state === 'WITHHELD' ? h('p', 'Another attempt holds this name, in collections that this token may not read. Do not retry it.')
       : h('p', 'That is the fate of the name. See ', transactionLink(state === 'DECLINED' ? name : attempt), '.'));
 }
@@ -101,7 +104,7 @@ function nameVerdict({name, state, attempt} = {}) {
 function verdict({id, outcome, parts = [], message, time, declined}, fate) {
   const when = time && h('p.quiet', `${declined ? 'Declined' : 'Taken up'} at ${timeOf(time)}.`);
   if (declined) {
-    return h('section.verdict.lost', h('h1', 'Declined ', h('span.id', fate.name)),
+    return h('section.verdict.lost', h('h1', 'Declined ', h('span.id', idText(fate.name))),
       h('p', 'The application declined this name, so no attempt of it can land.'),
       declined.note && h('p', 'It said: ', h('code', declined.note)), when);
   }
@@ -114,7 +117,7 @@ function verdict({id, outcome, parts = [], message, time, declined}, fate) {
     PENDING: 'It has no outcome yet. This page follows it.',
   }[outcome];
   return h(`section.verdict.${outcome.toLowerCase()}`,
-    h('h1', outcome[0] + outcome.slice(1).toLowerCase(), ' ', h('span.id', id)),
+    h('h1', outcome[0] + outcome.slice(1).toLowerCase(), ' ', h('span.id', idText(id))),
     h('p', summary),
     outcome === 'LOST' && h('p.quiet', sentence(message)),
     when);
@@ -130,16 +133,19 @@ function attempts({attempts = [], unlisted = 0} = {}) {
 
 const timeOf = time => new Date(time).toISOString().replace('T', ' ').replace('Z', ' UTC');
 
-function partCard({outcome}, {part, writes, entry}) {
+function partCard({outcome, parts}, {part, writes, entry}) {
   const [tone, state] = STATES[part.state];
   const missing = part.state === 'NOT_LANDED';
   const key = part.key ? h('code', part.key) : 'The collection';
+  // After a timeout no part has a reason, not even the one that did not answer.
+  const unexplained = parts.some(other => other !== part && other.state === 'NOT_LANDED' && other.reason && other.reason !== 'NO_ACTIONS')
+    ? 'Another collection gave the cause.' : 'No cause is recorded for this collection.';
   return h(`section.part.${missing && outcome === 'PARTIAL' ? 'partial' : tone}`,
     h('h2.id', part.collection),
     h('p.state', state, part.revision && ` at revision ${part.revision}`),
     part.state === 'LANDED' && !part.revision && h('p', REASONS.NO_ACTIONS()),
     part.state === 'STAGED' && h('p', 'Its keys are reserved, and reads do not see it.'),
-    missing && h('p', REASONS[part.reason]?.(key) ?? h('span.quiet', 'The cause was not in this collection.')),
+    missing && h('p', REASONS[part.reason]?.(key) ?? h('span.quiet', unexplained)),
     entry && h('p', 'That key is now ', h('code', valueOf(entry) ?? 'absent'),
       entry.transaction && [', written by ', transactionLink(entry.transaction), ` at revision ${entry.revision}`], '.'),
     writes && list('What it wrote', writes.map(write => [write.key, write.deleted ? 'deleted' : `= ${valueOf(write)}`])),

@@ -80,7 +80,9 @@ public final class Credentials {
 
     /** For calling a node at {@code HOST:PORT} through a generated stub. */
     public NettyChannelBuilder channelTo(String address) {
-        return NettyChannelBuilder.forTarget("dns:///" + address, channel).proxyDetector(target -> null);
+        // The address is the path of a URI, which cannot hold an IPv6 address's brackets as they are.
+        String path = address.replace("%", "%25").replace("[", "%5B").replace("]", "%5D");
+        return NettyChannelBuilder.forTarget("dns:///" + path, channel).proxyDetector(target -> null);
     }
 
     /** What is wrong with the credentials, if that is why a call ended. Trying again will not mend it. */

@@ -266,8 +266,8 @@ public final class Landfall implements AutoCloseable {
             function.accept(tx);
             return CompletableFuture.completedFuture(null);
         };
-        var outcome =
-                blocking().start(name, fingerprint, attempts -> steps.add(() -> attempts.run(new Tx(attempts), body)));
+        var outcome = blocking()
+                .start(name, fingerprint, attempts -> steps.add(() -> attempts.run(new Tx(attempts, cluster), body)));
         outcome.whenComplete((value, error) -> steps.add(() -> {}));
         try {
             while (!outcome.isDone()) {
@@ -287,9 +287,7 @@ public final class Landfall implements AutoCloseable {
     }
 
     private AsyncLandfall blocking() {
-        if (cluster.ownsCurrentThread()) {
-            throw new IllegalStateException("A callback of the client must not block. Use async() here.");
-        }
+        cluster.requireMayBlock();
         return async;
     }
 

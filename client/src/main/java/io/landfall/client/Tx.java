@@ -12,8 +12,11 @@ import java.util.Optional;
  * counts only if the value proves right, and otherwise the function runs again. That holds too if it gives up or throws.
  */
 public final class Tx extends ReadingDraft {
-    Tx(Attempts attempts) {
+    private final Cluster cluster;
+
+    Tx(Attempts attempts, Cluster cluster) {
         super(attempts);
+        this.cluster = cluster;
     }
 
     /**
@@ -26,7 +29,7 @@ public final class Tx extends ReadingDraft {
 
     /** Reads several keys in one call. */
     public List<Entry> read(String collection, List<String> keys) {
-        return Landfall.await(fetch(collection, keys, true));
+        return await(collection, keys, true);
     }
 
     /** An absent key is 0. Throws if the key holds text or bytes. */
@@ -49,6 +52,11 @@ public final class Tx extends ReadingDraft {
 
     /** Reads a key that the function depends on but will not write, without queueing behind others who do the same. */
     public Entry check(String collection, String key) {
-        return Landfall.await(fetch(collection, List.of(key), false)).get(0);
+        return await(collection, List.of(key), false).get(0);
+    }
+
+    private List<Entry> await(String collection, List<String> keys, boolean mayWrite) {
+        cluster.requireMayBlock();
+        return Landfall.await(fetch(collection, keys, mayWrite));
     }
 }

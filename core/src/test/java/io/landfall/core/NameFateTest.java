@@ -77,6 +77,19 @@ class NameFateTest {
     }
 
     @Test
+    void theNextAttemptIsOneThatAnIdCanCarryAndThatIsUnused() {
+        int last = TransactionId.LAST_ATTEMPT;
+        for (int attempt = last; attempt > last - 16; attempt--) {
+            ask(new ToLedger.Lookup(id(attempt), true, 0));
+            assertThat(fateIn(ask(lookup(attempt))).losses().next()).isEqualTo(attempt - 1);
+        }
+        ask(new ToLedger.Lookup(id(last - 16), true, 0));
+        assertThat(fateIn(ask(lookup(last))).losses().next())
+                .as("none is known to be unused")
+                .isGreaterThan(last);
+    }
+
+    @Test
     void aCommitThatTheLedgerNeverRecordedKeepsItsTimeAndCallUnderTheSuccessor() {
         Ticket ticket = submit(1, FIRST_CALL);
         rig.pass(700);

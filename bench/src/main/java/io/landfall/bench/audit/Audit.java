@@ -40,7 +40,7 @@ public final class Audit {
         this.team = team;
         this.collections = workload.collections();
         this.holdings = holdings;
-        this.answers = new Answers(claims, problems, workload.mayRepeatIds());
+        this.answers = new Answers(claims, problems, unchecked, workload.mayRepeatIds());
         Pages.inParallel(collections, name -> claims.put(name, new Claims(name, pages.revision(name), problems)));
     }
 

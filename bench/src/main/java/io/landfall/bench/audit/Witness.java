@@ -17,6 +17,9 @@ public interface Witness {
 
         /// It ended with an error, and so claims nothing.
         default void rejected() {}
+
+        /// Its name has passed the retention of outcomes, so an earlier copy of it may or may not have landed.
+        default void expired() {}
     }
 
     Watch watch(Booking booking);

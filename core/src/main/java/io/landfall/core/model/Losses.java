@@ -38,9 +38,19 @@ public record Losses(List<Loss> listed, int unlisted) {
         return new Losses(all, unlisted);
     }
 
-    /// The lowest number above all of these.
+    /// A number that no attempt has: the lowest above all of these, or if no ID can carry that, the highest gap between
+    /// them. It is past [TransactionId#LAST_ATTEMPT] only if no gap is known either.
     public int next() {
-        return listed.isEmpty() ? 1 : listed.getLast().attempt + 1;
+        int above = listed.isEmpty() ? 1 : listed.getLast().attempt + 1;
+        for (int i = listed.size() - 1; i >= 0 && above > TransactionId.LAST_ATTEMPT; i--) {
+            int gap = listed.get(i).attempt - 1;
+            int below = i == 0 ? 0 : listed.get(i - 1).attempt;
+            // Those that were dropped from the list lie below all its later attempts.
+            if (gap > below && (unlisted == 0 || below > 1)) {
+                return gap;
+            }
+        }
+        return above;
     }
 
     public Encoder write(Encoder out) {

@@ -38,7 +38,8 @@ public final class Advice {
             String story = later.map(last -> "this attempt was lost (" + cause + "), and so was '" + last.getId()
                             + "' (" + cause(latest) + ")")
                     .orElse(cause);
-            loss.setMessage(story + "; " + remedy(latest, "'" + fate.getNextId() + "'"));
+            String next = fate.getNextId().isEmpty() ? "a lower attempt that is unused" : "'" + fate.getNextId() + "'";
+            loss.setMessage(story + "; " + remedy(latest, next));
         } else {
             loss.setMessage("this attempt was lost (" + cause + "), but " + heldBy(fate));
         }

@@ -57,7 +57,8 @@ record Fates(Bytes name, int call, Catalog catalog) {
         }
         Outcome holder = fate.outcome();
         if (holder == null) {
-            out.setState(State.LOST).setNextId(id(fate.losses().next()).toString());
+            int next = fate.losses().next();
+            out.setState(State.LOST).setNextId(next <= TransactionId.LAST_ATTEMPT ? id(next).toString() : "");
         } else {
             List<Integer> collections =
                     holder.parts().stream().map(Outcome.Share::collection).toList();
