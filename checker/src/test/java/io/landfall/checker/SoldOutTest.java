@@ -33,8 +33,20 @@ class SoldOutTest {
     }
 
     @Test
-    void itMayMissACreditThatHasLandedOnlyElsewhere() throws InvalidProtocolBufferException {
-        assertThat(falseRefusals(COMMITTED, "")).isEmpty();
+    void itMayNotMissACreditThatHasLandedOnlyElsewhere() throws InvalidProtocolBufferException {
+        assertThat(falseRefusals(COMMITTED, "")).singleElement().asString().contains("restock in a, and not in b");
+    }
+
+    @Test
+    void itMayNotMissACreditThatAPlainReadHasShownAlthoughItChecksNothing() throws InvalidProtocolBufferException {
+        add(1, 2, "{read:{collection:'a', keys:['lane']}}", """
+                {read:{revision:1, entries:[{key:'lane', revision:1, int:1, transaction:'restock'}]}}""");
+        assertThat(falseRefusalsOfABlindBooking()).singleElement().asString().contains("missed it in b");
+    }
+
+    @Test
+    void itMayMissACreditThatNobodyHadSeen() throws InvalidProtocolBufferException {
+        assertThat(falseRefusalsOfABlindBooking()).isEmpty();
     }
 
     @Test
@@ -43,12 +55,24 @@ class SoldOutTest {
         assertThat(falseRefusals(COMMITTED, NO_PRICE)).hasSize(1);
     }
 
-    private List<String> falseRefusals(String laneRevision, String checksInB) throws InvalidProtocolBufferException {
+    private void addRestocking() throws InvalidProtocolBufferException {
         add(0, 9, """
                 {submit:{id:'restock', hold:'%s', parts:[{collection:'a', actions:[{put:{key:'lane', int:1}}]},
                   {collection:'b', actions:[{add:{key:'seats', delta:1}}, {put:{key:'price', int:5}}]}]}}""".formatted(restockHold), """
                 {outcome:{id:'restock', outcome:'COMMITTED', parts:[{collection:'a', state:'LANDED', revision:1},
                   {collection:'b', state:'LANDED', revision:1}]}}""");
+    }
+
+    private List<String> falseRefusalsOfABlindBooking() throws InvalidProtocolBufferException {
+        addRestocking();
+        add(3, 4, "{submit:{id:'book', parts:[{collection:'b', actions:[{add:{key:'seats', delta:-1, min:0}}]}]}}", """
+                {outcome:{id:'book', outcome:'LOST', reason:'OUT_OF_BOUNDS',
+                  parts:[{collection:'b', state:'NOT_LANDED', reason:'OUT_OF_BOUNDS', key:'seats'}]}}""");
+        return falseRefusals();
+    }
+
+    private List<String> falseRefusals(String laneRevision, String checksInB) throws InvalidProtocolBufferException {
+        addRestocking();
         add(1, 2, "{read:{collection:'a', keys:['lane'], tentative:true, turn:{name:'book'}}}", """
                 {read:{revision:'4611686018427387904', tentative:true,
                   entries:[{key:'lane', revision:'%s', provisional:true, int:1, transaction:'restock'}]}}""".formatted(STAGED));
@@ -57,6 +81,10 @@ class SoldOutTest {
                   {collection:'b', %s actions:[{add:{key:'seats', delta:-1, min:0}}]}]}}""".formatted(laneRevision, checksInB), """
                 {outcome:{id:'book', outcome:'LOST', reason:'OUT_OF_BOUNDS', parts:[{collection:'a', state:'NOT_LANDED'},
                   {collection:'b', state:'NOT_LANDED', reason:'OUT_OF_BOUNDS', key:'seats'}]}}""");
+        return falseRefusals();
+    }
+
+    private List<String> falseRefusals() throws InvalidProtocolBufferException {
         addChange("a", "{key:'lane', int:1}");
         addChange("b", "{key:'seats', int:1}, {key:'price', int:5}");
         return Checker.check(history.build()).broken().stream()

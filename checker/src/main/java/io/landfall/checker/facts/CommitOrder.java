@@ -111,6 +111,15 @@ public final class CommitOrder {
         return revisions.build().sorted();
     }
 
+    /// The first few transactions that wrote the key after a revision.
+    public List<String> writersAfter(String key, long revision, int most) {
+        List<Version> all = versions.getOrDefault(key, List.of());
+        return all.subList(countUpTo(all, revision), all.size()).stream()
+                .limit(most)
+                .map(version -> change(version.revision()).getTransaction())
+                .toList();
+    }
+
     private static int countUpTo(List<Version> all, long revision) {
         return Search.countWhile(all.size(), i -> all.get(i).revision() <= revision);
     }

@@ -60,6 +60,20 @@ public final class Rules {
                                 && Set.copyOf(actual).equals(Set.copyOf(expected))));
     }
 
+    /// Whether the part's add to this key would pass if the earlier part were first applied at this revision.
+    public static boolean makesRoom(Part earlier, Part part, String key, CommitOrder order, long revision) {
+        Entry before = order.entryAt(key, revision);
+        return earlier.getActionsList().stream()
+                .filter(action -> !action.hasAdd() || objection(action.getAdd(), before) == Reason.REASON_UNSPECIFIED)
+                .map(action -> write(action, order, revision))
+                .filter(write -> write.getKey().equals(key) && !write.hasText() && !write.hasBytes())
+                .map(write -> Entry.newBuilder().setInt(write.getInt()).build())
+                .anyMatch(after -> part.getActionsList().stream()
+                        .filter(action ->
+                                action.hasAdd() && action.getAdd().getKey().equals(key))
+                        .allMatch(action -> objection(action.getAdd(), after) == Reason.REASON_UNSPECIFIED));
+    }
+
     /// One revision for each state that matters to the part between two revisions, in order.
     public static LongStream states(Part part, CommitOrder order, long from, long to) {
         if (part.hasRevision()) {

@@ -25,6 +25,9 @@ final class RefusalsWereTrue extends Promise {
 
     private static final Set<Reason> FINAL = EnumSet.of(Reason.OUT_OF_BOUNDS, Reason.NOT_AN_INTEGER, Reason.OVERFLOW);
 
+    /// How many later writes of its key are searched for a credit that a failed add missed.
+    private static final int MOST_LATER_WRITES = 256;
+
     RefusalsWereTrue() {
         super("true-refusals", "The reason for a refusal was true at some moment in the transaction's life.");
     }
@@ -72,6 +75,7 @@ final class RefusalsWereTrue extends Promise {
                         outcome);
                 for (Part part : dossier.parts()) {
                     requireWritersSeenWhole(facts, dossier, part, findings);
+                    requireEarlierWritersCounted(facts, dossier, part, findings);
                 }
             }
             if (ABOUT_DATA.contains(outcome.getReason()) || outcome.getReason() == Reason.OVERTAKEN) {
@@ -119,9 +123,7 @@ final class RefusalsWereTrue extends Promise {
     }
 
     /// The checks must also have held together. So if this part checks a rival's write, no other part may rest on a
-    /// state that the same rival ended. That goes for a failed add too if the write was read while it was staged.
-    ///
-    /// It is not promised that an add counts a credit which has committed, but has landed only elsewhere.
+    /// state that the same rival ended. That goes for a failed add too.
     private static void requireWritersSeenWhole(Facts facts, Dossier dossier, Part part, Findings findings) {
         CommitOrder order = facts.order(part.getCollection());
         List<Check> checks = new ArrayList<>(part.getChecksList());
@@ -137,7 +139,9 @@ final class RefusalsWereTrue extends Promise {
             boolean wasStaged = check.getRevision() > TentativeReads.NO_REVISION;
             for (Part other : dossier.parts()) {
                 findings.require(
-                        other.equals(part) || !restsOnStateBefore(facts, dossier, other, writer, wasStaged),
+                        other.equals(part)
+                                || !(restsOnStateBefore(facts, dossier, other, writer, wasStaged)
+                                        || missesRoomMadeBy(facts, dossier, other, writer)),
                         "a loss that ends the request saw the write of %s in %s, and not in %s: %s",
                         writer,
                         part.getCollection(),
@@ -145,6 +149,52 @@ final class RefusalsWereTrue extends Promise {
                         dossier.outcome());
             }
         }
+    }
+
+    /// Whether or not it checks anything, a transaction comes after every writer that had been seen to land somewhere
+    /// before it was submitted.
+    private static void requireEarlierWritersCounted(Facts facts, Dossier dossier, Part part, Findings findings) {
+        PartOutcome refusal = dossier.outcomeOf(part);
+        if (!FINAL.contains(refusal.getReason())) {
+            return;
+        }
+        long from = facts.timeline(part.getCollection()).atLeast(dossier.submittedNanos());
+        facts.order(part.getCollection()).writersAfter(refusal.getKey(), from, MOST_LATER_WRITES).stream()
+                .filter(writer -> wasSeenBefore(facts, writer, dossier.submittedNanos()))
+                .forEach(writer -> findings.require(
+                        !missesRoomMadeBy(facts, dossier, part, writer),
+                        "a loss that ends the request began after a write of %s was seen, and missed it in %s: %s",
+                        writer,
+                        part.getCollection(),
+                        dossier.outcome()));
+    }
+
+    private static boolean wasSeenBefore(Facts facts, String writer, long nanos) {
+        Dossier dossier = facts.dossier(writer);
+        return dossier != null
+                && dossier.parts().stream().map(Part::getCollection).anyMatch(collection -> {
+                    long revision = facts.order(collection).revisionOf(writer);
+                    return revision > 0 && facts.timeline(collection).atLeast(nanos) >= revision;
+                });
+    }
+
+    /// Whether the part's add can only have failed before the writer landed there, and would have passed with its
+    /// write.
+    private static boolean missesRoomMadeBy(Facts facts, Dossier dossier, Part part, String writer) {
+        PartOutcome refusal = dossier.outcomeOf(part);
+        CommitOrder order = facts.order(part.getCollection());
+        long landed = order.revisionOf(writer);
+        if (landed == 0 || !FINAL.contains(refusal.getReason()) || !(facts.dossier(writer) instanceof Dossier rival)) {
+            return false;
+        }
+        Part earlier = rival.parts().stream()
+                .filter(each -> each.getCollection().equals(part.getCollection()))
+                .findAny()
+                .orElse(Part.getDefaultInstance());
+        var claimed = new Rules.Objection(refusal.getReason(), refusal.getKey());
+        return facts.statesBetween(part, dossier.submittedNanos(), dossier.finalNanos())
+                .filter(state -> Rules.objections(part, order, state).contains(claimed))
+                .allMatch(state -> state < landed && Rules.makesRoom(earlier, part, claimed.key(), order, state));
     }
 
     /// Whether what the part claims was ended by the writer, and did not hold again in the transaction's life.

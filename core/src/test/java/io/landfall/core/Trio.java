@@ -1,0 +1,122 @@
+package io.landfall.core;
+
+import io.landfall.core.collection.CollectionReplica;
+import io.landfall.core.coordinator.Coordinator;
+import io.landfall.core.ledger.LedgerReplica;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/// A ledger shard and two collections, joined by a network that the test can slow or hold up. Tickets are numbered in
+/// the order of the submits, from 0.
+final class Trio {
+    static final int SHARD = 1;
+    static final int A = 20;
+    static final int B = 21;
+
+    private static final int STEP_MILLIS = 5;
+
+    private record Flight(long dueMillis, int to, Message message) {}
+
+    final Rig shard = new Rig(SHARD, (host, saved) -> new LedgerReplica(host, saved, Coordinator::new));
+    final Rig a = new Rig(A, CollectionReplica::new);
+    final Rig b = new Rig(B, CollectionReplica::new);
+
+    /// Messages to a group wait while this is true of them.
+    BiPredicate<Integer, Message> heldUp = (_, _) -> false;
+
+    /// How long each message to B takes.
+    long millisToB;
+
+    int holdMillis = 10_000;
+    int timeoutMillis = 60_000;
+
+    private final List<Flight> flights = new ArrayList<>();
+    private long nowMillis;
+
+    static TransactionId id(String name) {
+        return new TransactionId(Bytes.of(name), 1);
+    }
+
+    static boolean isStep(Message message, ToCollection.Step.Verb verb) {
+        return message instanceof ToCollection.Step step && step.verb() == verb;
+    }
+
+    /// A collection whose touch is null gets no part.
+    void submit(String name, Part.@Nullable Touch inA, Part.@Nullable Touch inB) {
+        List<Integer> collections = new ArrayList<>();
+        List<byte[]> bodies = new ArrayList<>();
+        for (int collection : List.of(A, B)) {
+            Part.Touch touch = collection == A ? inA : inB;
+            if (touch != null) {
+                Encoder body = new Encoder();
+                new Part(Part.UNCHECKED, List.of(touch)).write(body);
+                collections.add(collection);
+                bodies.add(body.toArray());
+            }
+        }
+        Header header = new Header(id(name), 7, 1 + nowMillis, holdMillis);
+        shard.receiveNow(new ToLedger.Submit(header, collections, bodies, timeoutMillis, 300_000));
+        pass(100);
+    }
+
+    /// The answer to a lookup, or null if none comes within 200 ms.
+    @Nullable
+    Outcome lookUp(String name) {
+        shard.answers.clear();
+        shard.receiveNow(new ToLedger.Lookup(id(name), false, 0));
+        pass(200);
+        return lastTold();
+    }
+
+    /// What any caller was last told.
+    @Nullable
+    Outcome lastTold() {
+        return shard.answers.stream()
+                .filter(ToGateway.Verdict.class::isInstance)
+                .map(answer -> ((ToGateway.Verdict) answer).outcome())
+                .reduce((_, later) -> later)
+                .orElse(null);
+    }
+
+    /// Drops the messages that are on their way.
+    void loseAll() {
+        flights.clear();
+    }
+
+    void pass(long millis) {
+        for (long end = nowMillis + millis; nowMillis < end; nowMillis += STEP_MILLIS) {
+            for (Rig rig : List.of(shard, a, b)) {
+                rig.pass(STEP_MILLIS);
+                rig.sent.forEach(sent -> fly(sent.group(), sent.message()));
+                rig.sent.clear();
+                rig.answers.stream().filter(ToLedger.class::isInstance).forEach(answer -> fly(SHARD, answer));
+                rig.answers.removeIf(ToLedger.class::isInstance);
+            }
+            flights.removeIf(this::arrives);
+        }
+    }
+
+    private void fly(int to, Message message) {
+        flights.add(new Flight(nowMillis + (to == B ? millisToB : 0), to, message));
+    }
+
+    private boolean arrives(Flight flight) {
+        if (flight.dueMillis > nowMillis || heldUp.test(flight.to, flight.message)) {
+            return false;
+        }
+        (flight.to == SHARD ? shard : flight.to == A ? a : b).receiveNow(flight.message);
+        return true;
+    }
+}
