@@ -11,19 +11,23 @@ public final class Hold {
     /// An ordinary transaction is staged well within this, and so needs no renewal.
     private static final long LONGEST_FIRST_WINDOW_NANOS = SECONDS.toNanos(1);
 
+    /// The shortest window that is ever doubled then lasts for six days.
+    public static final int MOST_DOUBLINGS = 20;
+
     private Hold() {}
 
     /// How long after asking a part the coordinator may send COMMIT on the strength of its answer. The window after a
-    /// renewal is wider, or a transaction on a slow cluster would be renewed for ever.
+    /// renewal is wider, and doubles whenever a renewal has taken longer than that. Otherwise a transaction on a slow
+    /// cluster would be renewed for ever.
     ///
     /// @param renewed whether the question was INQUIRE or RESTAGE, and not PEND
-    public static long commitWindowNanos(long holdNanos, boolean renewed) {
-        return renewed ? holdNanos / 2 : Math.min(holdNanos / 2, LONGEST_FIRST_WINDOW_NANOS);
+    public static long commitWindowNanos(long holdNanos, boolean renewed, int doublings) {
+        return renewed ? (holdNanos / 2) << doublings : Math.min(holdNanos / 2, LONGEST_FIRST_WINDOW_NANOS);
     }
 
     /// How long a staged part is safe from rivals. At the default hold of 10 s it is 11.5 s, or 15.5 s once renewed.
-    public static long protectionNanos(long holdNanos, boolean renewed) {
-        long repeatNanos = commitWindowNanos(holdNanos, false) / 2;
-        return commitWindowNanos(holdNanos, renewed) + holdNanos + repeatNanos;
+    public static long protectionNanos(long holdNanos, boolean renewed, int doublings) {
+        long repeatNanos = commitWindowNanos(holdNanos, false, 0) / 2;
+        return commitWindowNanos(holdNanos, renewed, doublings) + holdNanos + repeatNanos;
     }
 }
