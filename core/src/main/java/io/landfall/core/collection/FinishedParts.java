@@ -17,6 +17,13 @@ final class FinishedParts {
 
     private final Map<Integer, OfShard> byShard = new HashMap<>();
 
+    /// The bodies of the parts that this leader has dropped. Its replica has, and counts, those of earlier leaders.
+    private long bodyBytes;
+
+    long bodyBytes() {
+        return bodyBytes;
+    }
+
     @Nullable
     Receipt get(Ticket ticket) {
         OfShard shard = byShard.get(ticket.shard());
@@ -30,12 +37,15 @@ final class FinishedParts {
             shard.addCommitted(ticket.term(), ticket.sequence(), revision);
         } else {
             shard.others.put(ticket, new Receipt(standing, inherited));
+            bodyBytes += inherited ? 0 : standing.bodyBytes();
         }
     }
 
     void forget(Watermark watermark) {
         OfShard shard = byShard.get(watermark.floor().shard());
         if (shard != null) {
+            shard.others.forEach((ticket, receipt) ->
+                    bodyBytes -= !receipt.inherited && watermark.covers(ticket) ? receipt.standing.bodyBytes() : 0);
             shard.forget(watermark);
         }
     }

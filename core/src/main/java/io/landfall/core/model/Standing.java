@@ -48,6 +48,11 @@ public sealed interface Standing {
         return this instanceof Committed || this instanceof Refused || this instanceof Dropped;
     }
 
+    /// The size of the actions that a dropped part keeps, and otherwise 0.
+    default int bodyBytes() {
+        return this instanceof Dropped dropped ? dropped.body().length : 0;
+    }
+
     default void write(Encoder out) {
         switch (this) {
             case Absent _ -> out.number(0);
