@@ -25,6 +25,8 @@ final class Contacts {
     /// The floor lags by a period and a closing takes a moment to apply, so it takes more than one to cover a ticket.
     private static final int WATERMARKS_OWED = 3;
     private static final int LONE_WATERMARKS_PER_PERIOD = 2;
+    /// A watermark is logged whole, in one entry.
+    private static final int MOST_LISTED_TICKETS = 250_000;
 
     final class Contact {
         final int collection;
@@ -50,7 +52,8 @@ final class Contacts {
                 // One that is this late covers all that it is owed for.
                 watermarksOwed = period - touchedInPeriod > WATERMARKS_OWED ? 0 : watermarksOwed - 1;
                 Set<Ticket> open = toldOpen.getOrDefault(collection, Set.of());
-                host.send(collection, new ToCollection.Forget(new Watermark(toldFloor, open)));
+                Watermark watermark = new Watermark(toldFloor, open).listingAtMost(MOST_LISTED_TICKETS);
+                host.send(collection, new ToCollection.Forget(watermark));
             }
         }
 

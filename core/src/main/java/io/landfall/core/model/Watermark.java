@@ -32,6 +32,15 @@ public record Watermark(Ticket floor, Set<Ticket> open) {
         return new Watermark(floor, stillOpen);
     }
 
+    /// Covers no more than this one, and lists at most so many open tickets.
+    public Watermark listingAtMost(int most) {
+        if (open.size() <= most) {
+            return this;
+        }
+        List<Ticket> sorted = open.stream().sorted().toList();
+        return new Watermark(sorted.get(most), new LinkedHashSet<>(sorted.subList(0, most)));
+    }
+
     public void write(Encoder out) {
         floor.write(out).list(open, Ticket::write);
     }
