@@ -34,7 +34,8 @@ class SlowRenewalTest {
         assertThat(requireNonNull(trio.lookUp("slow")).kind()).isEqualTo(Outcome.Kind.COMMITTED);
     }
 
-    /// The COMMIT leaves over 3 s after A renewed the part, and then takes nearly the whole hold. A rival waits all along.
+    /// The COMMIT leaves over 3 s after A renewed the part, and then takes nearly the whole hold. A rival waits all
+    /// along.
     @Test
     void aCommitThatLeavesLateStillHasItsWholeHold() {
         trio.holdMillis = 1_000;

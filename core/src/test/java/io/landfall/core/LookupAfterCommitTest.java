@@ -1,0 +1,88 @@
+package io.landfall.core;
+
+import static io.landfall.core.Rivals.put;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.wire.Bytes;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// Once a caller has been told "committed", no later lookup says "pending". Each test starts with both COMMITs held up.
+class LookupAfterCommitTest {
+    private static final Bytes KEY = Bytes.of("lane");
+
+    private final Trio trio = new Trio();
+
+    @BeforeEach
+    void stage() {
+        trio.heldUp = (_, message) -> Trio.isStep(message, Verb.COMMIT);
+        trio.submit("booking", put(KEY, 1), put(KEY, 1));
+    }
+
+    @Test
+    void aSuccessorHearsFromThePartsBeforeItAnswers() {
+        tellTheCallerAndLoseTheRecord();
+        assertThat(kind(trio.lookUp("booking"))).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    @Test
+    void itGivesNoAnswerWhileTheOnlyPartThatCouldBePendingIsSilent() {
+        tellTheCallerAndLoseTheRecord();
+        trio.heldUp = (to, _) -> to == Trio.B;
+        assertThat(trio.lookUp("booking")).isNull();
+        trio.pass(5_000);
+        trio.heldUp = (_, _) -> false;
+        trio.pass(100);
+        assertThat(kind(trio.lastTold())).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    /// The deposed coordinator's COMMITs land after the successor has heard "staged", and it tells its caller.
+    @Test
+    void whatAPartSaidBeforeTheLookupDoesNotCount() {
+        trio.shard.elect();
+        trio.pass(100);
+        trio.loseAll();
+        var commit = new ToCollection.Step(Verb.COMMIT, new Ticket(Trio.SHARD, 1, 0), 2);
+        for (Rig collection : new Rig[] {trio.a, trio.b}) {
+            collection.receive(commit);
+            collection.answers.clear();
+        }
+        assertThat(kind(trio.lookUp("booking"))).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    @Test
+    void onePartThatHasNotCommittedIsEnoughToSayPending() {
+        trio.heldUp = (to, message) -> to == Trio.B || Trio.isStep(message, Verb.COMMIT);
+        trio.shard.elect();
+        assertThat(kind(trio.lookUp("booking"))).isEqualTo(Outcome.Kind.PENDING);
+    }
+
+    @Test
+    void aLookupThatIsCancelledWhileItWaitsIsLetGo() {
+        trio.heldUp = (_, _) -> true;
+        trio.shard.elect();
+        assertThat(trio.lookUp("booking")).isNull();
+        trio.shard.cancel(Rig.CALLER, new ToLedger.Lookup(Trio.id("booking"), false, 0));
+        assertThat(trio.shard.answers).singleElement().isInstanceOf(ToGateway.Declined.class);
+    }
+
+    private void tellTheCallerAndLoseTheRecord() {
+        trio.shard.majority(false);
+        trio.heldUp = (_, _) -> false;
+        trio.pass(100);
+        assertThat(kind(trio.lastTold())).isEqualTo(Outcome.Kind.COMMITTED);
+        trio.shard.elect();
+    }
+
+    private static Outcome.Kind kind(@Nullable Outcome outcome) {
+        return requireNonNull(outcome).kind();
+    }
+}
