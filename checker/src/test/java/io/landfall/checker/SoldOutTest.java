@@ -65,7 +65,11 @@ class SoldOutTest {
 
     private List<String> falseRefusalsOfABlindBooking() throws InvalidProtocolBufferException {
         addRestocking();
-        add(3, 4, "{submit:{id:'book', parts:[{collection:'b', actions:[{add:{key:'seats', delta:-1, min:0}}]}]}}", """
+        add(
+                3,
+                4,
+                "{submit:{id:'book', parts:[{collection:'b', actions:[{add:{key:'seats', delta:-1, min:0}}]}]}}",
+                """
                 {outcome:{id:'book', outcome:'LOST', reason:'OUT_OF_BOUNDS',
                   parts:[{collection:'b', state:'NOT_LANDED', reason:'OUT_OF_BOUNDS', key:'seats'}]}}""");
         return falseRefusals();

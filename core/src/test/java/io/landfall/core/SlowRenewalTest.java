@@ -34,8 +34,7 @@ class SlowRenewalTest {
         assertThat(requireNonNull(trio.lookUp("slow")).kind()).isEqualTo(Outcome.Kind.COMMITTED);
     }
 
-    /// The COMMIT leaves over 3 s after A renewed the part, and then takes nearly the whole hold. A rival waits all
-    /// along.
+    /// COMMIT leaves over 3 s after A renewed the part, and takes nearly the whole hold. A rival waits all along.
     @Test
     void aCommitThatLeavesLateStillHasItsWholeHold() {
         trio.holdMillis = 1_000;

@@ -48,8 +48,8 @@ final class FatesAreTrue extends Promise {
         boolean couldMislead = call.outcome().getOutcome() == Outcome.Kind.LOST
                 || (call.call().hasLookup() && call.failedWith(Status.Code.NOT_FOUND))
                 || call.fate().getState() != State.STATE_UNSPECIFIED;
-        boolean isLookup = (call.call().hasLookup() || call.call().hasResolve())
-                && !call.failedWith(Status.Code.ALREADY_EXISTS);
+        boolean isLookup =
+                (call.call().hasLookup() || call.call().hasResolve()) && !call.failedWith(Status.Code.ALREADY_EXISTS);
         State truth = stateOf(decided.outcome());
         State said = call.fate().getState();
         boolean sameAttempt = truth == State.DECLINED

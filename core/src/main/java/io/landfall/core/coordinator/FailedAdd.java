@@ -6,8 +6,8 @@ import java.util.List;
 /// Confirms that an add failed *while* the checks of its transaction's other parts held.
 ///
 /// Collections answer PEND at different moments, and a rival can commit in all of them between two of those. So once
-/// every check has passed, the add is tried again, and after that the parts that check are asked whether they are still
-/// staged. Their keys were then reserved from before that second try until after it. Neither step logs anything.
+/// every check has passed, the add is tried again, and after that the parts that check are asked whether they are
+/// still staged. Their keys were then reserved from before that second try until after it. Neither step logs anything.
 final class FailedAdd {
     private final List<Leg> legs;
     private boolean addsAsked;

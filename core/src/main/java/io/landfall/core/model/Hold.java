@@ -18,8 +18,7 @@ public final class Hold {
 
     /// How long after asking a part the coordinator may send COMMIT on the strength of its answer. The window after a
     /// renewal is wider, and doubles whenever a renewal has taken longer than that. Otherwise a transaction on a
-    slow
-    /// cluster would be renewed for ever.
+    /// slow cluster would be renewed for ever.
     ///
     /// @param renewed whether the question was INQUIRE or RESTAGE, and not PEND
     public static long commitWindowNanos(long holdNanos, boolean renewed, int doublings) {
