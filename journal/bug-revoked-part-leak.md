@@ -1,0 +1,11 @@
+# One revoked part kept every later one in memory
+
+**How it showed.** A busy collection's leader ran out of heap under ordinary traffic, while one revoked part stayed open.
+
+**Cause.** A released reservation kept its link to the one that was staged after it, which kept the next, and so on. Each kept its whole part, and nothing was charged.
+
+**Fix.** `Slot.release` clears that link.
+
+**Test.** `RevokedMemoryTest`.
+
+**Cost.** None.
