@@ -20,5 +20,7 @@ the answer to its PEND was lost, and must then be tried again. Two new messages,
 
 **Attempts that failed.** Doubting every `add` beside any staged credit made an overdraft on a hot key busy for ever. Doubting only transactions that check something left the wrong answer to plain submits.
 
-**Not covered.** The second try repeats the `add`, and not the checks of its own part: on a hot key those would be stale every time. They were read, so they held from then until the first try. If another part checks
+**Still open,** with a test in `SoldOutTest` that is expected to fail. The second try repeats the `add`, and not the checks of its own part: on a hot key those would be stale every time. They were read, so they held from then until the first try. If another part checks
 that a key is absent, and a rival deletes that key between the two tries, the `add` has failed both before and after that rival, but its own part's checks may no longer have held after it.
+Repeating those checks too would close this, but would keep a true "sold out" busy for as long as their key is hot. A fix that has not been tried repeats them, and when they are stale
+still accepts the answer if the other collection can show that it has deleted no such key since the transaction began.

@@ -4,7 +4,9 @@
 
 **Cause.** A released reservation kept its link to the one that was staged after it, which kept the next, and so on. Each kept its whole part, and nothing was charged.
 
-**Fix.** `Slot.release` clears that link.
+Its link to the one before it did the same for the parts that were staged at the time, so many small revoked parts could keep many large ones.
+
+**Fix.** `Slot.release` clears both links.
 
 **Test.** `RevokedMemoryTest`.
 

@@ -6,6 +6,7 @@ import static io.landfall.core.Trio.A;
 import static io.landfall.core.Trio.B;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
@@ -79,6 +80,22 @@ class SoldOutTest {
         trio.heldUp = (_, _) -> false;
         trio.pass(100);
         assertThat(reason("booking")).isEqualTo(Reason.BUSY);
+    }
+
+    /// Expected to fail: see "A sold-out answer can rest on checks that never held together" in the README's known
+    /// issues. Before the rival one check fails, and after it the other. The add fails in both states.
+    @Test
+    void aBookingIsNotSoldOutIfARivalLetsOneCheckPassAndMakesThatOfTheAddStale() {
+        Bytes closed = Bytes.of("closed");
+        trio.submit("close", put(closed, 1), pallets(1));
+        trio.heldUp = (to, message) -> to == A && isPendOf("booking", message);
+        trio.submit("booking", check(closed, 0), new Part.Touch(PALLETS, 1, new Action.Add(-5, 0, Long.MAX_VALUE)));
+        trio.submit("reopen", new Part.Touch(closed, Part.UNCHECKED, new Action.Put(Value.absent())), pallets(1));
+        trio.heldUp = (_, _) -> false;
+        trio.pass(100);
+        Reason reason = reason("booking");
+        assertThatThrownBy(() -> assertThat(reason).isIn(Reason.BUSY, Reason.STALE))
+                .isInstanceOf(AssertionError.class);
     }
 
     /// Every question is then asked several times.
