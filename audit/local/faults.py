@@ -20,6 +20,7 @@ class Faults:
 
     async def run(self, names, load):
         self.load = load
+        answering = asyncio.ensure_future(self.answer_for_unlisted_nodes())
         await asyncio.sleep(2)
         for name in names:
             start = self.recorder.now()
@@ -31,7 +32,18 @@ class Faults:
             if not recovered:
                 break
             await asyncio.sleep(self.random.uniform(0.3, 1.5))
+        answering.cancel()
         self.recorder.write(stopped_by_themselves=self.cluster.stopped_by_themselves)
+
+    async def answer_for_unlisted_nodes(self):
+        """Only with a short --replace-after may a cold start with a lost disk ask whether there are other nodes."""
+        while any(option.startswith("--replace-after") for option in self.cluster.node_options):
+            nodes = list(self.client.in_use)
+            replies = await asyncio.gather(*(self.client.call("status", {"groups": True}, node, 2, False) for node in nodes))
+            if any(group.get("loss") == "MAY_HAVE_MOVED" for reply in replies for group in reply.body.get("groups", [])):
+                await self.cluster.command("proceed-without", "--unlisted", "--wait", "1", "--cluster",
+                                           ",".join(self.cluster.addresses[node] for node in nodes))
+            await asyncio.sleep(2)
 
     async def all_serve(self):
         return all(status.get("state") == "SERVING" and not status.get("groupsCatchingUp")

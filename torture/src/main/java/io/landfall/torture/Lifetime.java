@@ -1,5 +1,6 @@
 package io.landfall.torture;
 
+import io.landfall.api.GroupStatus.Loss;
 import io.landfall.checker.Findings;
 import io.landfall.local.ClusterException;
 import io.landfall.local.Settings;
@@ -72,10 +73,29 @@ final class Lifetime {
                     new Fault("outage_while_groups_move", () -> operator.moveGroupsDuring(outages::strikeAfter)),
                     new Fault("bad_disks_at_a_birth", () -> createDuring(clients, badDisks::spoilTwoAfter)),
                     new Fault("outage_at_a_birth", () -> createDuring(clients, outages::strikeAfter)));
-            live(Stream.of(operator.all(), outages.all(), badDisks.all(), retired.all(random), overlaps)
-                    .flatMap(List::stream)
-                    .toList());
+            var over = new AtomicBoolean();
+            try (var crowd = new Crowd()) {
+                crowd.start(() -> answerForUnlistedNodes(over));
+                try {
+                    live(Stream.of(operator.all(), outages.all(), badDisks.all(), retired.all(random), overlaps)
+                            .flatMap(List::stream)
+                            .toList());
+                } finally {
+                    over.set(true);
+                }
+            }
         });
+    }
+
+    /// With so short a `--replace-after`, a cold start with a lost disk can ask whether the cluster has other nodes.
+    private void answerForUnlistedNodes(AtomicBoolean over) {
+        while (!over.get()) {
+            if (run.watch().health().groups().stream().anyMatch(group -> group.loss() == Loss.MAY_HAVE_MOVED)) {
+                run.count("ruled_out_unlisted_nodes", 1);
+                var _ = new Commands(run, nodes).run("proceed-without", "--unlisted", "--wait", 1);
+            }
+            Crowd.sleepMillis(2000);
+        }
     }
 
     void playDisasters() {

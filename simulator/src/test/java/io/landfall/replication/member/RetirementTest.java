@@ -97,6 +97,7 @@ class RetirementTest {
         Note.Ask ask = group.lastSent(Note.Ask.class);
         group.tell(
                 1,
-                new Note.Answer(ask.nonce(), ask.round(), end.term(), end, end, true, LogEnd.EMPTY, REMOVAL, REMOVAL));
+                new Note.Answer(
+                        ask.nonce(), ask.round(), end.term(), end, end, true, LogEnd.EMPTY, REMOVAL, REMOVAL, false));
     }
 }

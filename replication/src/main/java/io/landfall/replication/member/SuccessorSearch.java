@@ -1,0 +1,79 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.Groups;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/// Looks for a later configuration than any that the answers to a [RecoveryProbe] name.
+///
+/// A majority of a configuration has recorded the change that ended it. But members that have left do not count among
+/// the group's bad disks, so two of that majority may be empty and the third old, while the rest were down at the
+/// time. Those five look like a group with two lost disks. Only nodes outside them can show that it has moved on.
+final class SuccessorSearch {
+    private final Member member;
+    private final Host host;
+
+    private Groups.@Nullable Whereabouts found;
+    private boolean hasBegun;
+    private boolean searching;
+    private long begunAt;
+    private long searchAgainAt;
+    private boolean conclusive;
+
+    SuccessorSearch(Member member) {
+        this.member = member;
+        host = member.host();
+    }
+
+    /// @param anyoneWasAway whether a voter may have been replaced without hearing of it. Then the silence of other
+    ///     nodes proves nothing, since the group may live on nodes that have joined since.
+    void advance(boolean anyoneWasAway) {
+        conclusive &= !anyoneWasAway || (found != null && found.byDirectory());
+        if (searching || conclusive || host.now() < searchAgainAt) {
+            return;
+        }
+        begunAt = hasBegun ? begunAt : host.now();
+        hasBegun = true;
+        searching = true;
+        host.search(member, whereabouts -> {
+            searching = false;
+            searchAgainAt = host.now() + Ticks.HEARTBEAT;
+            found = whereabouts;
+            conclusive = whereabouts.byDirectory() || !anyoneWasAway;
+        });
+    }
+
+    /// Nodes that may vote in a later configuration. A verdict waits for them as it does for members.
+    Set<Integer> suspects() {
+        Set<Integer> nodes = new TreeSet<>();
+        if (found != null) {
+            nodes.addAll(found.members());
+            // One that has taken part left before the known configuration. Any other may have come after it.
+            found.replaced().stream()
+                    .filter(node -> fences().confirmedRunOf(node) == NodeRun.NONE)
+                    .forEach(nodes::add);
+        }
+        return nodes;
+    }
+
+    /// Every node that a member has heard from. Most have left for good, so they are given only a moment to answer.
+    List<Integer> acquaintances() {
+        return hasBegun && host.now() - begunAt <= Ticks.LEADER_TIMEOUT
+                ? List.copyOf(fences().runs().keySet())
+                : List.of();
+    }
+
+    boolean hasResult() {
+        return found != null;
+    }
+
+    boolean isConclusive() {
+        return conclusive;
+    }
+
+    private Fences fences() {
+        return member.log().hardState().fences();
+    }
+}

@@ -1,0 +1,125 @@
+/* A group of three voters moves among five nodes, one swap at a time. Then the power fails. At most one of its present
+ * members comes back with a bad disk, but any number of the others do, and any nodes may stay off. No cold start may go
+ * on in a former configuration, unless a whole majority of that one has old disks, which nothing shows.
+ *
+ * Only configurations are modelled. recovery.pml shows that a cold start in the present one loses nothing.
+ *
+ * Deep: -DSWAPS=3
+ */
+#ifndef SWAPS
+#define SWAPS 2
+#endif
+
+#define REACH_STARTS_WITH_AN_EMPTY_DISK    1
+#define REACH_STARTS_WITHOUT_THE_DIRECTORY 2
+#define REACH_WAITS_FOR_A_LATER_MEMBER     3
+#include "reach.h"
+
+#define bit(x)    (1 << (x))
+#define has(s, x) (((s) >> (x)) & 1)
+#define count(s)  (has(s, 0) + has(s, 1) + has(s, 2) + has(s, 3) + has(s, 4))
+
+byte voters[SWAPS + 1], present;
+byte knows[5];              /* the latest configuration on each disk */
+byte placed, lastDropped, droppedBefore, dropped;   /* what the directory has on record */
+byte wiped, old, seen, awaited, tookPart, n, m, holders;
+
+inline anyOf(set, node) {
+  if
+  :: has(set, 0) -> node = 0
+  :: has(set, 1) -> node = 1
+  :: has(set, 2) -> node = 2
+  :: has(set, 3) -> node = 3
+  :: has(set, 4) -> node = 4
+  fi
+}
+
+inline place() {
+  anyOf(placed, n); anyOf(~placed, m);
+  placed = (placed & ~bit(n)) | bit(m);
+  droppedBefore = dropped; lastDropped = bit(n); dropped = dropped | bit(n);
+  n = 0; m = 0
+}
+
+/* A majority of the old voters records the change, and so does the node that it adds. */
+inline move() {
+  anyOf(voters[present], n);
+  if
+  :: holders = (voters[present] | placed) & ~bit(n)
+  :: holders = voters[present] | placed
+  fi;
+  present++; voters[present] = placed;
+  for (n : 0 .. 4) { knows[n] = (has(holders, n) -> present : knows[n]) }
+  n = 0; holders = 0
+}
+
+inline learnFrom(nodes) {
+  for (n : 0 .. 4) { seen = (has(nodes, n) && knows[n] > seen -> knows[n] : seen) }
+}
+
+#ifdef BUG_A_MAJORITY_OF_OLD_DISKS
+#define MOST_OLD 2
+#else
+#define MOST_OLD 1
+#endif
+
+init {
+  bool byDirectory;
+  atomic { voters[0] = 7; placed = 7 }
+  do
+  :: atomic { present < SWAPS -> place(); move() }
+  :: atomic { place(); break }
+  :: break
+  od;
+
+  /* The power fails. The order of the nodes does not matter, so each is dealt with in turn. */
+  for (m : 0 .. 4) {
+    atomic {
+      if
+      :: skip
+      :: count((wiped | old | bit(m)) & voters[present]) <= 1 -> wiped = wiped | bit(m); knows[m] = 0
+      :: count((wiped | old | bit(m)) & voters[present]) <= 1 && count(old) < MOST_OLD && knows[m] > 0 ->
+         old = old | bit(m); knows[m]--;
+         do :: knows[m] > 0 -> knows[m]-- :: break od
+      fi
+    }
+  }
+
+  /* One node probes. It may wait for ever at any step, so only the nodes that it must hear from need to run. */
+  atomic {
+    anyOf(31, m); seen = knows[m]; m = 0;
+    if :: byDirectory = true :: byDirectory = false fi;
+    do
+    :: awaited = voters[seen];
+#ifndef BUG_NO_SEARCH
+       if
+       :: (wiped & voters[seen]) && byDirectory ->
+          tookPart = 0;
+          for (n : 0 .. seen) { tookPart = tookPart | voters[n] }
+          awaited = awaited | placed;
+#ifndef BUG_LAST_DROPPED_NOT_AWAITED
+          awaited = awaited | (lastDropped & ~tookPart);
+#endif
+#ifndef BUG_RETURNED_NODE_NOT_AWAITED
+          awaited = awaited | (lastDropped & droppedBefore)
+#endif
+       :: else
+       fi;
+#endif
+       m = seen; learnFrom(awaited);
+       reach(REACH_WAITS_FOR_A_LATER_MEMBER, seen > m && (awaited & ~voters[m]));
+       if :: seen == m -> break :: else fi
+    od;
+    if
+    :: count(wiped & voters[seen]) > 1   /* it refuses work */
+#ifndef BUG_LONG_ABSENCE_IS_IGNORED
+    /* The changes are long past, so a disk that lacks one has been out of touch for long. It waits for an order. */
+    :: (wiped & voters[seen]) && !byDirectory && seen < present
+#endif
+    :: else ->
+       reach(REACH_STARTS_WITH_AN_EMPTY_DISK, present > 0 && (wiped & voters[seen]));
+       reach(REACH_STARTS_WITHOUT_THE_DIRECTORY, !byDirectory);
+       assert(seen == present || voters[seen] == voters[present])
+    fi
+  }
+}
