@@ -33,14 +33,18 @@ final class CredentialOptions {
                 .build();
     }
 
-    /// A local cluster that is named by its folder is called as its administrator, unless a token is given.
+    /// A node reads them only if it has to join, since a member's token may have been taken away long ago.
     static void apply(ParseResult parsed) {
         List<CommandLine> path = parsed.asCommandLineList();
         ParseResult command = path.getLast().getParseResult();
-        if (command.commandSpec().findOption("--ca") == null
-                || (command.commandSpec().findOption("--join") != null && !command.hasMatchedOption("--join"))) {
-            return;
+        if (command.commandSpec().findOption("--ca") != null
+                && command.commandSpec().findOption("--join") == null) {
+            read(command);
         }
+    }
+
+    /// A local cluster that is named by its folder is called as its administrator, unless a token is given.
+    static void read(ParseResult command) {
         Path ca = command.matchedOptionValue("--ca", null);
         Path token = command.matchedOptionValue("--token-file", null);
         Path dir = command.matchedOptionValue("--dir", null);

@@ -1,7 +1,10 @@
 package io.landfall.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.api.NodeInfo;
 import io.landfall.local.Admins;
+import io.landfall.local.Poll;
 import io.landfall.local.Resizing;
 import io.landfall.server.process.NodeCommand;
 import java.time.Duration;
@@ -9,14 +12,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /// `landfall node`, with the one option that makes it a client of other nodes.
 @Command(name = "node")
 final class JoiningNodeCommand extends NodeCommand {
     private static final int TRIES_BETWEEN_COMPLAINTS = 15;
     private static final Duration PAUSE = Duration.ofSeconds(2);
+    private static final Duration FOR_PEERS_TO_CALL = Duration.ofSeconds(5);
+
+    @Spec
+    @Nullable
+    CommandSpec spec;
 
     @Option(
             names = "--join",
@@ -28,9 +39,21 @@ final class JoiningNodeCommand extends NodeCommand {
     /// The directory answers by inviting the node, as peers invite any that is empty.
     @Override
     protected void started(NodeInfo self, BooleanSupplier isEmpty) {
-        if (seeds.isEmpty()) {
+        if (seeds.isEmpty() || !isEmpty.getAsBoolean()) {
             return;
         }
+        try {
+            CredentialOptions.read(requireNonNull(spec).commandLine().getParseResult());
+            join(self, isEmpty);
+        } catch (RuntimeException refused) {
+            // A member that has lost its disk needs no token, since its peers invite it.
+            if (!Poll.until(FOR_PEERS_TO_CALL, () -> !isEmpty.getAsBoolean())) {
+                throw refused;
+            }
+        }
+    }
+
+    private void join(NodeInfo self, BooleanSupplier isEmpty) {
         try (Admins admins = new Admins()) {
             for (int tries = 0; isEmpty.getAsBoolean(); tries++) {
                 boolean asked = new Resizing(admins, seeds).tryToJoin(self).isPresent();

@@ -127,6 +127,34 @@ class CommandsTest {
         assertThat(new Http(addresses.getLast()).read("orders", "n").path("int").asInt())
                 .isEqualTo(1);
 
+        // A member needs no token to start, and an empty node whose join is refused says so.
+        running.getLast().close();
+        running.add(Command.start(
+                "node",
+                "--data",
+                temp.resolve("node-4"),
+                "--api",
+                addresses.getLast(),
+                "--join",
+                first,
+                "--token-file",
+                temp.resolve("deleted.token")));
+        Await.until(
+                "the member is back",
+                () -> landfall("status", "--cluster", addresses.getLast()).exit() == 0);
+        Command.Result refused = landfall(
+                "node",
+                "--data",
+                temp.resolve("other"),
+                "--api",
+                "127.0.0.1:" + (port + 5),
+                "--join",
+                first,
+                "--token-file",
+                temp.resolve("deleted.token"));
+        assertThat(refused.exit()).isEqualTo(1);
+        assertThat(refused.err()).contains("deleted.token").doesNotContain("signal");
+
         // One of these folders in a local cluster, which is another cluster.
         running.forEach(Command::close);
         Files.move(temp.resolve("node-3"), Files.createDirectories(dir).resolve("node-3"));

@@ -33,6 +33,14 @@ final class Roster {
         return DONE;
     }
 
+    /// A node that has been started at other addresses is called there from now on.
+    void locate(int id, String api, String peer) {
+        Node known = id < nodes().size() ? nodes().get(id) : null;
+        if (known != null && !known.retired() && !known.equals(known.at(api, peer))) {
+            steward.change(List.of(known.at(api, peer)));
+        }
+    }
+
     /// Each request that is granted is logged, also if it changes nothing, so that it bars the copies of earlier ones.
     ToGateway drain(ToDirectory.Drain request) {
         if (request.node() >= nodes().size()) {

@@ -3,6 +3,7 @@ package io.landfall.server.process;
 import com.google.common.base.Throwables;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.net.Handshakes;
+import io.landfall.replication.net.Hello;
 import io.landfall.server.Identity;
 import io.landfall.server.Node;
 import io.landfall.server.Refusal;
@@ -58,12 +59,12 @@ public final class NodeStartup {
     }
 
     /// For [Handshakes.Invitations].
-    public void invited(String cluster, int id, byte[] introduction) {
+    public void invited(Hello hello) {
         try {
-            membership.invited(cluster, id, introduction);
+            membership.invited(hello.cluster(), hello.to(), hello.dialled(), hello.introduction());
         } catch (Refusal e) {
             if (!refusedInvitation.getAndSet(true)) {
-                LOG.warn("Refused a peer's invitation to be node {}: {}", id, e.getMessage());
+                LOG.warn("Refused a peer's invitation to be node {}: {}", hello.to(), e.getMessage());
             }
         }
     }
