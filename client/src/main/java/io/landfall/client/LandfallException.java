@@ -2,6 +2,7 @@ package io.landfall.client;
 
 import io.grpc.Status;
 import io.landfall.api.Failure;
+import io.landfall.api.PartOutcome;
 import io.landfall.api.SaturatedKey;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -22,6 +23,17 @@ public final class LandfallException extends RuntimeException {
         super(failure.getMessage());
         this.code = Status.fromCodeValue(failure.getCode()).getCode();
         this.failure = failure;
+    }
+
+    static LandfallException saturated(PartOutcome part) {
+        return new LandfallException(Failure.newBuilder()
+                .setCode(Status.Code.RESOURCE_EXHAUSTED.value())
+                .setMessage("key '" + part.getKey() + "' of '" + part.getCollection()
+                        + "' is saturated: more transactions write it than it can serve in time")
+                .setSaturatedKey(SaturatedKey.newBuilder()
+                        .setCollection(part.getCollection())
+                        .setKey(part.getKey()))
+                .build());
     }
 
     /**
@@ -50,8 +62,8 @@ public final class LandfallException extends RuntimeException {
     }
 
     /**
-     * For {@code RESOURCE_EXHAUSTED}: the key that refused a read, because more transactions want it than it can serve.
-     * The attempt submitted nothing, and the name is still open. See {@link Settings#withPatience}.
+     * For {@code RESOURCE_EXHAUSTED}: the key that refused the call, because more transactions want it than it can serve.
+     * Nothing of the call has landed, and the name is still open. See {@link Settings#withPatience}.
      */
     public Optional<SaturatedKey> saturatedKey() {
         return failure.hasSaturatedKey() ? Optional.of(failure.getSaturatedKey()) : Optional.empty();

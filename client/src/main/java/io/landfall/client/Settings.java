@@ -67,6 +67,7 @@ public final class Settings implements Cloneable {
     /**
      * The longest line that a read inside {@code transact} joins: 2 s by default, and never more than half of the time
      * that is left. A key with a longer one fails the call at once, with a {@link LandfallException#saturatedKey}.
+     * A call that is older than this also fails so if an attempt is lost on a saturated key.
      */
     public Settings withPatience(Duration patience) {
         Settings copy = clone();

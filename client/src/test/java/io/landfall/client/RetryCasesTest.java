@@ -38,6 +38,7 @@ class RetryCasesTest {
             String promise,
             String name,
             long deadlineMillis,
+            long patienceMillis,
             List<String> function,
             List<JsonArray> calls,
             String result,
@@ -47,6 +48,7 @@ class RetryCasesTest {
                     row.get("promise").getAsString(),
                     row.has("name") ? row.get("name").getAsString() : "b",
                     row.has("deadlineMillis") ? row.get("deadlineMillis").getAsLong() : 60_000,
+                    row.has("patienceMillis") ? row.get("patienceMillis").getAsLong() : 2_000,
                     items(row, "function").map(JsonElement::getAsString).toList(),
                     items(row, "calls").map(JsonElement::getAsJsonArray).toList(),
                     row.get("result").getAsString(),
@@ -74,7 +76,8 @@ class RetryCasesTest {
         List<String> calls = new CopyOnWriteArrayList<>();
         AtomicInteger runs = new AtomicInteger();
         try (ScriptedNode node = new ScriptedNode(call -> answer(each, call, calls));
-                Landfall landfall = Landfall.connect(node.address())) {
+                Landfall landfall = Landfall.connect(
+                        node.address(), Settings.defaults().withPatience(Duration.ofMillis(each.patienceMillis)))) {
             var outcome = landfall.async()
                     .withDeadline(Duration.ofMillis(each.deadlineMillis))
                     .transact(each.name, tx -> {

@@ -101,7 +101,7 @@ final class Outcomes {
             case Standing.Committed(long revision) ->
                 out.setState(PartOutcome.State.LANDED).setRevision(revision);
             case Standing.Refused(Reason reason, Bytes key) ->
-                out.setReason(reason(reason)).setKeyBytes(Responses.wrap(key));
+                out.setReason(reason(reason)).setKeyBytes(Responses.wrap(key)).setSaturated(reason == Reason.SATURATED);
             case Standing.Dropped(Reason reason, Bytes key, byte[] body) ->
                 out.setReason(reason(reason))
                         .setKeyBytes(Responses.wrap(key))
@@ -140,8 +140,10 @@ final class Outcomes {
     }
 
     static io.landfall.api.Reason reason(Reason reason) {
-        return reason == Reason.NONE
-                ? io.landfall.api.Reason.REASON_UNSPECIFIED
-                : io.landfall.api.Reason.valueOf(reason.name());
+        return switch (reason) {
+            case NONE -> io.landfall.api.Reason.REASON_UNSPECIFIED;
+            case SATURATED -> io.landfall.api.Reason.BUSY;
+            default -> io.landfall.api.Reason.valueOf(reason.name());
+        };
     }
 }

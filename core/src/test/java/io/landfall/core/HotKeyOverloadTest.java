@@ -1,0 +1,194 @@
+package io.landfall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Action;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Origin;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Standing;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Hot keys that are asked for more than they can serve, which is about 22 transactions a second.
+class HotKeyOverloadTest {
+    private static final Bytes HOT = Bytes.of("hot");
+    private static final List<Integer> BOTH = List.of(1, 2);
+    private static final int PATIENCE_MILLIS = 2_000;
+    private static final int DEADLINE_MILLIS = 30_000;
+
+    private final Leaders leaders = new Leaders(2);
+
+    /// Of the bookings that have committed, and of the first reads that were answered, since the last [#offer].
+    private final List<Long> waits = new ArrayList<>();
+
+    private final List<Long> readWaits = new ArrayList<>();
+    private int timeoutMillis = 5_000;
+    private int bookings;
+    private int functionRuns;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 5_000, 10_000})
+    void plainSubmitsGoOnCommittingAndAreFastAgainAfterASurge(int timeout) {
+        timeoutMillis = timeout;
+        offer(80, 20, Booking::submit);
+        offer(80, 20, Booking::submit);
+        assertThat(waits.size()).isGreaterThan(19 * 20);
+        offer(14, 5 + timeout / 1000, Booking::submit);
+        offer(14, 10, Booking::submit);
+        assertThat(median(waits)).isLessThan(500);
+    }
+
+    @Test
+    void retriedBookingsGoOnCommittingAndAreFastAgainAfterASurge() {
+        offer(13, 15, Booking::transact);
+        offer(80, 10, Booking::transact);
+        offer(80, 20, Booking::transact);
+        assertThat(waits.size()).isGreaterThan(13 * 20);
+        offer(13, 15, Booking::transact);
+        offer(13, 10, Booking::transact);
+        assertThat(median(waits)).isLessThan(500);
+    }
+
+    /// A few are wounded at the start, because they reach the two collections in different orders.
+    @Test
+    void aBurstThatFitsWithinItsTimeoutIsNotRefused() {
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int i = 0; i < 90; i++) {
+            new Booking().send(BOTH, Part.UNCHECKED, false, outcomes::add);
+        }
+        leaders.pass(6_000);
+        assertThat(outcomes).hasSize(90).noneMatch(HotKeyOverloadTest::isSaturated);
+        assertThat(waits.size()).isGreaterThan(85);
+    }
+
+    @Test
+    void aBookingIsNotRefusedForABurstAheadOfItThatTimesOut() {
+        for (int i = 0; i < 400; i++) {
+            new Booking().submit();
+        }
+        leaders.pass(4_900);
+        Booking late = new Booking();
+        List<Outcome> outcomes = new ArrayList<>();
+        late.send(BOTH, Part.UNCHECKED, false, outcomes::add);
+        leaders.pass(6_000);
+        assertThat(outcomes).singleElement().extracting(Outcome::kind).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    @Test
+    void aLossOnASaturatedKeyIsBusyAndNamesTheKey() {
+        List<Outcome> outcomes = new ArrayList<>();
+        offer(80, 10, booking -> booking.send(BOTH, Part.UNCHECKED, false, outcomes::add));
+        assertThat(outcomes)
+                .filteredOn(HotKeyOverloadTest::isSaturated)
+                .isNotEmpty()
+                .allSatisfy(loss -> {
+                    assertThat(loss.reason()).isEqualTo(Reason.BUSY);
+                    assertThat(loss.parts())
+                            .extracting(Outcome.Share::standing)
+                            .contains(new Standing.Refused(Reason.SATURATED, HOT));
+                });
+    }
+
+    /// A slow function loses its first turn, and its retry goes to the head of the line.
+    @ParameterizedTest
+    @ValueSource(ints = {57, 110, 180})
+    void aLineOfReadersDrainsInAboutTwoSecondsHoweverUnevenTheirTurnsAre(int slowMillis) {
+        Consumer<Booking> increment = booking -> booking.increment(slowMillis == 57 ? 57 : 5, slowMillis);
+        offer(50, 20, increment);
+        offer(50, 40, increment);
+        assertThat(median(readWaits)).isBetween(1_500L, 2_400L);
+    }
+
+    private void offer(int perSecond, int seconds, Consumer<Booking> how) {
+        waits.clear();
+        readWaits.clear();
+        for (double at = 0; at < seconds; at += leaders.random.nextExponential() / perSecond) {
+            leaders.after(at * 1000, () -> how.accept(new Booking()));
+        }
+        leaders.pass(seconds * 1000L);
+    }
+
+    private static long median(List<Long> values) {
+        return values.stream().sorted().toList().get(values.size() / 2);
+    }
+
+    private static boolean isSaturated(Outcome loss) {
+        return loss.parts().stream()
+                .anyMatch(part ->
+                        part.standing() instanceof Standing.Refused refused && refused.reason() == Reason.SATURATED);
+    }
+
+    /// It retries as the clients do.
+    private final class Booking {
+        private final Bytes name = Bytes.of("b" + bookings++);
+        private final long beganMillis = leaders.millis();
+        private final long sinceMicros = leaders.wallMicros();
+        private int attempt = 1;
+
+        void submit() {
+            send(BOTH, Part.UNCHECKED, false, _ -> {});
+        }
+
+        void transact() {
+            send(BOTH, Part.UNCHECKED, true, outcome -> retry(outcome, this::transact));
+        }
+
+        void increment(int fastMillis, int slowMillis) {
+            var read = new ToCollection.Read(List.of(HOT), attempt <= 2);
+            leaders.call(1, new ToCollection.TakeTurn(read, name, sinceMicros, false, PATIENCE_MILLIS), answer -> {
+                if (answer instanceof ToGateway.KeyStates found) {
+                    if (attempt == 1) {
+                        readWaits.add(ageMillis());
+                    }
+                    long revision = found.states().getFirst().revision();
+                    Consumer<Outcome> next = outcome -> retry(outcome, () -> increment(fastMillis, slowMillis));
+                    leaders.after(
+                            functionRuns++ % 2 == 0 ? fastMillis : slowMillis,
+                            () -> send(List.of(1), revision, true, next));
+                }
+            });
+        }
+
+        private void retry(Outcome outcome, Runnable again) {
+            if (!outcome.landed() && ageMillis() < (isSaturated(outcome) ? PATIENCE_MILLIS : DEADLINE_MILLIS)) {
+                leaders.after(attempt == 1 ? 0 : leaders.random.nextDouble(1 << Math.min(2 * attempt, 10)), again);
+                attempt++;
+            }
+        }
+
+        private void send(List<Integer> collections, long revision, boolean retried, Consumer<Outcome> next) {
+            Encoder body = new Encoder();
+            var touch = new Part.Touch(HOT, revision, new Action.Put(new Value.Int(1)));
+            new Part(Part.UNCHECKED, List.of(touch)).write(body);
+            Header header = new Header(new TransactionId(name, attempt), 1, sinceMicros, 10_000);
+            List<byte[]> bodies = Collections.nCopies(collections.size(), body.toArray());
+            var submit = new ToLedger.Submit(header, collections, bodies, timeoutMillis, 60_000, Origin.NONE, retried);
+            leaders.call(Leaders.LEDGER, submit, answer -> {
+                Outcome outcome = ((ToGateway.Verdict) answer).outcome();
+                if (outcome.landed()) {
+                    waits.add(ageMillis());
+                }
+                next.accept(outcome);
+            });
+        }
+
+        private long ageMillis() {
+            return leaders.millis() - beganMillis;
+        }
+    }
+}
