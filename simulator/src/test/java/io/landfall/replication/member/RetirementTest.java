@@ -20,7 +20,7 @@ class RetirementTest {
 
     @Test
     void aMemberThatWasPlacedOnceStaysRetired() {
-        retire();
+        retire(Tie.ONCE);
         group.restartAfterAPowerCut(LATER, Tie.ONCE);
 
         assertThat(group.statuses()).isEmpty();
@@ -29,7 +29,7 @@ class RetirementTest {
     /// Its disk may be from before it was given its second vote.
     @Test
     void oneThatWasPlacedAgainIsCatchingUpUntilItsRemovalIsShownToStand() {
-        retire();
+        retire(Tie.ONCE);
         group.restartAfterAPowerCut(LATER, Tie.REPEATED);
         assertThat(group.status().catchingUp()).isTrue();
 
@@ -41,6 +41,15 @@ class RetirementTest {
         answer(MUCH_LATER);
         group.runFor(UNTIL_IT_ASKS);
         assertThat(group.statuses()).isEmpty();
+    }
+
+    /// A peer's question can start a member, which then retires, before its node has heard that it is wanted.
+    @Test
+    void soIsOneThatRetiredBeforeItHeardOfItsFirstPlacement() {
+        retire(Tie.NONE);
+        group.restartAfterAPowerCut(LATER, Tie.ONCE);
+
+        assertThat(group.statuses()).singleElement().matches(status -> status.catchingUp() && !status.newcomer());
     }
 
     /// The disk is from before the first removal, and the member that answers has been off since just after it.
@@ -57,7 +66,7 @@ class RetirementTest {
 
     @Test
     void aMemberIsANewcomerOnlyUntilItHasFirstCaughtUp() {
-        retire();
+        retire(Tie.ONCE);
         group.place(2, FOUNDERS, Tie.ARRIVING);
         confirm(new LogEnd(2, 1));
         assertThat(group.status().newcomer()).isTrue();
@@ -80,9 +89,9 @@ class RetirementTest {
         assertThat(group.status().voters()).doesNotContain(4);
     }
 
-    private void retire() {
+    private void retire(Tie tie) {
         group.tellEntries(1, LogEnd.EMPTY, 1, Wire.EMPTY);
-        group.place(1, LATER, Tie.ONCE);
+        group.place(1, LATER, tie);
         group.runFor(UNTIL_IT_ASKS);
         answer(AFTER_REMOVAL);
         assertThat(group.statuses()).as("set-up: it has retired").isEmpty();
