@@ -9,11 +9,12 @@ Nodes with 512 MiB exited within a minute, and one with 8 GiB after 741 MB of pi
 stream. It charges that to the address, beyond the 16 KiB that a connection is charged anyway, and cuts the connection only when the address's reserve is gone too. The body of a refused request is dropped as it comes.
 `Http1Input` passes on one `OPTIONS *`, and nothing after a close. [Overload](../docs/concepts/overload.md#when-an-open-connection-is-closed) lists every reason for a close.
 
-A sibling: a session that ended gave back the charge for its last message, which could go on waiting for a window. It is now charged until its stream closes, and the minute to read it still applies.
+Two siblings let any token leave 3 MiB behind on each stream, uncharged and with no time limit. A session or a followed stream gave back a message's charge when Armeria called the stream ready, which is before the message has a window.
+`WatchedResponse` now tells when the socket has taken it. And a session that ended gave back the charge for its last message, which now lasts until the stream closes.
 
 **An attempt that failed.** The first fix estimated the backlog from the input: whatever came while the socket was full and was not yet a body counted 32 times. Half a DATA frame is such input, so of 250 honest
 clients that uploaded over links of 50 kB/s, up to 15 were cut in 30 s. None is now.
 
 **The tests.** `TransportBacklogTest`, and `HostileClientsTest.aStrangerWhoGivesAnAnswerNoWindowIsClosedAllTheSame`.
 
-**The cost.** A listener for each write of HTTP/2, and a copy of each piece of an HTTP/1 body. Neither was measured. The sizes of Netty's objects are estimates, and the handlers depend on the layout of Armeria's pipeline, which those tests pin.
+**The cost.** A listener for each write of HTTP/2, and a copy of each piece of an HTTP/1 body. A session builds its next message only once the socket has taken the last. None of that was measured. The sizes of Netty's objects are estimates, and the handlers depend on the layout of Armeria's pipeline, which those tests pin.

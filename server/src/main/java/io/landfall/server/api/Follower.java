@@ -82,10 +82,12 @@ final class Follower {
 
     private void send(byte[] page, Feed next) {
         exchange.sending(page.length);
-        sink.send(page, () -> {
-            exchange.readerCaughtUp();
-            var _ = exchange.call.tryResize(0);
-            follow(next);
-        });
+        sink.send(
+                page,
+                () -> exchange.afterWrite(() -> {
+                    exchange.readerCaughtUp();
+                    var _ = exchange.call.tryResize(0);
+                    follow(next);
+                }));
     }
 }

@@ -45,6 +45,8 @@ final class OpenExchange implements UnreadInput.Behind {
     private long untakenBytes;
     private boolean behind;
     private boolean closed;
+    private boolean writing;
+    private @Nullable Runnable afterWrite;
     private long messagesTaken;
     private boolean awaitingReader;
     private long awaitingSinceNanos;
@@ -141,6 +143,26 @@ final class OpenExchange implements UnreadInput.Behind {
     void sending(int encodedBytes) {
         var _ = call.tryResize(2L * encodedBytes);
         awaitReader();
+    }
+
+    /// Whether the socket has yet to take something that the transport was given.
+    boolean isWriting() {
+        return writing;
+    }
+
+    void setWriting(boolean isWriting) {
+        writing = isWriting;
+        Runnable waiting = afterWrite;
+        if (!writing && waiting != null) {
+            afterWrite = null;
+            waiting.run();
+        }
+    }
+
+    /// Runs the task once nothing is being written, which may be at once. It takes the place of any that waits.
+    void afterWrite(Runnable task) {
+        afterWrite = task;
+        setWriting(writing);
     }
 
     /// A client that leaves an answer unread for too long is disconnected, so that its share comes back.

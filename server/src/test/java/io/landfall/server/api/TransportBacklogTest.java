@@ -9,6 +9,8 @@ import com.google.protobuf.ByteString;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Calls;
+import io.landfall.api.Change;
+import io.landfall.api.ChangesResponse;
 import io.landfall.api.Entry;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.ReadResponse;
@@ -99,21 +101,22 @@ class TransportBacklogTest {
         int uploading = 1;
         send(post(uploading, READ, "application/json"));
         // More than the socket takes.
-        for (int stream = 3; stream <= 9; stream += 2) {
+        for (int stream = 3; stream <= 11; stream += 2) {
             send(post(stream, READ, "application/json"));
             send(frame(DATA, END_STREAM, stream, "{}".getBytes(US_ASCII)));
             node.calls.take();
         }
-        await(() -> node.budget.requestBytes() > 8 << 20);
+        awaitFrame(DATA);
+        Thread.sleep(1_500);
         node.budget.add(ADDRESS, Use.CONNECTIONS, 24 << 20);
         node.answer =
                 Answer.newBuilder().setRead(ReadResponse.getDefaultInstance()).build();
         try {
-            send(repeated(frame(DATA, 0, uploading, " ".repeat(LARGEST_FRAME).getBytes(US_ASCII)), 6));
+            send(repeated(frame(DATA, 0, uploading, " ".repeat(LARGEST_FRAME).getBytes(US_ASCII)), 2));
             send(frame(DATA, END_STREAM, uploading, "{}".getBytes(US_ASCII)));
             assertThat(node.calls.poll(60, SECONDS)).isNotNull();
             DataInputStream in = new DataInputStream(socket.getInputStream());
-            for (int ended = 0; ended < 5; ) {
+            for (int ended = 0; ended < 6; ) {
                 int length = in.readUnsignedShort() << 8 | in.readUnsignedByte();
                 int kind = in.readUnsignedByte();
                 ended += (in.readUnsignedByte() & END_STREAM) != 0 && kind <= HEADERS ? 1 : 0;
@@ -130,6 +133,39 @@ class TransportBacklogTest {
         assertThat(socket.getInputStream().read()).isEqualTo('H');
         send(repeated("OPTIONS * HTTP/1.1\r\n\r\n".getBytes(US_ASCII), 10));
         assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII)).containsOnlyOnce("HTTP/1.1 200");
+    }
+
+    @Test
+    void aLaterMessageIsChargedWhileItWaitsForItsWindow() throws Exception {
+        Answer large = node.answer;
+        node.answer = Answer.getDefaultInstance();
+        beginHttp2(1_000);
+        openSession();
+        send(message(readCall()));
+        awaitFrame(DATA);
+        node.answer = large;
+        send(message(readCall()));
+        awaitFrame(DATA);
+        Thread.sleep(200);
+        assertThat(node.budget.requestBytes()).isGreaterThan(1 << 20);
+    }
+
+    @Test
+    void aPageOfAStreamIsChargedWhileItWaitsForItsWindow() throws Exception {
+        node.answer = Answer.newBuilder()
+                .setChanges(ChangesResponse.newBuilder()
+                        .addChanges(Change.newBuilder().setTransaction("x".repeat(1 << 20))))
+                .build();
+        beginHttp2(1);
+        send(post(1, "/landfall.v1.Landfall/FollowChanges", "application/grpc"));
+        send(message(new byte[0]));
+        send(frame(DATA, END_STREAM, 1, new byte[0]));
+        awaitFrame(DATA);
+        Thread.sleep(200);
+        assertThat(node.calls)
+                .as("the next page is not read before this one has left")
+                .hasSize(1);
+        assertThat(node.budget.requestBytes()).isGreaterThan(1 << 20);
     }
 
     /// Or a client could leave megabytes behind on one stream after another, at no charge.
