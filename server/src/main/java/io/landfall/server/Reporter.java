@@ -3,6 +3,7 @@ package io.landfall.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.landfall.core.directory.Balancing;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToDirectory.Report;
@@ -14,10 +15,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Tells the directory that this node is alive, and the voters and load of each group that it leads. That is one
 /// message a period, and one more whenever a move has made a step. A lost report is made up for by the next.
 final class Reporter {
+    private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
     private static final long GLANCE_NANOS = MILLISECONDS.toNanos(500);
 
     private final Post post;
@@ -25,18 +29,21 @@ final class Reporter {
     private final Groups groups;
     private final Members members;
     private final long periodNanos;
+    private final int mostGroups;
     private final Map<Integer, Integer> messagesBefore = new HashMap<>();
     private List<List<Integer>> reportedVoters = List.of();
     private long reportedNanos;
     private int seenVersion = -1;
     private boolean moving;
+    private boolean wasFull;
 
-    Reporter(Post post, Supplier<Catalog> catalog, Groups groups, Members members, long periodNanos) {
+    Reporter(Post post, Supplier<Catalog> catalog, Groups groups, Members members, Balancing settings) {
         this.post = post;
         this.catalog = catalog;
         this.groups = groups;
         this.members = members;
-        this.periodNanos = periodNanos;
+        periodNanos = settings.periodNanos();
+        mostGroups = settings.mostGroups();
     }
 
     void start() {
@@ -52,11 +59,30 @@ final class Reporter {
 
     private void glance() {
         Catalog known = catalog.get();
+        if (known.version() != seenVersion) {
+            sayIfFull(known);
+        }
         if (moving || known.version() != seenVersion || isDue()) {
             var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, held)));
         } else {
             glanceLater();
         }
+    }
+
+    /// The directory gives a node no more than it holds, but it may be started again with a smaller heap, or replace a
+    /// larger node.
+    private void sayIfFull(Catalog known) {
+        long placed = known.groups().stream()
+                .filter(group -> group.members().contains(post.self()))
+                .count();
+        if (placed >= mostGroups && !wasFull) {
+            LOG.warn(
+                    "This node has {} groups, and its heap is enough for {}. It takes no more, even from a dead node."
+                            + " Give it a larger heap, or join more nodes",
+                    placed,
+                    mostGroups);
+        }
+        wasFull = placed >= mostGroups;
     }
 
     private void report(Catalog known, List<Groups.Status> held) {
@@ -69,7 +95,7 @@ final class Reporter {
             post.send(
                     Catalog.DIRECTORY,
                     new Address(post.self(), -1, 0),
-                    new Report(known.version(), millis, describe(led)));
+                    new Report(known.version(), millis, describe(led), mostGroups));
             reportedNanos = now;
             reportedVoters = voters;
         }

@@ -67,6 +67,10 @@ final class Roster {
             if (after.stream().filter(Node::isActive).count() < Spread.MEMBERS) {
                 return invalid("a group needs five nodes, and fewer would be left; join another node first");
             }
+            if (!steward.heaps().hold(after, steward.catalog().groups().size())) {
+                return invalid("the heaps of the other nodes cannot hold the groups of node " + node.id()
+                        + "; give them larger heaps, or join another node first");
+            }
             if (!force && new Cells(nodes()).surviveAnyZone() && !new Cells(after).surviveAnyZone()) {
                 return invalid("without node " + node.id() + ", losing one zone would cost groups their majority;"
                         + " join another node in zone " + node.zone() + " first, or add --force");

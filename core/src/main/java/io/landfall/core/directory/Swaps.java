@@ -16,7 +16,8 @@ import java.util.function.Function;
 /// Changes groups' members. A group swaps one member at a time, and its next swap waits until its leader has
 /// reported that one done. The leader adds the new voter before it drops the old, so a group never has fewer than five.
 ///
-/// Only a few groups are on their way to one node at once, and none is sent to a node that does not answer.
+/// Only a few groups are on their way to one node at once, and none is sent to a node that does not answer, or whose
+/// heap is full.
 final class Swaps {
     private record Swap(Node out, Node in) {}
 
@@ -236,7 +237,9 @@ final class Swaps {
     }
 
     private boolean hasRoom(Node node) {
-        return layout.presence.isHeard(node) && arriving.getOrDefault(node.id(), 0) < movesPerNode;
+        return layout.presence.isHeard(node)
+                && arriving.getOrDefault(node.id(), 0) < movesPerNode
+                && !layout.isFull(node);
     }
 
     private boolean allAnswer(Group group) {

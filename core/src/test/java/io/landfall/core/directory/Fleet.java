@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleFunction;
 
 /// Reports to a [Steward] as a cluster would whose groups take one period for each move. It fails the test if the
@@ -25,6 +26,7 @@ final class Fleet {
     final Set<Integer> silent = new HashSet<>();
     ToDoubleFunction<Group> load = _ -> 0;
     Runnable afterEachPeriod = () -> {};
+    IntUnaryOperator mostGroups = _ -> Integer.MAX_VALUE;
     int swaps;
     int homeChanges;
 
@@ -82,6 +84,16 @@ final class Fleet {
         return new Roster(steward).drain(request);
     }
 
+    /// Creates collections until the steward finds no room, or there are that many more.
+    void createUpTo(int count) {
+        for (int i = 0; i < count && steward.fullFounder("new", _ -> true).isEmpty(); i++) {
+            assertThat(steward.create("new-" + catalog().groups().size(), _ -> true))
+                    .isTrue();
+            Group made = catalog().groups().getLast();
+            voters.put(made.id(), made.members());
+        }
+    }
+
     Node.State stateOf(int node) {
         return catalog().nodes().get(node).state();
     }
@@ -118,7 +130,13 @@ final class Fleet {
         steward.advanceTo(nanos);
         for (Node node : nodes) {
             if (!silent.contains(node.id())) {
-                steward.reported(node.id(), new Report(version, 5000, led.getOrDefault(node.id(), List.of())));
+                steward.reported(
+                        node.id(),
+                        new Report(
+                                version,
+                                5000,
+                                led.getOrDefault(node.id(), List.of()),
+                                mostGroups.applyAsInt(node.id())));
             }
         }
     }

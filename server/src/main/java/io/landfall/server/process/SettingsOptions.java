@@ -124,12 +124,15 @@ final class SettingsOptions {
                 Duration.ofSeconds(within("--max-timeout", maxTimeoutSeconds, 1, 3600)),
                 Duration.ofSeconds(within("--max-hold", maxHoldSeconds, 1, 3600)),
                 new Balancing(
-                        Duration.ofSeconds(
-                                replaceAfterSeconds == 0
-                                        ? 0
-                                        : within("--replace-after", replaceAfterSeconds, 5, 1 << 24)),
-                        (int) within("--moves", movesPerNode, 1, 1000),
-                        ignoreLoad ? Double.MAX_VALUE : USUAL.balancing().leastLoad()),
+                                Duration.ofSeconds(
+                                        replaceAfterSeconds == 0
+                                                ? 0
+                                                : within("--replace-after", replaceAfterSeconds, 5, 1 << 24)),
+                                (int) within("--moves", movesPerNode, 1, 1000),
+                                ignoreLoad
+                                        ? Double.MAX_VALUE
+                                        : USUAL.balancing().leastLoad())
+                        .forHeap(Runtime.getRuntime().maxMemory()),
                 (int) within("--relay-above", relayAbove, 0, 1_000_000));
     }
 

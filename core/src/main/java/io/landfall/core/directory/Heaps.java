@@ -1,0 +1,43 @@
+package io.landfall.core.directory;
+
+import io.landfall.core.directory.Catalog.Node;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/// How many groups each node's heap holds, as its reports say. Kept for one term only.
+///
+/// Even an empty group costs each of its members memory, and a collection cannot be deleted. So a node is never given
+/// more groups than it holds, and new collections stop short of that, to leave room for the groups of nodes that go.
+final class Heaps {
+    private final Map<Integer, Integer> mostGroups = new HashMap<>();
+    /// A node that has not reported is taken to be as small as any other.
+    private int smallest;
+
+    Heaps(Balancing own) {
+        smallest = own.mostGroups();
+    }
+
+    void reported(int node, int groups) {
+        mostGroups.put(node, groups);
+        smallest = Math.min(smallest, groups);
+    }
+
+    int mostGroups(Node node) {
+        return mostGroups.getOrDefault(node.id(), smallest);
+    }
+
+    /// Four fifths, so that five nodes can take the groups of a sixth.
+    int mostGroupsToCreate(Node node) {
+        return mostGroups(node) - mostGroups(node) / 5;
+    }
+
+    /// Whether the active nodes have room for five members of each group.
+    boolean hold(List<Node> nodes, int groups) {
+        long places = nodes.stream()
+                .filter(Node::isActive)
+                .mapToLong(node -> Math.min(mostGroups(node), groups))
+                .sum();
+        return places >= (long) Spread.MEMBERS * groups;
+    }
+}

@@ -1,0 +1,86 @@
+package io.landfall.core.directory;
+
+import static io.landfall.core.directory.PlacementTest.found;
+import static io.landfall.core.directory.PlacementTest.node;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.directory.Catalog.Node;
+import io.landfall.core.message.ToGateway;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/// No node is given more groups than its heap holds.
+class HeapsTest {
+    private static final int MOST = 100;
+
+    @Test
+    void theHeapsThatTheManualNamesHoldWhatItSays() {
+        assertThat(groupsToCreate(256)).isEqualTo(2_048);
+        assertThat(groupsToCreate(1024)).isEqualTo(10_240);
+        assertThat(groupsToCreate(2048)).isGreaterThan(20_000 + 256 + 1);
+    }
+
+    @Test
+    void fiveNodesThatAreFullOfNewCollectionsStillTakeTheGroupsOfASixth() {
+        Fleet fleet = filled(6, _ -> MOST);
+        assertThat(fleet.catalog().groups()).hasSizeBetween(94, 96);
+        assertThat(fleet.drain(5)).isInstanceOf(ToGateway.Done.class);
+        fleet.runMinutes(5);
+        assertThat(fleet.stateOf(5)).isEqualTo(Node.State.RETIRED);
+    }
+
+    @Test
+    void aDrainThatTheOthersCannotHoldIsRefusedInWords() {
+        Fleet fleet = filled(7, _ -> MOST);
+        assertThat(fleet.drain(6)).isInstanceOf(ToGateway.Done.class);
+        assertThat(fleet.drainByForce(5))
+                .isInstanceOfSatisfying(
+                        ToGateway.Declined.class,
+                        refusal -> assertThat(refusal.message()).contains("heaps"));
+    }
+
+    @Test
+    void theGroupsOfDeadNodesWaitForRoomRatherThanFillTheLiving() {
+        Fleet fleet = filled(7, _ -> MOST);
+        fleet.silent.add(5);
+        fleet.silent.add(6);
+        fleet.runMinutes(20);
+        assertThat(fleet.heldBy(0)).isEqualTo(MOST);
+
+        fleet.join("", "fresh");
+        fleet.join("", "fresh too");
+        fleet.runMinutes(20);
+        assertThat(fleet.heldBy(5) + fleet.heldBy(6)).isZero();
+    }
+
+    @Test
+    void aSmallNodeGetsNoMoreThanItHoldsAndDoesNotLimitTheOthers() {
+        Fleet fleet = filled(6, node -> node == 2 ? 10 : MOST);
+        assertThat(fleet.catalog().groups()).hasSizeGreaterThanOrEqualTo(80);
+        fleet.runMinutes(20);
+        assertThat(fleet.heldBy(2)).isEqualTo(10);
+    }
+
+    @Test
+    void aFullCellDoesNotStopCreationInAnother() {
+        Catalog founded = found(10, id -> node(id, "", "m" + id), 2, 0);
+        Fleet fleet = filled(10, node -> founded.nodes().get(node).cell() == 0 ? 10 : MOST);
+        assertThat(fleet.catalog().groups()).hasSize(8 + 80);
+    }
+
+    private static Fleet filled(int nodes, IntUnaryOperator mostGroups) {
+        Fleet fleet = new Fleet(found(nodes, id -> node(id, "", "m" + id), 2, 0));
+        fleet.mostGroups = mostGroups;
+        fleet.afterEachPeriod = () -> fleet.catalog()
+                .nodes()
+                .forEach(node ->
+                        assertThat(fleet.heldBy(node.id())).isLessThanOrEqualTo(mostGroups.applyAsInt(node.id())));
+        fleet.runMinutes(1);
+        fleet.createUpTo(1_000);
+        return fleet;
+    }
+
+    private static int groupsToCreate(long heapMiB) {
+        return new Heaps(Balancing.defaults().forHeap(heapMiB << 20)).mostGroupsToCreate(node(0, "", ""));
+    }
+}

@@ -1,0 +1,62 @@
+package io.landfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.CreateCollectionRequest;
+import io.landfall.server.NodeSettings;
+import io.landfall.server.budget.Requester;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// Each node's heap holds ten groups, so eight may be created: the directory, a shard and six collections.
+class FullHeapsTest {
+    private final World world = new World(1);
+    private final NodeSettings usual = NodeSettings.defaults();
+    private final NodeSettings settings = new NodeSettings(
+            usual.protocol(),
+            usual.raft(),
+            usual.maxTimeout(),
+            usual.maxHold(),
+            usual.balancing().withMostGroups(10),
+            usual.relayAbove());
+    private final Cluster cluster = new Cluster(
+            world,
+            new Plan(5, 1, List.of(), 0, 0, 0, List.of(), Duration.ZERO, Duration.ZERO, 1 << 20, settings, false));
+
+    @Test
+    void aCollectionThatTheHeapsCannotHoldIsRefusedInWordsAlsoAfterARestart() {
+        cluster.members().forEach(Host::start);
+        world.runFor(Duration.ofSeconds(10));
+        for (int i = 0; i < 6; i++) {
+            assertThat(create("c" + i).hasCollection()).isTrue();
+        }
+        assertIsRefused(create("one-more"));
+
+        cluster.members().forEach(host -> host.machine.losePower());
+        cluster.members().forEach(Host::start);
+        world.runFor(Duration.ofSeconds(20));
+        assertIsRefused(create("one-more"));
+        assertThat(create("c0").hasCollection()).as("one that exists").isTrue();
+    }
+
+    private static void assertIsRefused(Answer answer) {
+        assertThat(answer.getFailure().getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT.value());
+        assertThat(answer.getFailure().getMessage()).contains("no room for another collection", "larger heaps");
+    }
+
+    private Answer create(String name) {
+        List<Answer> answers = new ArrayList<>();
+        Call call = Call.newBuilder()
+                .setCreateCollection(CreateCollectionRequest.newBuilder().setName(name))
+                .build();
+        cluster.host(0).front().call(new Requester(1), List.of(call), answers::add);
+        world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(20));
+        return answers.getFirst();
+    }
+}
