@@ -13,7 +13,7 @@ and all three had forgotten it. Two of those had left the group, so they were no
    and every caller, for the catalog (`CatalogSearch`). It then waits for the nodes of the latest placement, and for the one that was dropped last (`Departures`).
 2. Each node saves when the directory last answered it (`DirectoryContact`). If the directory cannot be asked, and a voter with an intact disk has been away for
    ten minutes, or for `--replace-after` if that is shorter, the group waits for other nodes or for `proceed-without --unlisted`. An `ABSENT` node has always been away for that long.
-3. When two histories of the directory meet, the nodes that follow the one with fewer nodes, or else fewer changes, record that and stop. The others go on.
+3. When two histories of the directory meet, the nodes that follow the one with fewer nodes, or else fewer changes, record that and stop. The others go on (`RivalHistories`).
 
 **The tests.** `FormerClusterTest`, and [former-members.pml](../spec/former-members.pml).
 

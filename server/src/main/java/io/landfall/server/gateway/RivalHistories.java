@@ -1,0 +1,113 @@
+package io.landfall.server.gateway;
+
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.CatalogHistory;
+import io.landfall.core.message.Address;
+import io.landfall.core.message.ToGateway;
+import io.landfall.replication.loop.Halt;
+import io.landfall.server.Platform;
+import io.landfall.server.member.StoredRows;
+import io.landfall.server.post.Post;
+import io.landfall.storage.Store;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Decides what happens when two copies of the catalog follow different histories of the directory. The node with
+/// the lighter one stops for good, and the other tells every node that it knows of.
+///
+/// Call with the lock of the [CatalogCache], which guards the history.
+final class RivalHistories {
+    private static final Logger LOG = LoggerFactory.getLogger(RivalHistories.class);
+    private static final byte[] OUTWEIGHED_ROW = {'x'};
+    /// One with each poll of the directory, for nodes that were slow to start.
+    private static final int WARNINGS = 12;
+
+    private final CatalogCache cache;
+    private final CatalogHistory history;
+    private final Platform platform;
+    private int warningsLeft;
+    private boolean stopping;
+
+    /// Stops the node if it has been outweighed before.
+    RivalHistories(CatalogCache cache, CatalogHistory history, Platform platform) {
+        this.cache = cache;
+        this.history = history;
+        this.platform = platform;
+        if (platform.store().readNow(CatalogCache.ROWS, rows -> rows.get(Store.Table.STATE, OUTWEIGHED_ROW)) != null) {
+            throw outweighed();
+        }
+    }
+
+    /// The directory cannot be behind a copy. If it follows the lighter history, so may any node.
+    void compareWithDirectory(Post post, ToGateway.OtherHistory other) {
+        if (history.leadsThrough(other.end()) || other.weight().isBelow(weight())) {
+            warnEveryNode(post);
+        } else {
+            stopForGood(post, other);
+        }
+    }
+
+    /// Two copies follow different histories only if neither leads through the other's end.
+    void compareWithPeer(Post post, int peer, ToGateway.OtherHistory other) {
+        if (other.asked().version() == 0 || !history.leadsThrough(other.asked()) || history.leadsThrough(other.end())) {
+            return;
+        }
+        if (weight().isBelow(other.weight())) {
+            stopForGood(post, other);
+        } else if (other.weight().isBelow(weight())) {
+            post.sendTo(peer, -1, new Address(post.self(), -1, 0), lacks(other.end()));
+            warnEveryNode(post);
+        }
+    }
+
+    private void warnEveryNode(Post post) {
+        if (warningsLeft == 0) {
+            LOG.error(
+                    "Some nodes follow a directory that has lost events which this node knows, so their answers may have lacked confirmed writes. They will stop. See \"More than two bad disks\" in docs/operating/failures.md.");
+            cache.askEveryNode(post);
+        }
+        warningsLeft = WARNINGS;
+    }
+
+    void repeatWarning(Post post) {
+        if (warningsLeft > 0) {
+            warningsLeft--;
+            cache.askEveryNode(post);
+        }
+    }
+
+    ToGateway lacks(CatalogHistory.Position asked) {
+        return new ToGateway.OtherCatalog(new ToGateway.OtherHistory(asked, history.end(), weight()));
+    }
+
+    private CatalogHistory.Weight weight() {
+        Catalog applied = cache.get();
+        return history.weight(
+                applied.with(history.from(applied.version())).nodes().size());
+    }
+
+    /// Passes the evidence on, to those that follow either history. The reason is saved before the node stops, or a
+    /// supervisor's restart would have it answer again.
+    private void stopForGood(Post post, ToGateway.OtherHistory heavier) {
+        if (stopping) {
+            return;
+        }
+        stopping = true;
+        cache.sendToEveryNode(post, new ToGateway.OtherCatalog(heavier));
+        cache.sendToEveryNode(post, lacks(heavier.end()));
+        StoredRows.then(
+                platform.store()
+                        .write(CatalogCache.ROWS, rows -> rows.put(Store.Table.STATE, OUTWEIGHED_ROW, new byte[] {1}))
+                        .thenCompose(_ -> platform.store().flush()),
+                post.loop(),
+                _ -> {
+                    throw outweighed();
+                });
+    }
+
+    private static Error outweighed() {
+        return Halt.because(
+                "it follows a directory that has lost events which other nodes know, so its answers may have lacked confirmed writes. Keep this data folder, and see \"More than two bad disks\" in docs/operating/failures.md",
+                null);
+    }
+}

@@ -1,0 +1,58 @@
+package io.landfall.server.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.directory.Catalog;
+import io.landfall.replication.Groups.Whereabouts;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/// Whom a cold start with a lost disk must hear from, besides the members that it knows.
+class DeparturesTest {
+    private final Departures departures = new Departures();
+    private Catalog catalog = Catalog.founded(
+                    IntStream.range(0, 5).mapToObj(DeparturesTest::node).toList(), 1)
+            .with(List.of(node(5)));
+
+    @Test
+    void theNodeThatWasDroppedLastMayStillVote() {
+        place(1, 2, 3, 4, 5);
+        place(0, 1, 2, 3, 4);
+        assertThat(whereabouts()).isEqualTo(new Whereabouts(List.of(0, 1, 2, 3, 4), List.of(5), true));
+    }
+
+    @Test
+    void havingTakenPartDoesNotShowThatANodeHasLeftIfItHasBeenAMemberTwice() {
+        place(1, 2, 3, 4, 5);
+        place(0, 1, 2, 3, 4);
+        place(1, 2, 3, 4, 5);
+        assertThat(whereabouts().members()).contains(0);
+    }
+
+    @Test
+    void nobodyWaitsForARetiredNode() {
+        place(1, 2, 3, 4, 5);
+        log(new Catalog.Node(0, "host0:1", "host0:2", "", "host0", 0, Catalog.Node.State.RETIRED));
+        assertThat(whereabouts()).isEqualTo(new Whereabouts(List.of(1, 2, 3, 4, 5), List.of(), true));
+    }
+
+    private Whereabouts whereabouts() {
+        return departures.whereabouts(Catalog.DIRECTORY, catalog, true);
+    }
+
+    private void place(Integer... members) {
+        Catalog.Group old = requireNonNull(catalog.group(Catalog.DIRECTORY));
+        log(new Catalog.Group(old.id(), old.name(), old.birth(), List.of(members), 1, old.cell()));
+    }
+
+    private void log(Catalog.Event event) {
+        departures.note(List.of(event), catalog);
+        catalog = catalog.with(List.of(event));
+    }
+
+    private static Catalog.Node node(int id) {
+        return new Catalog.Node(id, "host" + id + ":1", "host" + id + ":2", "", "host" + id);
+    }
+}
