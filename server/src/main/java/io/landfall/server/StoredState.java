@@ -33,6 +33,16 @@ final class StoredState implements StateStore {
         return store.setAside(group, entries);
     }
 
+    @Override
+    public long oldestTask() {
+        return store.oldestTask();
+    }
+
+    @Override
+    public long oldestFlush() {
+        return store.oldestFlush();
+    }
+
     private record Exported(Store.Export rows) implements Export {
         @Override
         public long appliedIndex() {

@@ -7,6 +7,8 @@ enum Event {
     LEADERS_DISCONNECTED,
     QUORUMS_LOST,
     DISKS_STALLED,
+    /// The [DiskWatch] found this node stalled.
+    STALLS,
     HANDOVERS,
     /// A leader stopped streaming to a follower, and let MicroRaft repair its log.
     STREAMS_HANDED_BACK,

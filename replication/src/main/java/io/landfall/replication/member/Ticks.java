@@ -11,12 +11,20 @@ final class Ticks {
     static final int LEADER_TIMEOUT = 5 * HEARTBEAT;
     /// A leader that hears from no majority for this long steps down. Answers wait for disks, so it is patient.
     static final int QUORUM_TIMEOUT = 10 * HEARTBEAT;
+    /// The same, while the followers say that they are waiting for their disks.
+    static final int SLOW_QUORUM_TIMEOUT = 60 * HEARTBEAT;
     /// A follower that has not answered for this long is sent no more entries, only questions.
     static final int SILENCE = 4 * HEARTBEAT;
     /// A request for old entries or for a page of a copy is repeated after this long.
     static final int RESEND = 4 * HEARTBEAT;
     /// Both ends forget a copy that has not moved for this long.
     static final int COPY_TIMEOUT = 120 * HEARTBEAT;
+    /// A node has stalled once a read or a write of its log or its store has taken this long.
+    static final int DISK_TIMEOUT = 20 * HEARTBEAT;
+    /// The same for a flush, which may have hundreds of megabytes to write.
+    static final int FLUSH_TIMEOUT = 240 * HEARTBEAT;
+    /// It counts as stalled for this much longer, so that groups do not go back to a disk that stalls again and again.
+    static final int STALL_MEMORY = 40 * HEARTBEAT;
 
     private Ticks() {}
 }

@@ -1,0 +1,60 @@
+package io.landfall.replication.member;
+
+import java.util.List;
+import java.util.Optional;
+
+/// Decides when a leader gives up its group because of its own log or store.
+///
+/// Its followers can commit without either. But one that falls behind is served from them, and so are reads, and a
+/// leader takes on no work while its store is behind.
+final class LeaderStalls {
+    /// A voter that has kept up for this long would have said so by now, if it had stalled too.
+    private static final int BEATS_BEFORE_SUCCEEDING = 3;
+
+    private final Member member;
+    private final Host host;
+    private final Followers followers;
+    private final Handover handover;
+    private int backloggedTicks;
+    private boolean triedToHandOver;
+
+    LeaderStalls(Member member, Followers followers, Handover handover) {
+        this.member = member;
+        this.followers = followers;
+        this.handover = handover;
+        host = member.host();
+    }
+
+    /// Call at each heartbeat. A handover needs the leader's log and a commit, so it may be impossible.
+    boolean mustStepDown(Configuration members) {
+        backloggedTicks = host.writer().isBacklogged() ? backloggedTicks + Ticks.HEARTBEAT : 0;
+        int waitedTicks = Math.max(backloggedTicks, host.writer().beatsWithoutProgress() * Ticks.HEARTBEAT);
+        long sound = members.voters().stream()
+                .filter(voter -> voter != host.self() && !followers.isStalled(voter))
+                .count();
+        // If the others' disks are no better, an election would only add to the wait.
+        int patience = sound > members.voters().size() / 2 ? Ticks.QUORUM_TIMEOUT : Ticks.SLOW_QUORUM_TIMEOUT;
+        boolean handoverFailed = triedToHandOver && host.isStalled() && !handover.isUnderWay();
+        return waitedTicks > patience || (handoverFailed && successor(members).isPresent());
+    }
+
+    /// Call at each heartbeat. A stalled leader stays if no other voter is better off.
+    void handOverIfStalled(Configuration members) {
+        if (!host.isStalled()) {
+            triedToHandOver = false;
+        } else if (!handover.isUnderWay()) {
+            successor(members).ifPresent(successor -> {
+                triedToHandOver = true;
+                handover.begin(successor);
+            });
+        }
+    }
+
+    private Optional<Integer> successor(Configuration members) {
+        List<Integer> steady = members.voters().stream()
+                .filter(voter ->
+                        followers.goodBeats(voter) >= BEATS_BEFORE_SUCCEEDING || followers.followsFromAfar(voter))
+                .toList();
+        return followers.fittest(steady, member.group());
+    }
+}
