@@ -39,6 +39,19 @@ final class Generations {
         database.call(rocks -> marked(rocks, SPARE)).forEach(this::delete);
     }
 
+    /// Tells the [Reclaimer] again of the generations that were replaced before this start.
+    void recallDeleted() {
+        Live now = live;
+        now.byGroup()
+                .keySet()
+                .forEach(group -> database.reclaimer()
+                        .deleted(
+                                Table.KEYS,
+                                group,
+                                new Prefix(group, 0).start(),
+                                now.of(group).start()));
+    }
+
     static Live readLive(RocksDB rocks) throws RocksDBException {
         Map<Integer, Integer> byGroup = new HashMap<>();
         marked(rocks, LIVE).forEach(prefix -> byGroup.put(prefix.group(), prefix.generation()));

@@ -69,6 +69,14 @@ final class Reclaimer implements Runnable {
         }
     }
 
+    /// Finds out whether rows of the history were deleted before this start, and have not been compacted since.
+    void recallDeletedHistory() {
+        if (database.call(rocks -> rocks.getPropertiesOfAllTables(history)).values().stream()
+                .anyMatch(table -> table.getNumRangeDeletions() > 0)) {
+            historyWasDeleted.set(true);
+        }
+    }
+
     @Override
     public void run() {
         try {

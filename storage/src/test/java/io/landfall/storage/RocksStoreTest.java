@@ -120,8 +120,45 @@ class RocksStoreTest {
         assertThat(rows(2)).hasSize(4);
     }
 
+    /// A record whose sync failed can be read until the power fails, so the store must not go on from that file.
     @Test
-    void theSpaceOfADroppedGroupIsGivenBackThoughItSharesEveryFile() throws IOException {
+    void everyStartWritesANewManifest() throws IOException {
+        store.write(1, rows -> rows.put(Table.KEYS, bytes("k"), bytes("v"))).join();
+        store.flush().join();
+        for (int start = 0; start < 3; start++) {
+            String before = Files.readString(folder.resolve("CURRENT"));
+            crash();
+            assertThat(Files.readString(folder.resolve("CURRENT"))).isNotEqualTo(before);
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void aTaskThatHangsStaysTheOldestWhileOthersComeAndGo() {
+        CompletableFuture<Boolean> began = new CompletableFuture<>();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        var hanging = store.write(1, _ -> {
+            began.complete(true);
+            released.join();
+        });
+        try {
+            began.join();
+            long oldest = store.oldestTask();
+            store.write(2, _ -> {}).join();
+            store.read(2, _ -> true).join();
+            assertThat(store.oldestTask()).isNotZero().isEqualTo(oldest);
+        } finally {
+            released.complete(true);
+        }
+        hanging.join();
+        while (store.oldestTask() != 0) {
+            Thread.onSpinWait();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSpaceOfADroppedGroupIsGivenBackThoughItSharesEveryFile(boolean afterARestart) throws IOException {
         SplittableRandom random = new SplittableRandom(1);
         for (int i = 0; i < 3000; i++) {
             byte[] key = bytes("row " + i);
@@ -136,6 +173,10 @@ class RocksStoreTest {
         store.flush().join();
         List<String> kept = rows(2);
         store.startImport(1).finish().join();
+        if (afterARestart) {
+            store.flush().join();
+            crash();
+        }
         store.reclaim();
         crash();
         try (Stream<Path> files = Files.list(folder)) {
