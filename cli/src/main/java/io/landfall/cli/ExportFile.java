@@ -11,6 +11,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import io.landfall.api.Entry;
+import io.landfall.server.process.OwnerOnly;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -46,7 +47,8 @@ record ExportFile(Path path, Origin origin, long keys, String sha256) {
     static ExportFile write(Path path, Origin origin, Consumer<Consumer<Entry>> entries) throws IOException {
         Path draft = path.resolveSibling(path.getFileName() + ".unfinished");
         ExportFile written;
-        try (Writer out = Files.newBufferedWriter(draft)) {
+        Files.deleteIfExists(draft);
+        try (Writer out = Files.newBufferedWriter(Files.createFile(draft, OwnerOnly.FILE))) {
             Digest digest = new Digest();
             String header = JSON.createObjectNode()
                     .put("landfallExport", FORMAT)

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -42,7 +43,7 @@ class StoppedNodeTest {
     private final String orders = cluster.newCollection("orders");
 
     @Test
-    void anExportHasTheLastWriteNamesWhatIsOnlyStagedAndChangesNothing(@TempDir Path to) {
+    void anExportHasTheLastWriteNamesWhatIsOnlyStagedAndChangesNothing(@TempDir Path to) throws IOException {
         put(orders, "confirmed", "yes");
         cluster.setFaults(stall(orders, COMMIT));
         var _ = landfall.async()
@@ -61,6 +62,8 @@ class StoppedNodeTest {
         assertThat(listed.json().path("text").asText()).isEqualTo("yes");
         assertThat(written.err()).contains("'half-way' is only staged");
         assertThat(contents(to)).containsOnlyKeys(to.resolve(orders + ".jsonl"));
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(to.resolve(orders + ".jsonl"))))
+                .isEqualTo("rw-------");
         assertThat(landfall("export", data, orders, "--to", to).error()).contains("exists");
         assertThat(landfall("export", data, "unheard-of").error()).contains("knows no collection");
         assertThat(landfall("export", to.resolve("typo"), orders).error()).contains("not the data folder of a node");

@@ -58,7 +58,7 @@ public interface FileTree {
 
         @Override
         public void makeFolder(Path folder) throws IOException {
-            Files.createDirectories(folder);
+            Files.createDirectories(folder, OwnerOnly.FOLDER);
         }
 
         @Override
