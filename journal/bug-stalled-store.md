@@ -1,0 +1,23 @@
+# One stalled store stopped groups that had four sound members
+
+**How it showed.** RocksDB's flushes hung on one node while its log went on. Every group that it led refused work, a restarted node could not catch up in the *other* groups, and `status` counted both.
+
+**The causes.** Nothing made a leader look at its store. And a follower that answered but took no entries held all eight of a loop's slots for feeds.
+
+**The fix.** Each follower has its own slots. And `DiskWatch` finds a node stalled once one read or write of its log or store has taken 5 s, or a flush a minute. The node then:
+
+- logs that, and names itself in its status, so that it is not counted;
+- tells each of its leaders, which then offer it no leadership;
+- hands what it leads to a voter that keeps up and has not stalled. If that fails, as when nothing can commit without a copy from this store, it steps down;
+- stands for election only after 2.5 s without a leader. It must stand in the end, since its log may be the only whole one.
+
+It counts as stalled for 10 s longer. If all five have stalled, no voter is fit to take over, so leaders stay.
+
+**Rejected.** A stalled member could simply refuse entries, which needs no new message. But a group with two dead nodes would then stop for one read that hangs.
+
+**The tests.** `StalledNodeTest` and `FeedSlotsTest`. Each of the rules above was taken out, and a test failed. `RocksStoreTest.aTaskThatHangsStaysTheOldestWhileOthersComeAndGo` covers what the real store reports.
+
+**The cost.** One new message between members. A loop may run eight feeds of a megabyte for each follower, and not eight in all. A node whose store pauses for 5 s under load loses its
+leaderships for at least 13 s. Each task of the store reads the clock once; that was not measured.
+
+**Not covered.** A store that is very slow and keeps moving keeps its groups. A node with no work for its disk cannot know that it hangs.

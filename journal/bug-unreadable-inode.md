@@ -1,0 +1,15 @@
+# A file that could not be opened stopped its node at every start
+
+**How it showed.** Opening one table failed with `EIO`. The node exited with 70 each time, where the manual promises that it heals.
+
+**The cause.** Only a failed *read* was taken for damage.
+
+**The fix.** `EIO`, `EUCLEAN` and `EBADMSG` are damage too when a file is opened for reading, or asked for its size or existence. So they are when a segment of the log is opened.
+Neither RocksDB nor the JDK gives an error's number, and its text follows the locale. So a store sets the process's `LC_MESSAGES` to `C` when it opens. That
+also mends the older checks for a full disk and a missing file.
+
+**The tests.** `StoreFailureTest`, and `FileSharedLogTest.aSegmentWhoseInodeCannotBeReadIsDamage`. Each fails without its fix. The errors are injected: no bad device, and no translated C library, was at hand.
+
+**The limit.** A damaged state is set aside as a whole folder, but a segment is renamed. If the file system refuses that too, the node stops and names the file. Empty its folder then.
+
+**The cost.** The system's errors are always in English.
