@@ -4,7 +4,7 @@
 
 **The cause.** The file had no checksum.
 
-**The fix.** It begins with a magic number and its format, and ends with a CRC32C. The whole file is checked before any of it is parsed.
+**The fix.** It ends with a magic number, its format and a CRC32C. The whole file is checked before any of it is parsed.
 
 **An attempt that failed.** The first fix checked at the end, and took a file that ended before its checksum for an older one. So a file that had lost four bytes
 was not checked at all, and a damaged length was believed first.
