@@ -1,14 +1,19 @@
 package io.landfall.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.local.LocalCluster;
+import io.landfall.storage.RocksStore;
+import io.landfall.storage.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -24,6 +29,7 @@ class FormatsTest {
     static final TestCluster cluster = new TestCluster(5);
 
     private static final int NODE = 1;
+    private static final int MOST_GROUPS = 100;
     private static final int LATER_FORMAT = 99;
 
     private final LocalCluster nodes = cluster.nodes();
@@ -57,9 +63,16 @@ class FormatsTest {
         Command.run(Map.of(), "tar", "-xzf", archive.toString(), "-C", data.toString())
                 .succeeded();
         int format = formatOf(data);
-        Command.Result export = Command.landfall("export", data, "orders");
+        Command.Result export = Command.landfall("export", data, "orders", "--json");
         if (format == formatOf(nodes.data(NODE))) {
-            assertThat(export.succeeded().out()).contains("in the state", "in the log");
+            assertThat(export.succeeded().out())
+                    .contains("in the state", "in the log")
+                    .isEqualTo(Files.readString(archive.resolveSibling(format + ".keys.jsonl")));
+            assertThat(export.err()).contains("'staged' is only staged");
+            String saved = savedChanges(data);
+            assertThat(saved).contains("state-many", "\"rival\"");
+            assertThat(Files.readString(archive.resolveSibling(format + ".changes.jsonl")))
+                    .startsWith(saved);
             return;
         }
         String refusal = "has format " + format + ", .* run the version that wrote it";
@@ -70,6 +83,30 @@ class FormatsTest {
                 .lines()
                 .forEach(difference -> assertThat(difference).containsPattern("(Uid|Gid|Mode) differs"));
         assertThat(data.resolve("set-aside")).doesNotExist();
+    }
+
+    /// Those in the state of the one collection that has a large receipt, whose row `export` has decoded.
+    private static String savedChanges(Path data) {
+        List<Integer> groups;
+        try (RocksStore store = RocksStore.open(data.resolve("state"), _ -> {})) {
+            groups = IntStream.range(0, MOST_GROUPS)
+                    .filter(group -> store.readNow(group, FormatsTest::hasLargeReceipt))
+                    .boxed()
+                    .toList();
+            assertThat(groups).as("groups with a large receipt").hasSize(1);
+            store.setAside(groups.getFirst(), new byte[0]).join();
+        }
+        Path rows = data.resolve("set-aside/group-" + groups.getFirst() + ".1.rows");
+        return Command.landfall("set-aside", rows, "--json").succeeded().out();
+    }
+
+    private static boolean hasLargeReceipt(Store.View rows) {
+        AtomicBoolean found = new AtomicBoolean();
+        rows.scan(Store.Table.STATE, new byte[] {'d'}, (key, row) -> {
+            found.set(key[0] == 'd' && new String(row, ISO_8859_1).contains("a large receipt"));
+            return false;
+        });
+        return found.get();
     }
 
     static List<Path> recordedFolders() throws IOException {
