@@ -13,6 +13,8 @@ import java.time.Duration;
 /// @param pinnedLogBytes the most of the shared log that is kept for a copy that is under way
 /// @param copyBytesPerSecond the most state that this node sends to members that need a copy
 /// @param handBackShare for tests: the share of the fast path's steps that are given to MicroRaft for no reason
+/// @param indexedEntries about the most entries that the shared log keeps for others, since each takes heap. It
+///     overrides `keptLogBytes` and `pinnedLogBytes`.
 public record RaftSettings(
         Duration heartbeat,
         long heapLogBytes,
@@ -21,9 +23,32 @@ public record RaftSettings(
         long keptLogBytes,
         long pinnedLogBytes,
         long copyBytesPerSecond,
-        double handBackShare) {
+        double handBackShare,
+        long indexedEntries) {
     private static final long MIB = 1 << 20;
     private static final long FULL_HEAP_BYTES = 3072 * MIB;
+
+    /// The index takes 16 bytes an entry. It may have three times the heap of the entries, and 32 MiB at the least.
+    public RaftSettings(
+            Duration heartbeat,
+            long heapLogBytes,
+            int heapLogEntries,
+            long checkpointBytes,
+            long keptLogBytes,
+            long pinnedLogBytes,
+            long copyBytesPerSecond,
+            double handBackShare) {
+        this(
+                heartbeat,
+                heapLogBytes,
+                heapLogEntries,
+                checkpointBytes,
+                keptLogBytes,
+                pinnedLogBytes,
+                copyBytesPerSecond,
+                handBackShare,
+                Math.max(32 * MIB, 3 * heapLogBytes) / 16);
+    }
 
     public static RaftSettings defaults() {
         return new RaftSettings(

@@ -78,13 +78,13 @@ final class CopySender {
         void tick() {
             if (host.now() - askedAt > Ticks.COPY_TIMEOUT) {
                 end();
-            } else if (pinnedBytes() > host.settings().pinnedLogBytes()) {
+            } else if (pinnedBytes() > host.pinnableLogBytes()) {
                 host.count(Event.COPIES_OUTRUN);
                 if (latest == null || latest.bytes().length > 0) {
                     lastWasOutrun = true;
                     LOG.warn(
-                            "The log grew by more than --pinned-log while group {} was copied to node {}. The copy will"
-                                    + " begin again, and ignore --copy-rate. If this recurs, raise --pinned-log.",
+                            "The log grew by more than can be pinned while group {} was copied to node {}. The copy will"
+                                    + " begin again, and ignore --copy-rate. If this recurs, raise --pinned-log and the heap.",
                             member.group(),
                             receiver);
                 }
@@ -97,7 +97,7 @@ final class CopySender {
         }
 
         private void whenPaced(int bytes, Runnable task) {
-            if (lastWasOutrun || pinnedBytes() > host.settings().pinnedLogBytes() / 2) {
+            if (lastWasOutrun || pinnedBytes() > host.pinnableLogBytes() / 2) {
                 task.run();
             } else {
                 host.throttleCopy(bytes, task);
