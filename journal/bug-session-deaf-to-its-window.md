@@ -9,7 +9,8 @@ The session is then ended with `UNAVAILABLE` and words, and its connection is cl
 
 With only that, 13 of the 30 were still ended at once: the unread input had used the share from which a session's next message is charged. That message may now use the reserve.
 A session that does run out while calls are open says `UNAVAILABLE`. It said `RESOURCE_EXHAUSTED`, which means that nothing was done.
+Its connection is closed too. Before that was added, up to six of the 30 got their status within a second and kept an idle connection, which a client that ignores trailers takes for silence.
 
-**The tests.** `SessionTest.aSessionWhoseWindowUpdateCannotBeReadIsEndedInWordsAndNotLeftSilent`, and the three after it.
+**The tests.** `SessionTest.aSessionWhoseWindowUpdateCannotBeReadIsEndedInWordsAndNotLeftSilent`, and the four after it.
 
 **The cost.** Such a client must connect again and resend. One tenant's half-received messages can take half of the free budget, where they took a third.

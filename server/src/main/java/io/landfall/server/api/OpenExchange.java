@@ -136,6 +136,9 @@ final class OpenExchange implements UnreadInput.Behind {
     public void giveUp() {
         whenBodyIsRefused.accept(Failures.noRoom());
         setBehind(false);
+    }
+
+    void disconnect() {
         disconnect.run();
     }
 

@@ -1,6 +1,7 @@
 package io.landfall.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.linecorp.armeria.common.HttpData;
@@ -15,6 +16,7 @@ import io.landfall.api.Calls;
 import io.landfall.api.Entry;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.ReadResponse;
+import io.landfall.server.Refusal;
 import io.landfall.server.budget.ClientIds;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.MemoryBudget.Use;
@@ -211,6 +213,17 @@ class SessionTest {
             budget.add(CLIENT, Use.SESSIONS, -held);
         }
         assertThat(stream.closed).isEmpty();
+    }
+
+    @Test
+    void aSessionWithNoRoomEvenInTheReserveDoesNotSayThatItsOpenCallsDidNothing() {
+        receive(1);
+        budget.add(CLIENT, Use.SESSIONS, 150 << 20);
+        assertThatThrownBy(() -> exchange.receive(HttpData.wrap(new byte[16_000])))
+                .isInstanceOf(Refusal.class);
+        budget.add(CLIENT, Use.SESSIONS, -150 << 20);
+        assertThat(stream.closed).extracting(Status::getCode).containsExactly(Status.Code.UNAVAILABLE);
+        assertThat(disconnected).isTrue();
     }
 
     private void fallBehindWithNoRoom() {
