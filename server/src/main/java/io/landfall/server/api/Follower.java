@@ -30,6 +30,7 @@ final class Follower {
     private final RequestHeaders headers;
     private final Sink sink;
     private boolean begun;
+    private boolean ended;
 
     Follower(Methods methods, Intake intake, ServiceRequestContext context, Sink sink) {
         this.methods = methods;
@@ -39,6 +40,21 @@ final class Follower {
         exchange = OpenExchange.of(context);
         // A deadline is for the whole stream, not for each page.
         headers = context.request().headers().withMutations(all -> all.remove("grpc-timeout"));
+        intake.followers().add(this);
+        var _ = context.log().whenComplete().thenRun(() -> intake.followers().remove(this));
+    }
+
+    /// Any thread may call.
+    void endSoon(Failure failure) {
+        context.eventLoop().execute(() -> end(failure));
+    }
+
+    private void end(Failure failure) {
+        if (!ended) {
+            ended = true;
+            exchange.requester.leave();
+            sink.fail(failure);
+        }
     }
 
     void follow(Feed feed) {
@@ -64,7 +80,7 @@ final class Follower {
         } else if (begun && failure.getCode() == Status.Code.RESOURCE_EXHAUSTED.value()) {
             followOnceThereIsRoom(feed, bytes);
         } else {
-            sink.fail(failure);
+            end(failure);
         }
     }
 
@@ -81,6 +97,9 @@ final class Follower {
     }
 
     private void send(byte[] page, Feed next) {
+        if (ended) {
+            return;
+        }
         exchange.sending(page.length);
         sink.send(
                 page,

@@ -1,0 +1,11 @@
+# A node that was told to stop closed its streams without a word
+
+**How it showed.** On SIGTERM, followed streams over HTTP ended with no `failure` event, although the reference promises one.
+
+**The cause.** A stream heard that its node refused calls only when it asked for its next page, and an idle one waits for seconds in between.
+
+**The fix.** The node ends every followed stream with `UNAVAILABLE` as it begins to refuse calls.
+
+**The test.** `FollowerTest`, which covers the API's part. No test sends the signal.
+
+**The cost.** None. A node that is killed, or whose client is not reading, still cannot say so.
