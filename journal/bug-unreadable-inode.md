@@ -10,6 +10,6 @@ also mends the older checks for a full disk and a missing file.
 
 **The tests.** `StoreFailureTest`, and `FileSharedLogTest.aSegmentWhoseInodeCannotBeReadIsDamage`. Each fails without its fix. The errors are injected: no bad device, and no translated C library, was at hand.
 
-**The limit.** A damaged state is set aside as a whole folder, but a segment is renamed. If the file system refuses that too, the node stops and names the file. Empty its folder then.
+**The limit.** A damaged state is set aside as a whole folder, but a segment is renamed. If the file system refuses that too, the node stops and names the file. That is among the README's known issues.
 
 **The cost.** The system's errors are always in English.
