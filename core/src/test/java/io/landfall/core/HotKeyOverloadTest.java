@@ -17,9 +17,10 @@ import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HotKeyOverloadTest {
     private static final Bytes HOT = Bytes.of("hot");
     private static final List<Integer> BOTH = List.of(1, 2);
+    private static final IntToLongFunction BLIND = _ -> Part.UNCHECKED;
     private static final int PATIENCE_MILLIS = 2_000;
     private static final int DEADLINE_MILLIS = 30_000;
 
@@ -69,7 +71,7 @@ class HotKeyOverloadTest {
     void aBurstThatFitsWithinItsTimeoutIsNotRefused() {
         List<Outcome> outcomes = new ArrayList<>();
         for (int i = 0; i < 90; i++) {
-            new Booking().send(BOTH, Part.UNCHECKED, false, outcomes::add);
+            new Booking().send(BOTH, BLIND, false, outcomes::add);
         }
         leaders.pass(6_000);
         assertThat(outcomes).hasSize(90).noneMatch(HotKeyOverloadTest::isSaturated);
@@ -84,7 +86,7 @@ class HotKeyOverloadTest {
         leaders.pass(4_900);
         Booking late = new Booking();
         List<Outcome> outcomes = new ArrayList<>();
-        late.send(BOTH, Part.UNCHECKED, false, outcomes::add);
+        late.send(BOTH, BLIND, false, outcomes::add);
         leaders.pass(6_000);
         assertThat(outcomes).singleElement().extracting(Outcome::kind).isEqualTo(Outcome.Kind.COMMITTED);
     }
@@ -92,7 +94,7 @@ class HotKeyOverloadTest {
     @Test
     void aLossOnASaturatedKeyIsBusyAndNamesTheKey() {
         List<Outcome> outcomes = new ArrayList<>();
-        offer(80, 10, booking -> booking.send(BOTH, Part.UNCHECKED, false, outcomes::add));
+        offer(80, 10, booking -> booking.send(BOTH, BLIND, false, outcomes::add));
         assertThat(outcomes)
                 .filteredOn(HotKeyOverloadTest::isSaturated)
                 .isNotEmpty()
@@ -112,6 +114,27 @@ class HotKeyOverloadTest {
         offer(50, 20, increment);
         offer(50, 40, increment);
         assertThat(median(readWaits)).isBetween(1_500L, 2_400L);
+    }
+
+    @Test
+    void aReaderOfTwoKeysGetsThroughBesideBlindWritersOfBoth() {
+        for (int writer = 0; writer < 30; writer++) {
+            keepWriting();
+        }
+        leaders.pass(5_000);
+        List<Booking> readers = new ArrayList<>();
+        for (int i = 0; i < 6; i++) {
+            readers.add(new Booking());
+            readers.getLast().incrementBoth();
+            leaders.pass(10_000);
+        }
+        assertThat(readers.stream().map(reader -> reader.tookMillis)).allMatch(millis -> millis < 10_000);
+    }
+
+    private void keepWriting() {
+        Booking booking = new Booking();
+        booking.ended = this::keepWriting;
+        booking.transact();
     }
 
     private void offer(int perSecond, int seconds, Consumer<Booking> how) {
@@ -139,49 +162,76 @@ class HotKeyOverloadTest {
         private final long beganMillis = leaders.millis();
         private final long sinceMicros = leaders.wallMicros();
         private int attempt = 1;
+        private long tookMillis = Long.MAX_VALUE;
+        private Runnable ended = () -> {};
 
         void submit() {
-            send(BOTH, Part.UNCHECKED, false, _ -> {});
+            send(BOTH, BLIND, false, _ -> {});
         }
 
         void transact() {
-            send(BOTH, Part.UNCHECKED, true, outcome -> retry(outcome, this::transact));
+            send(BOTH, BLIND, true, outcome -> retry(outcome, this::transact));
         }
 
         void increment(int fastMillis, int slowMillis) {
-            var read = new ToCollection.Read(List.of(HOT), attempt <= 2);
-            leaders.call(1, new ToCollection.TakeTurn(read, name, sinceMicros, false, PATIENCE_MILLIS), answer -> {
-                if (answer instanceof ToGateway.KeyStates found) {
-                    if (attempt == 1) {
-                        readWaits.add(ageMillis());
-                    }
-                    long revision = found.states().getFirst().revision();
-                    Consumer<Outcome> next = outcome -> retry(outcome, () -> increment(fastMillis, slowMillis));
-                    leaders.after(
-                            functionRuns++ % 2 == 0 ? fastMillis : slowMillis,
-                            () -> send(List.of(1), revision, true, next));
+            read(1, revision -> {
+                if (attempt == 1) {
+                    readWaits.add(ageMillis());
                 }
+                Consumer<Outcome> next = outcome -> retry(outcome, () -> increment(fastMillis, slowMillis));
+                leaders.after(
+                        functionRuns++ % 2 == 0 ? fastMillis : slowMillis,
+                        () -> send(List.of(1), _ -> revision, true, next));
             });
+        }
+
+        void incrementBoth() {
+            read(
+                    1,
+                    first -> read(
+                            2,
+                            second -> send(
+                                    BOTH,
+                                    collection -> collection == 1 ? first : second,
+                                    true,
+                                    outcome -> retry(outcome, this::incrementBoth))));
+        }
+
+        private void read(int collection, LongConsumer revision) {
+            var read = new ToCollection.Read(List.of(HOT), attempt <= 2);
+            leaders.call(
+                    collection, new ToCollection.TakeTurn(read, name, sinceMicros, false, PATIENCE_MILLIS), answer -> {
+                        if (answer instanceof ToGateway.KeyStates found) {
+                            revision.accept(found.states().getFirst().revision());
+                        }
+                    });
         }
 
         private void retry(Outcome outcome, Runnable again) {
             if (!outcome.landed() && ageMillis() < (isSaturated(outcome) ? PATIENCE_MILLIS : DEADLINE_MILLIS)) {
                 leaders.after(attempt == 1 ? 0 : leaders.random.nextDouble(1 << Math.min(2 * attempt, 10)), again);
                 attempt++;
+            } else {
+                ended.run();
             }
         }
 
-        private void send(List<Integer> collections, long revision, boolean retried, Consumer<Outcome> next) {
-            Encoder body = new Encoder();
-            var touch = new Part.Touch(HOT, revision, new Action.Put(new Value.Int(1)));
-            new Part(Part.UNCHECKED, List.of(touch)).write(body);
+        private void send(
+                List<Integer> collections, IntToLongFunction checked, boolean retried, Consumer<Outcome> next) {
+            List<byte[]> bodies = new ArrayList<>();
+            for (int collection : collections) {
+                Encoder body = new Encoder();
+                var touch = new Part.Touch(HOT, checked.applyAsLong(collection), new Action.Put(new Value.Int(1)));
+                new Part(Part.UNCHECKED, List.of(touch)).write(body);
+                bodies.add(body.toArray());
+            }
             Header header = new Header(new TransactionId(name, attempt), 1, sinceMicros, 10_000);
-            List<byte[]> bodies = Collections.nCopies(collections.size(), body.toArray());
             var submit = new ToLedger.Submit(header, collections, bodies, timeoutMillis, 60_000, Origin.NONE, retried);
             leaders.call(Leaders.LEDGER, submit, answer -> {
                 Outcome outcome = ((ToGateway.Verdict) answer).outcome();
                 if (outcome.landed()) {
-                    waits.add(ageMillis());
+                    tookMillis = ageMillis();
+                    waits.add(tookMillis);
                 }
                 next.accept(outcome);
             });
