@@ -13,4 +13,6 @@ Other calls get it from the node that takes them. So a retention that is held up
 **Tests.** `DrainTest.aLateCopy…` and `aCancelAlsoTakesBack…`, `NodeRecoveryTest.aDrainThatArrivesAfterItsCancelRetiresNobody`, and
 `StaleRetentionTest.aRequestThatArrivesLate…`. The seeds now fail if a node is retired after its cancel.
 
+The seed passes with the fix, but takes another course, so the tests above are the evidence.
+
 **Cost.** A new event, a field in two messages, and `catalog_version` in the API. A call through a node that has yet to hear of the last order is refused with `ABORTED`, and must be sent again.

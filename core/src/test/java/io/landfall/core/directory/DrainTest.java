@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.landfall.core.directory.Catalog.Node.State;
 import io.landfall.core.message.ToDirectory.Drain;
 import io.landfall.core.message.ToGateway;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +67,37 @@ class DrainTest {
         assertThat(fleet.catalog().groups())
                 .allMatch(group ->
                         members(fleet.catalog(), group).stream().allMatch(node -> node.cell() == group.cell()));
+    }
+
+    /// At most two nodes are dead at once, and none is ever silent for long enough to be given up.
+    @Test
+    void aForcedDrainEndsWhileFiveOtherNodesAnswerAndEverythingComesToRest() {
+        for (int seed = 0; seed < 15; seed++) {
+            Random random = new Random(seed);
+            int nodes = 8 + random.nextInt(25);
+            Fleet fleet = new Fleet(found(nodes, id -> node(id, "z" + random.nextInt(3), "m" + id), 4, 20));
+            fleet.runMinutes(1);
+            for (int step = 0; step < 6; step++) {
+                List<Integer> active = new ArrayList<>(fleet.catalog().nodes().stream()
+                        .filter(Catalog.Node::isActive)
+                        .map(Catalog.Node::id)
+                        .toList());
+                Collections.shuffle(active, random);
+                fleet.silent.addAll(active.subList(0, 2));
+                fleet.runMinutes(random.nextInt(2));
+                int leaving = active.get(random.nextInt(3));
+                assertThat(fleet.drainByForce(leaving)).isInstanceOf(ToGateway.Done.class);
+                fleet.runMinutes(2);
+                assertThat(fleet.stateOf(leaving)).as("seed %d", seed).isEqualTo(State.RETIRED);
+                fleet.silent.clear();
+                fleet.join("z" + random.nextInt(3), "new" + step);
+                fleet.runMinutes(1);
+            }
+            fleet.runMinutes(3);
+            int swaps = fleet.swaps;
+            fleet.runMinutes(1);
+            assertThat(fleet.swaps).as("seed %d", seed).isEqualTo(swaps);
+        }
     }
 
     @Test
