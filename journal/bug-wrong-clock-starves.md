@@ -12,6 +12,7 @@ Both clients hold their clocks within the bounds that pings give. A client's fir
 
 **Cost.** Five small questions a second for each node. A ping every 2 s for a client that runs `transact`, and one more round trip for its first call, or its first after a minute's rest. `Route` has a new field, `wall_micros`.
 
-**What is left.** A caller that sets `since_micros` by hand is believed, because a node cannot tell a wrong clock from a long retry.
+**What is left.** A caller that sets `since_micros` by hand is believed, because a node cannot tell a wrong clock from a long retry. That is among the README's known issues, and no fix was tried.
+One to try: take the newest age that each connection gives for its clock's error.
 
 **What failed.** Letting no newcomer pass a reader that had waited for 2 s: calls still took 22 s, and the key's rate collapsed.

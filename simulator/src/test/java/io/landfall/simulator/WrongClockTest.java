@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.landfall.api.Answer;
@@ -47,6 +48,7 @@ class WrongClockTest {
             new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));
     private final int[] commitsByNode = new int[3];
     private int begun;
+    private boolean datesByHand;
 
     @BeforeEach
     void start() {
@@ -64,13 +66,17 @@ class WrongClockTest {
 
     @Test
     void callersThatGiveNoAgeShareAHotKeyWhicheverNodeTheyUse() {
-        for (int i = 0; i < CALLERS_AT_EACH_NODE * commitsByNode.length; i++) {
-            book(i % commitsByNode.length);
-        }
-        world.runUntil(() -> begun >= 600, Duration.ofSeconds(60));
-        for (int commits : commitsByNode) {
-            assertThat(commits).isGreaterThan(100);
-        }
+        contend();
+        assertThatAllGotTheirShare();
+    }
+
+    /// Expected to fail: "A `since_micros` from a wrong clock can starve a hot key's callers", in the README's known
+    /// issues.
+    @Test
+    void callersThatGiveTheirAgeByAWrongClockShareAHotKey() {
+        datesByHand = true;
+        contend();
+        assertThatThrownBy(this::assertThatAllGotTheirShare).isInstanceOf(AssertionError.class);
     }
 
     @Test
@@ -84,10 +90,24 @@ class WrongClockTest {
         }
     }
 
+    private void contend() {
+        for (int i = 0; i < CALLERS_AT_EACH_NODE * commitsByNode.length; i++) {
+            book(i % commitsByNode.length);
+        }
+        assertThat(world.runUntil(() -> begun >= 600, Duration.ofSeconds(60))).isTrue();
+    }
+
+    private void assertThatAllGotTheirShare() {
+        for (int commits : commitsByNode) {
+            assertThat(commits).isGreaterThan(100);
+        }
+    }
+
     private void book(int node) {
+        long sinceMicros = datesByHand ? cluster.host(node).machine.process().wallMicros() : 0;
         String name = "b" + begun++;
         var read = ReadRequest.newBuilder().setCollection("stock").addKeys("lane");
-        read.getTurnBuilder().setName(name);
+        read.getTurnBuilder().setName(name).setSinceMicros(sinceMicros);
         calls.send(
                 cluster.host(node), Call.newBuilder().setDeadlineMillis(10_000).setRead(read), seen -> {
                     if (!seen.heard().hasRead()) {
@@ -95,7 +115,7 @@ class WrongClockTest {
                         return;
                     }
                     Entry lane = seen.heard().getRead().getEntries(0);
-                    var transaction = Transaction.newBuilder().setId(name);
+                    var transaction = Transaction.newBuilder().setId(name).setSinceMicros(sinceMicros);
                     transaction
                             .addPartsBuilder()
                             .setCollection("stock")
