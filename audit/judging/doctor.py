@@ -226,6 +226,12 @@ def old_disks_do_not_count(record):
 
 
 @lie
+def goes_on(record):
+    """A collection commits nothing."""
+    record.notes("stood_still")[0]["stood_still"].append("orders")
+
+
+@lie
 def finishes(record):
     """A transaction stays pending."""
     last_lookup(record, "COMMITTED")["answer"]["outcome"] = "PENDING"
@@ -266,6 +272,26 @@ def invalid_tokens_refused(record):
 def stays_up(record):
     """A node exits."""
     record.notes("stopped_by_themselves")[0]["stopped_by_themselves"].append({"node": 0, "code": 70})
+
+
+@lie
+def stops_cleanly(record):
+    """A node that was asked to stop, or had to, exits with 1."""
+    next(stop for stop in record.notes("stopped") if stop["by"] != "SIGKILL")["code"] = 1
+
+
+@lie
+def answers_in_time(record):
+    """The first call is answered only when the faults are over."""
+    record.notes("timed")[0]["end"] = record.notes("pulse")[-1]["end"]
+
+
+@lie
+def streams_never_hang(record):
+    """A stream says nothing from the first pulse to the last."""
+    pulses = record.notes("pulse")
+    record.notes("watched")[0].update(heard=[], start=pulses[0]["start"], end=pulses[-1]["end"], ending="closed")
+    record.lines[:] = [line for line in record.lines if "stopped" not in line]
 
 
 @lie

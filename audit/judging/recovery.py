@@ -46,6 +46,13 @@ def old_disks_do_not_count(record):
 
 
 @promise
+def goes_on(record):
+    """With three sound members every collection goes on committing, whatever ails the other two."""
+    for note in record.notes("stood_still"):
+        yield expect(not note["stood_still"], f"collections stood still, with {note['despite']}", note)
+
+
+@promise
 def finishes(record):
     """When the faults end, with no operator's or client's help, all serve, nothing is open and replicas are level."""
     rests = record.notes("rested")
@@ -85,6 +92,17 @@ def stays_up(record):
     """A node stops only when it is told to."""
     for note in record.notes("stopped_by_themselves"):
         yield expect(not note["stopped_by_themselves"], "a node stopped by itself", note)
+
+
+@promise
+def stops_cleanly(record):
+    """On SIGTERM a node exits with 0 within ten seconds. A failed write stops it with 70, and its last line says why."""
+    for stop in record.notes("stopped"):
+        if stop["by"] == "SIGTERM":
+            yield expect(stop["code"] == 0 and stop["end"] - stop["start"] <= 10, "a node stopped badly on SIGTERM", stop)
+        elif stop["by"] == "a full disk":
+            yield expect(stop["code"] == 70 and "File too large" in stop["last_line"],
+                         "a node did not stop for its disk, or did not say so", stop)
 
 
 @promise

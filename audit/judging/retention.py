@@ -11,7 +11,7 @@ from recording.retention import OUT_OF_RANGE
 
 # The other promises that such a record can show.
 ALSO = ["one-outcome", "outcome-kept", "one-attempt", "needs-a-majority", "old-disks-do-not-count", "five-voters-again",
-        "stays-up"]
+        "stays-up", "stops-cleanly", "goes-on", "answers-in-time", "streams-never-hang"]
 
 
 def is_pruned(line):

@@ -5,16 +5,20 @@ import contextlib
 import json
 import os
 import random
+import resource
 import secrets
 import shutil
 import signal
+import struct
 import subprocess
+import time
 from pathlib import Path
 
 from local.network import MOST_NODES, Network
 
 FOUNDERS = 5
 API_PORT, PEER_PORT = 17000, 17100
+LAST_WORDS_BYTES = 32 << 10
 SMALL_JVM = "-Xms256m -Xmn128m -Xmx1g -XX:-AlwaysPreTouch -XX:ActiveProcessorCount=4"
 
 
@@ -31,10 +35,14 @@ class Cluster:
         self.started = FOUNDERS
         self.authority, self.token_ids = None, {}
         self.environment = {"LANDFALL_NODE_JAVA_OPTS": SMALL_JVM, **os.environ}
-        self.stopped_by_themselves = []
+        self.stopped_by_themselves, self.stops = [], []
+        self.preloaded = None
 
     def data(self, node):
         return self.folder / f"node-{node}"
+
+    def output(self, node):
+        return self.folder / f"node-{node}.log"
 
     def old_disk(self, node):
         return self.folder / f"node-{node}.old"
@@ -75,10 +83,29 @@ class Cluster:
             command = [self.landfall, "node", "--data", self.data(node), "--api", self.addresses[node],
                        "--peer", f"{self.proxy_host}:{PEER_PORT + node}", "--listen", self.host, "--loops", "2",
                        "--machine", f"m{node}", "--cluster-id", self.id, "--test-faults", *self.node_options, *options]
-            with open(self.folder / f"node-{node}.log", "a") as log:
+            with open(self.output(node), "a") as log:
                 self.processes[node] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                                        env=self.environment)
+                                                        env=self.environment_of(node))
             self.network.pids[node] = self.processes[node].pid
+
+    def take_over_machines(self):
+        """Lets `set_machine` reach the nodes that start from now on. It needs a C compiler, and glibc."""
+        self.preloaded = self.folder.resolve() / "machine.so"
+        source = Path(__file__).with_name("machine.c")
+        subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-o", self.preloaded, source], check=True)
+        for node in range(MOST_NODES):
+            self.machine(node).write_bytes(struct.pack("qq", 0, 0))
+
+    def machine(self, node):
+        return self.folder.resolve() / f"machine-{node}"
+
+    def set_machine(self, node, seconds_ahead=0, disk_hangs=False):
+        with open(self.machine(node), "r+b") as file:
+            file.write(struct.pack("qq", seconds_ahead * 10**9, disk_hangs))
+
+    def environment_of(self, node):
+        machine = {"LD_PRELOAD": str(self.preloaded), "AUDIT_MACHINE": str(self.machine(node))}
+        return {**self.environment, **(machine if self.preloaded else {})}
 
     def start_another(self, options):
         self.start(self.started, options=options)
@@ -91,9 +118,30 @@ class Cluster:
 
     async def kill(self, *nodes, how=signal.SIGKILL):
         self.note_exits()
+        start = time.monotonic()
         self.send(how, *nodes)
+        await asyncio.gather(*(self.await_exit(node, how.name, start) for node in nodes))
+
+    async def fill_disks(self, *nodes):
+        """From now on their writes fail, but for a few more lines of their own output. Returns once they have stopped."""
+        self.note_exits()
+        start = time.monotonic()
         for node in nodes:
-            await asyncio.to_thread(self.processes.pop(node).wait, 60)
+            room = self.output(node).stat().st_size + LAST_WORDS_BYTES
+            resource.prlimit(self.processes[node].pid, resource.RLIMIT_FSIZE, (room, room))
+        await asyncio.gather(*(self.await_exit(node, "a full disk", start) for node in nodes))
+
+    async def await_exit(self, node, cause, start):
+        """Notes how the node ended, on the monotonic clock. One that has not ended after a minute is killed."""
+        process = self.processes[node]
+        while process.poll() is None:
+            if time.monotonic() > start + 60:
+                process.kill()
+            await asyncio.sleep(0.01)
+        del self.processes[node]
+        last_line = self.output(node).read_text(errors="replace").rstrip().rpartition("\n")[2]
+        self.stops.append({"stopped": node, "by": cause, "code": process.returncode, "last_line": last_line,
+                           "start": start, "end": time.monotonic()})
 
     def note_exits(self):
         for node, process in self.processes.items():

@@ -9,7 +9,10 @@ from recording.census import PATIENCE_SECONDS, statuses, wait_until
 
 SHORT = ["cut_off", "pause", "forgetful_majority"]
 ALL = ["kill", "pause", "cut_off", "forgetful_majority", "restart", "kill_majority", "cut_one_way", "lose_disks",
-       "stall_commits", "kill_all", "cut_raggedly", "power_cut", "hide_replies", "kill_while_catching_up"]
+       "stall_commits", "kill_all", "cut_raggedly", "power_cut", "hide_replies", "kill_while_catching_up",
+       "fill_disks", "cut_off_for_long"]
+OF_MACHINES = ["hang_disk", "wrong_clocks"]  # These need `Cluster.take_over_machines`.
+DAY_SECONDS = 86_400
 
 
 class Faults:
@@ -33,6 +36,8 @@ class Faults:
                 break
             await asyncio.sleep(self.random.uniform(0.3, 1.5))
         answering.cancel()
+        for stop in self.cluster.stops:
+            self.recorder.write(**{**stop, **{edge: stop[edge] - self.recorder.zero for edge in ("start", "end")}})
         self.recorder.write(stopped_by_themselves=self.cluster.stopped_by_themselves)
 
     async def answer_for_unlisted_nodes(self):
@@ -76,6 +81,24 @@ class Faults:
         except asyncio.TimeoutError:
             code = None
         self.recorder.write(command=command, code=code, start=start, end=self.recorder.now())
+
+    async def expect_commits(self, sound_nodes, despite):
+        """Keeps the fault until every busy collection has committed more, and notes which never did."""
+        first, waiting = {}, set(self.load.busy_collections)
+
+        async def look_at(collection):
+            request = {"collection": collection, "keys": ["owed"]}
+            reply = await self.client.call("read", request, random.choice(sound_nodes), record=False)
+            revision = int(reply.body.get("revision", 0))
+            if reply.ok and revision >= first.setdefault(collection, revision) + 20:
+                waiting.remove(collection)
+
+        async def all_went_on():
+            await asyncio.gather(*map(look_at, list(waiting)))
+            return not waiting
+
+        await wait_until(all_went_on, PATIENCE_SECONDS)
+        self.recorder.write(stood_still=sorted(waiting), despite=despite, at=self.recorder.now())
 
     def heal(self):
         self.network.heal(drop=self.random.random() < 0.4)
@@ -129,6 +152,15 @@ class Faults:
         self.heal()
         return side
 
+    async def cut_off_for_long(self):
+        """For longer than a stream may wait for a majority."""
+        side = self.pick(1)
+        self.network.separate(side)
+        with self.no_majority(side):
+            await asyncio.sleep(35)
+        self.heal()
+        return side
+
     async def cut_one_way(self):
         side, deaf = self.pick(1, 2), self.random.random() < 0.5
         others = [node for node in self.client.in_use if node not in side]
@@ -173,6 +205,13 @@ class Faults:
         self.cluster.start(*nodes)
         return detail
 
+    async def fill_disks(self):
+        """Of three nodes at most, since a node that is left without a majority may have nothing more to write."""
+        nodes = self.pick(1, 2, 3)
+        await self.cluster.fill_disks(*nodes)
+        self.cluster.start(*nodes)
+        return nodes
+
     async def kill_while_catching_up(self):
         detail = await self.lose_disks()
         await self.until_listening(*detail)
@@ -216,6 +255,37 @@ class Faults:
             await asyncio.sleep(3)
         self.cluster.start(witness)
         return {**detail, "behind": behind, "last": witness}
+
+    # Machines
+
+    async def hang_disk(self):
+        """One node's fsyncs hang while a second is restarted, and then a third is killed. Three sound nodes are left."""
+        hung, restarted, killed = self.pick(3)
+        self.cluster.set_machine(hung, disk_hangs=True)
+        await self.cluster.kill(restarted)
+        await asyncio.sleep(2)
+        self.cluster.start(restarted)
+        await self.until_listening(restarted)
+        await self.linger()
+        await self.cluster.kill(killed)
+        await self.expect_commits([node for node in self.client.in_use if node not in (hung, killed)], "a hung disk")
+        self.cluster.set_machine(hung)
+        self.cluster.start(killed)
+        return {"hung": hung, "restarted": restarted, "killed": killed}
+
+    async def wrong_clocks(self):
+        """Two clocks leap days ahead, and then as far behind. Meanwhile their nodes are needed for a majority."""
+        *wrong, victim = self.pick(3)
+        await self.cluster.kill(victim)
+        for days in (3, -3):
+            for node in wrong:
+                self.cluster.set_machine(node, seconds_ahead=days * DAY_SECONDS)
+            await self.linger()
+            await self.expect_commits(wrong, f"two clocks that are off by {days} days")
+        self.cluster.start(victim)
+        for node in wrong:
+            self.cluster.set_machine(node)
+        return {"wrong": wrong, "killed": victim}
 
     # Messages, through the API's own faults
 

@@ -6,7 +6,8 @@ import time
 from recording.followers import Followers
 from recording.load import scan_pages
 
-# How long recovery may take, and then the census. Past this, what is missing breaks `finishes`.
+# How long recovery may take, and then for how long the census asks again. Past this, what is missing breaks `finishes`.
+# A long record takes longer than that to ask about, so the census still reads on while each first try is answered.
 PATIENCE_SECONDS = 120
 
 
@@ -99,20 +100,19 @@ class Census:
 
     async def copy_changes(self, request, at_least=0, node=None):
         after = 0
-        while time.monotonic() < self.end:
+        while True:
             page = (await self.insist("changes", {**request, "after": after}, node=node)).body
             if page.get("changes"):
                 after = int(page["changes"][-1]["revision"])
-            elif after >= at_least:
-                break
+            elif after >= at_least or time.monotonic() > self.end:
+                return after
             else:
                 await asyncio.sleep(0.2)
-        return after
 
     async def list_partials(self):
         request = {"limit": 50}
         while token := (await self.insist("partials", request)).body.get("nextPageToken"):
             request = {**request, "pageToken": token}
         page = (await self.insist("feed", {"limit": 50})).body
-        while not page.get("caughtUp") and time.monotonic() < self.end:
+        while not page.get("caughtUp") and (page.get("events") or time.monotonic() < self.end):
             page = (await self.insist("feed", {"limit": 50, "cursor": page["cursor"]})).body
