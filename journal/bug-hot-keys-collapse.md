@@ -19,7 +19,7 @@ Back at 14 a second, plain submits still took 5 s, and `transact` 30 s, for as l
 4. The refusal of 2 is marked `saturated`. Both clients stop retrying on it once the call is older than their patience, with the error that a reader gets from a saturated key.
 
 **The tests.** `HotKeyOverloadTest` runs the real collections and coordinator in simulated time. It failed with each of 1 to 3 taken out: 267, 12 and 193 commits in 20 s of overload,
-where it asks for 380, 380 and 260. Three rows of `clients/retry-cases.json` hold both clients to 4.
+where it asks for 380, 380 and 340. Three rows of `clients/retry-cases.json` hold both clients to 4.
 
 **What it cost.**
 
@@ -27,7 +27,7 @@ where it asks for 380, 380 and 260. Three rows of `clients/retry-cases.json` hol
 - `transact` can now fail with a saturated key that it only writes, where it used to retry until its deadline. `withPatience` makes it go on.
 - A late attempt holds its other keys while it waits. In `KeyWaits`, with an earlier form of 3, four drawn workloads were unchanged or slightly better.
   Seed 24 at 12,000 a second, which is overloaded, went from 16% of bookings over 100 ms to 24%.
-- After a surge of four times the ceiling, plain submits are fast again within about 7 s. `transact` took 14 to 22 s, at 60% of the ceiling, because the calls that can still be served are served.
+- After a surge of four times the ceiling, plain submits are fast again within about 7 s. `transact` took 5 s on real nodes and 11 s in simulated time, at 60% of the ceiling.
 
 **What failed.**
 
@@ -36,3 +36,5 @@ where it asks for 380, 380 and 260. Three rows of `clients/retry-cases.json` hol
 - Letting late attempts wait without 4: the key served well, but waits stayed at 30 s.
 - Starting the refusals only at the part that had reached its deadline. Under retries that is the youngest, so those ahead of it were never judged. On a starved machine nothing landed in the last 3 s of a surge.
 - The first form of 3 let late attempts stay ahead of an older reader, and [that reader starved](bug-reader-starves.md).
+- Forgetting a key's pace whenever a part was staged without waiting. An old retry often arrives just as the key comes free, and the whole line then gave way, unmarked.
+  The simulated leaders had too short a turn to show that. Real nodes did.

@@ -60,10 +60,10 @@ class HotKeyOverloadTest {
         offer(13, 15, Booking::transact);
         offer(80, 10, Booking::transact);
         offer(80, 20, Booking::transact);
-        assertThat(waits.size()).isGreaterThan(13 * 20);
+        assertThat(waits.size()).isGreaterThan(17 * 20);
         offer(13, 15, Booking::transact);
         offer(13, 10, Booking::transact);
-        assertThat(median(waits)).isLessThan(500);
+        assertThat(median(waits)).isLessThan(1_000);
     }
 
     /// A few are wounded at the start, because they reach the two collections in different orders.

@@ -172,10 +172,10 @@ final class Leaders {
             afterNanos(delayNanos, task);
         }
 
-        /// A loop's turn takes a while, so that decisions share rounds.
+        /// A busy loop's turn takes a while, so that several messages arrive between two passes of admission.
         @Override
         public void soon(Runnable task) {
-            after(0.1, task);
+            after(2, task);
         }
 
         @Override

@@ -14,6 +14,9 @@ final class PartLine {
     /// taken to be timing out.
     private static final int LAST_SHARE = 16;
 
+    /// One may look at last parts only.
+    private static final int PASSES_IN_A_ROUND = 2;
+
     private long movingSinceNanos;
     private long movedNanos;
 
@@ -53,15 +56,15 @@ final class PartLine {
     /// last until a whole pass has followed. A part that would be staged too late would still use the key, so it
     /// counts.
     boolean refuses(LivePart part, long pass, long nowNanos) {
-        if (parts == 0 || !isMoving(nowNanos)) {
-            return false;
-        }
         if (forecastPass != pass) {
             forecastPass = pass;
             freeNanos = nowNanos;
         }
+        if (parts == 0 || !isMoving(nowNanos)) {
+            return false;
+        }
         if (part.deadlineNanos - nowNanos <= (nowNanos - part.waitingSinceNanos) / LAST_SHARE) {
-            overrunThroughPass = pass + 2; // The next may look at last parts only.
+            overrunThroughPass = pass + PASSES_IN_A_ROUND;
         }
         long movingNanos = movedNanos - movingSinceNanos;
         long leftNanos = part.deadlineNanos - freeNanos;
@@ -69,6 +72,11 @@ final class PartLine {
             freeNanos += movingNanos / parts;
         }
         return pass <= overrunThroughPass && leftNanos < movingNanos / passes;
+    }
+
+    /// An old retry can arrive just as the key comes free, and be staged without waiting. The line is still there.
+    boolean hasWaiters(long pass) {
+        return pass - forecastPass <= PASSES_IN_A_ROUND;
     }
 
     boolean isMoving(long nowNanos) {
