@@ -18,9 +18,10 @@ The console also shows a node as catching up until it knows its groups, which ha
 | An emptied member retired on the word of a peer that had been off since before it was added. | It must be confirmed first, and the answer must have applied its floor. | `aLeavingVoterThatLosesItsDiskIsNotRetiredOnTheWordOfAStaleMember` |
 | So did a member with an *old* disk. And a retirement was doubted only by the process that first heard of the later placement. | `Ties` tells from the whole catalog whether a group has come here twice. If so, a retirement holds only in the run that had recent evidence for it. | `RetirementTest`, `TiesTest` |
 | [The model](../spec/retirement.pml) found that a member can retire before it hears of its *first* placement. | The hard state records that, and such a retirement is doubted too. | `RetirementTest` |
+| A woken process still said `SERVING` for the second that it waits before it outbids a later run. One run of three on real processes showed that. | No member is a newcomer once a later run has been heard of. | `RetirementTest` |
 | A newcomer stayed one for its whole run, so a later copy did not show. | It is one until it has first caught up. | `RetirementTest` |
 
 **Cost.** An emptied node costs each group that it once had a log entry, and is `UNCONFIRMED` for about three seconds more, or for as long as such a group has no majority. So is any restarted
 node that a group has left twice. `GroupStatus` and the console's survey each have a new field, `silent`.
 
-**Left.** A follower that answers heartbeats is counted, also if its store has stopped taking entries.
+**Left.** A woken process cannot know that it has been superseded until a peer has answered it. `status` does not count it meanwhile, but its own state can look sound.

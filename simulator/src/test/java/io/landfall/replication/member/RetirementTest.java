@@ -77,6 +77,19 @@ class RetirementTest {
         assertThat(group.status().newcomer()).isFalse();
     }
 
+    /// The process waits a second before it outbids that run.
+    @Test
+    void aMemberIsNoNewcomerOnceItHasHeardOfALaterRunOfItsNode() {
+        retire(Tie.ONCE);
+        group.place(2, FOUNDERS, Tie.ARRIVING);
+        long run = group.run();
+        group.tell(
+                1, ScriptedGroup.OTHERS_RUN, new Note.FenceExchange(false), Fences.NONE.withRun(0, run + (1L << 50)));
+
+        assertThat(group.status().newcomer()).isFalse();
+        assertThat(group.run()).as("set-up").isEqualTo(run);
+    }
+
     /// Otherwise the node would never be let go while this member led a quiet group.
     @Test
     void aRemovedNodeIsNoLongerListedAlthoughTheEntryThatRecordedThatWasReplaced() {
