@@ -7,7 +7,6 @@ import io.landfall.api.NodeStatus;
 import io.landfall.api.Retention;
 import io.landfall.checker.Conditions;
 import io.landfall.checker.History;
-import io.landfall.server.NodeSettings;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.List;
@@ -20,19 +19,7 @@ class CatalogCacheTest {
     @Test
     void aNodeThatJoinsGetsAllOfALongHistory() {
         World world = new World(1);
-        Plan plan = new Plan(
-                5,
-                1,
-                List.of(),
-                0,
-                0,
-                0,
-                List.of(),
-                Duration.ZERO,
-                Duration.ZERO,
-                1 << 20,
-                NodeSettings.defaults(),
-                false);
+        Plan plan = Plans.idle(1, List.of());
         Cluster cluster = new Cluster(world, plan);
         Diary diary = new Diary(world, History.builder(Conditions.ANY_FAULTS), null);
         cluster.members().forEach(Host::start);

@@ -18,7 +18,6 @@ import io.landfall.checker.Conditions;
 import io.landfall.checker.History;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.wire.Bytes;
-import io.landfall.server.NodeSettings;
 import io.landfall.server.budget.ClientIds;
 import io.landfall.server.budget.Requester;
 import io.landfall.simulator.world.World;
@@ -36,19 +35,7 @@ class GatewayMemoryTest {
     private static final Duration A_SECOND = Duration.ofSeconds(1);
 
     private final World world = new World(1);
-    private final Plan plan = new Plan(
-            5,
-            SHARDS,
-            COLLECTIONS,
-            0,
-            0,
-            0,
-            List.of(),
-            Duration.ZERO,
-            Duration.ZERO,
-            1 << 20,
-            NodeSettings.defaults(),
-            false);
+    private final Plan plan = Plans.idle(SHARDS, COLLECTIONS);
     private final Cluster cluster = new Cluster(world, plan);
     private final Requester requester = new Requester(ClientIds.of("client", 0));
 

@@ -14,7 +14,6 @@ import io.landfall.api.Put;
 import io.landfall.api.Transaction;
 import io.landfall.checker.Conditions;
 import io.landfall.checker.History;
-import io.landfall.server.NodeSettings;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,19 +33,7 @@ class RefusedResendTest {
             Faults.Stall.newBuilder().setStep(Step.PEND).setCollection("slow").build();
 
     private final World world = new World(1);
-    private final Plan plan = new Plan(
-            5,
-            1,
-            COLLECTIONS,
-            0,
-            0,
-            0,
-            List.of(),
-            Duration.ZERO,
-            Duration.ZERO,
-            1 << 20,
-            NodeSettings.defaults(),
-            false);
+    private final Plan plan = Plans.idle(1, COLLECTIONS);
     private final Cluster cluster = new Cluster(world, plan);
     private final Calls calls =
             new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));

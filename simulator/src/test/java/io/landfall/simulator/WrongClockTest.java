@@ -14,7 +14,6 @@ import io.landfall.api.ReadRequest;
 import io.landfall.api.Transaction;
 import io.landfall.checker.Conditions;
 import io.landfall.checker.History;
-import io.landfall.server.NodeSettings;
 import io.landfall.server.budget.Requester;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
@@ -30,19 +29,7 @@ class WrongClockTest {
     private static final int CALLERS_AT_EACH_NODE = 4;
 
     private final World world = new World(1);
-    private final Plan plan = new Plan(
-            5,
-            3,
-            List.of("stock"),
-            0,
-            0,
-            0,
-            List.of(),
-            Duration.ZERO,
-            Duration.ZERO,
-            1 << 20,
-            NodeSettings.defaults(),
-            false);
+    private final Plan plan = Plans.idle(3, List.of("stock"));
     private final Cluster cluster = new Cluster(world, plan);
     private final Calls calls =
             new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));
