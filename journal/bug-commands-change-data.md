@@ -11,3 +11,5 @@
 **Tests.** `RepairTest.theCommandLineDropsAndChangesNothing` and `theCommandLineClosesPartials`, `LandfallTest.redoDropsNoEarlierAction`, and its twin in `retry-cases.test.ts`.
 
 **Cost.** Argument files, which no document mentioned, no longer work.
+
+**A second reading.** By reading: two actions on a key in every pair of options, a field under both of its names, two checks that disagree, and output that cannot be written. Each is an error. Nothing was found.

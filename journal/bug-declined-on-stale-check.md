@@ -13,3 +13,6 @@ A throw is then passed on, and a `giveUp` ends as a retryable `STALE` loss that 
 **Cost.** A function with checks by hand that gives up or throws costs one more transaction. One with a fixed, stale revision runs once or twice more.
 
 **What failed.** The first fix confirmed them only after a refused insert, and left out checks of absence.
+
+**A second reading.** By reading, no order of plain reads, rivals and deletions makes a check that came from a new read miss in the same way twice, so none declines a name. One more cost showed:
+a fixed `expect(collection, key, 0)` on a key that exists and changes between every two runs looks like a key that comes and goes. That call runs until its deadline, and declines nothing. `insert` does not do that.

@@ -15,3 +15,7 @@ is passed on without a lookup: it says only "call again", and does not last.
 **Cost.** One lookup for each call that fails, also at a saturated key. While the name's ledger shard has no majority, such a call waits for its deadline and is pending, where it used to throw at once.
 
 **What failed.** The first fix looked the name up only after the function's own exception, and let that through if the lookup was refused.
+
+**A second reading.** Each wait for an open attempt put the deadline off by another 2 s, so a failed call followed another caller's attempts for as long as those went on. The time is now given once
+(`aFailedCallDoesNotFollowAnotherCallersAttemptsPastItsDeadline` and its twin in Node.js, which never ended without that). A refusal for general overload does come without a lookup, but it claims nothing about the name,
+and the next call that is admitted learns of the commit. The documents of `transact` now say so.

@@ -38,3 +38,5 @@ where it asks for 380, 380 and 340. Three rows of `clients/retry-cases.json` hol
 - The first form of 3 let late attempts stay ahead of an older reader, and [that reader starved](bug-reader-starves.md).
 - Forgetting a key's pace whenever a part was staged without waiting. An old retry often arrives just as the key comes free, and the whole line then gave way, unmarked.
   The simulated leaders had too short a turn to show that. Real nodes did.
+
+**A second reading of the clients' part.** By reading, both clients stop only on a loss of their own call, and only after a lookup has shown that nothing holds the name. The next call walks past that loss. Nothing was found.

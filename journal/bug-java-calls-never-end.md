@@ -9,3 +9,5 @@
 | An import held 150 MiB of committed transactions | each waiting call's timer held it until its deadline | the timer holds only a number | `BulkQueueTest` |
 
 **Cost.** One unusable address among good ones now fails `connect`.
+
+**A second reading.** By reading, each path that runs the function again ends once the client is closed, also while it waits for a ping or a lookup, and no timer holds a bulk call. Nothing was found.

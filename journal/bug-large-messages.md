@@ -9,3 +9,6 @@
 **Tests.** `LandfallTest.anAnswerThatKeepsItsLinkBusyForLongStillArrives`, and "the largest answer arrives from a distant node" in `connections.test.ts`.
 
 **Cost.** The shorter tries are wasted, so such a call needs a deadline of about three times its transfer. A call that meets a second frozen node waits there for twice as long as at the first.
+
+**A second reading.** The cost is an open bug at the low end: an answer that needs 4 s arrived after about 12 s in Java and 11 s in Node.js, so a full page stops a stream below about 2.5 Mbit/s. It is among the README's known issues, and
+`SlowLinkTest` and its twin in `connections.test.ts` show it. No fix was tried. One to try in Java: spare a call that has met silence while gRPC's stream tracer still counts bytes coming in.

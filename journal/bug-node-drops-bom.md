@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **What failed.** The first fix set the decoder once. That changed the application's own decoding, and an application that set its own would have brought the bug back.
+
+**A second reading.** By reading, every answer is decoded in that one place, and encoding keeps the mark. Nothing was found.

@@ -11,3 +11,7 @@
 **Cost.** Wrong credentials are reported after a try at every node, and not at the first.
 
 **What failed.** The first fix gave up once half had refused, without asking the rest. With two addresses, one bad node still failed every call.
+
+**A second reading.** With two addresses, one bad node could still fail a call in each client. Node.js counted a node that *answered* "no majority" as one that cannot take the call, so an election became an error of credentials.
+Java gave up while the sound node was still connecting. Both now go on ("nor does one of two while the other waits for an election", and `aNodeThatRefusesTheCredentialsFailsNoCallWhileAnotherIsConnecting`, which failed before).
+So beside a silent node, Java reports wrong credentials after 5 s, and not at once.

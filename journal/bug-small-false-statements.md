@@ -7,3 +7,5 @@
 | The console called `..` unknown, opened `sp` for ` sp `, and after a timeout told each part that the cause was elsewhere | a URL drops such a segment, the search box trimmed, and a timeout records no part's reason | it says that a URL cannot carry the ID, keeps and quotes the spaces, and says that no cause is recorded | `ConsoleTest.itSaysNothingFalseOfOddIdsOrOfATimeout` |
 
 **Cost.** None.
+
+**A second reading.** By reading, a gap is offered only where no dropped loss can lie, and an expired booking is never counted as checked. Nothing was found.

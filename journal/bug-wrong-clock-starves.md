@@ -16,3 +16,6 @@ Both clients hold their clocks within the bounds that pings give. A client's fir
 One to try: take the newest age that each connection gives for its clock's error.
 
 **What failed.** Letting no newcomer pass a reader that had waited for 2 s: calls still took 22 s, and the key's rate collapsed.
+
+**A second reading.** A node that has only just started tells a ping no time, and both clients took that for an answer, so they went by their own clocks for 2 s more, and for one call after that. The next call now asks again
+(`aNodeThatDidNotKnowTheTimeIsAskedAgainByTheNextCall` and its twin, which failed before). Only a call whose own ping meets such a node is still dated by its caller. By reading, the wait for a ping ends at the call's deadline, or when the client is closed.

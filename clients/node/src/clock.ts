@@ -39,8 +39,8 @@ export class ClusterClock {
    * node has yet to compare its own clock with others.
    */
   hear(wallMicros: bigint, asked: number): void {
-    const now = (this.#heard = performance.now());
     if (wallMicros > 0n) {
+      const now = (this.#heard = performance.now());
       const least = Number(wallMicros) / 1000 - now * (1 - DRIFT);
       const most = Number(wallMicros) / 1000 - asked * (1 + DRIFT);
       const both = [Math.max(least, this.#least), Math.min(most, this.#most)] as const;

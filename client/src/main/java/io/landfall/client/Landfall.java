@@ -246,7 +246,8 @@ public final class Landfall implements AutoCloseable {
      * <p>A name lands at most once. After a crash, an exception or a pending outcome, call again with the same name:
      * if the earlier call landed or gave up, that is the outcome, and it is marked as a {@link Outcome#replay}. That
      * holds even if the function now throws, or its transaction is refused: the error is passed on only once the ledger
-     * has said that nothing holds the name, and if it does not answer, the outcome is pending.
+     * has said that nothing holds the name, and if it does not answer, the outcome is pending. A refusal for general
+     * overload comes without that question, and says nothing of earlier calls.
      */
     public Outcome transact(String name, Consumer<Tx> function) {
         return transact(name, "", function);

@@ -1,5 +1,6 @@
 package io.landfall.client;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -26,8 +28,14 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
 
     volatile boolean silent;
 
+    /** Whether it ends each session as one whose token it does not know. */
+    volatile boolean refuses;
+
     /** What it tells a ping. */
     volatile long wallMicros;
+
+    /** How long each message takes to arrive, a ping too. */
+    volatile Duration delay = Duration.ZERO;
 
     /** As the latest message asked. */
     volatile int lingerMicros;
@@ -48,7 +56,11 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
     }
 
     String address() {
-        return "localhost:" + server.getPort();
+        return "localhost:" + port();
+    }
+
+    int port() {
+        return server.getPort();
     }
 
     static Answer.Builder failure(Status.Code code) {
@@ -60,6 +72,13 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
         return new StreamObserver<>() {
             @Override
             public void onNext(Calls message) {
+                if (refuses) {
+                    answers.onError(Status.UNAUTHENTICATED
+                            .withDescription("unknown token")
+                            .asException());
+                    return;
+                }
+                Uninterruptibles.sleepUninterruptibly(delay);
                 lingerMicros = message.getLingerMicros();
                 for (Call call : message.getCallsList()) {
                     boolean isPing = call.getRequestCase() == Call.RequestCase.REQUEST_NOT_SET;
