@@ -11,3 +11,5 @@ which is not enough when those that answer share a machine or a zone.
 
 **Cost.** None. A collection that is created before the directory has noticed the deaths, within three reports, can still be put in that cell, and is born when the cell is back.
 That is among the README's known issues. Asking the cell first would only shorten the window, and founding the name again elsewhere needs a way to delete a group. Neither was built.
+
+**A second reading.** By reading only. No further case was found, and the expected failure does test what the README describes.

@@ -11,3 +11,7 @@ which the catalog now records. `DrainWatch` says what is left and what it waits 
 **Tests.** `DrainTest` and `DrainWatchTest`.
 
 **Cost.** A group may be copied twice, if the silent node returns. A stalled `drain` asks every node for its status each 10 s.
+
+**A second reading.** A drain still waited for ever for a node whose [heap was full](bug-many-collections.md), even with `--force`, and so did the groups of a dead node.
+A lone node in a third zone is wanted by every group, so it fills first. `Swaps.pastTheFull` now takes another node, on the same terms as for a silent one, and a drain that would leave its zone
+too little room needs `--force`. Three tests in `HeapsTest` failed before. Nodes that fell silent and returned at random kept no drain from ending once they all answered.

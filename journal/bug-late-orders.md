@@ -16,3 +16,6 @@ Other calls get it from the node that takes them. So a retention that is held up
 The seed passes with the fix, but takes another course, so the tests above are the evidence.
 
 **Cost.** A new event, a field in two messages, and `catalog_version` in the API. A call through a node that has yet to hear of the last order is refused with `ABORTED`, and must be sent again.
+
+**A second reading.** A `replace` carried no version, so one that was held up could still drain a node after a later `--cancel`. It now carries one, in the API too
+(`DrainTest.aReplaceThatArrivesAfterACancel…`). A negative `catalog_version` got no clear error, and now does (`NodeRecoveryTest.aDrainWithANegativeVersion…`).

@@ -17,3 +17,6 @@ stamped with a time that most of the directory's members have reached. Changes w
 
 **Cost.** A new decision in the ledger's log, at most once a step, and a second number in the horizon's row. Setting a time for outcomes takes a round trip more,
 or half a second if a member of the directory is down, and is refused if most do not answer.
+
+**A second reading.** An election can only set the shard's clock back, to where it was last logged, so it expires nothing sooner. `electionsDuringALeapExpireNothingSooner`
+now checks that, and passed as the code was. By reading, a call through a node whose clock is behind starts that clock late, which only delays pruning.

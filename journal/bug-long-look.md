@@ -9,3 +9,5 @@
 **Tests.** `BoundedLookTest` and `WalksTest`.
 
 **Cost.** Large changes are decided over several looks, which is still faster than groups are copied.
+
+**A second reading.** With 1,000 nodes in one cell and 15,000 collections, some of them hot, a period took at most 0.4 s of processor time through a join, a death and a drain. Nothing was changed.

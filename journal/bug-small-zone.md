@@ -15,3 +15,7 @@ Refusing the join was the other way. It would not have covered a death, or a clu
 **Test.** `SmallZoneTest`, which checks every group after every period.
 
 **Cost.** That lone node is a member of every group, and a peer of every node, even if its zone is a typing error. The manual says so.
+
+**A second reading.** Every `replace` counted as a forced drain. So if the new node was silent for 15 s, groups took a third member in another zone, though nobody had said `--force`.
+Now only a replacement in another zone counts so (`SmallZoneTest.aReplacementThatIsLate…`). Random joins, drains, cancels, replacements, elections and nodes that fall silent and return
+broke the promise in 3 of 420 runs before that change, and in none of about 700 after it.

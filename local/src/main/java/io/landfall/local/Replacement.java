@@ -49,13 +49,11 @@ public final class Replacement {
             throw new ClusterException("the node at " + replacementApi
                     + " already belongs to a cluster; start one with an empty data folder");
         }
-        ReplaceRequest request = ReplaceRequest.newBuilder()
-                .setDead(dead)
-                .setReplacement(replacement.getSelf())
-                .build();
-        var _ = new Resizing(admins, health.reachable())
-                .askAny(admin -> admin.replace(request))
-                .orElseThrow(Resizing::noDirectory);
+        Resizing resizing = new Resizing(admins, health.reachable());
+        ReplaceRequest.Builder request =
+                ReplaceRequest.newBuilder().setDead(dead).setReplacement(replacement.getSelf());
+        resizing.catalogVersion().ifPresent(request::setCatalogVersion);
+        var _ = resizing.askAny(admin -> admin.replace(request.build())).orElseThrow(Resizing::noDirectory);
     }
 
     /// Returns the new node's ID once no group is moving, and the old node is retired.

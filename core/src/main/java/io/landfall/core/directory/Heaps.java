@@ -40,4 +40,16 @@ final class Heaps {
                 .sum();
         return places >= (long) Spread.MEMBERS * groups;
     }
+
+    /// How many members find no room on the active nodes, if no zone is to have too many of a group.
+    long lackAcrossZones(List<Node> nodes, int groups) {
+        Map<String, Long> byZone = new HashMap<>();
+        nodes.stream()
+                .filter(Node::isActive)
+                .forEach(node -> byZone.merge(node.zone(), (long) Math.min(mostGroups(node), groups), Long::sum));
+        long places = byZone.values().stream()
+                .mapToLong(room -> Math.min(room, (long) Spread.MOST_IN_A_ZONE * groups))
+                .sum();
+        return Math.max(0, (long) Spread.MEMBERS * groups - places);
+    }
 }

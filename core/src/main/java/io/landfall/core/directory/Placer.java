@@ -44,11 +44,15 @@ final class Placer {
     /// last copy of a group until that group's own log has removed it.
     ///
     /// A new node in another zone could be a group's third there. If that can be avoided, [Swaps] moves that group.
+    /// Only such a replacement counts as forced, since the old zone may be gone for good.
     static List<Event> replace(Catalog catalog, Node dead, Node fresh) {
+        boolean changesZone = !fresh.zone().equals(dead.zone());
         List<Event> events = new ArrayList<>(List.of(
-                new Catalog.DrainOrder(dead.id(), true), dead.as(Node.State.DRAINING), fresh.inCell(dead.cell())));
+                new Catalog.DrainOrder(dead.id(), changesZone),
+                dead.as(Node.State.DRAINING),
+                fresh.inCell(dead.cell())));
         List<Node> nodes = catalog.with(events).nodes();
-        boolean zonesCount = !fresh.zone().equals(dead.zone()) && new Cells(nodes).surviveAnyZone();
+        boolean zonesCount = changesZone && new Cells(nodes).surviveAnyZone();
         for (Group group : catalog.groups()) {
             if (group.members().contains(dead.id())) {
                 Group next = group.swap(dead.id(), fresh.id());

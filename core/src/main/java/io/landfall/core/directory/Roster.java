@@ -67,13 +67,20 @@ final class Roster {
             if (after.stream().filter(Node::isActive).count() < Spread.MEMBERS) {
                 return invalid("a group needs five nodes, and fewer would be left; join another node first");
             }
-            if (!steward.heaps().hold(after, steward.catalog().groups().size())) {
+            Heaps heaps = steward.heaps();
+            int groups = steward.catalog().groups().size();
+            if (!heaps.hold(after, groups)) {
                 return invalid("the heaps of the other nodes cannot hold the groups of node " + node.id()
                         + "; give them larger heaps, or join another node first");
             }
-            if (!force && new Cells(nodes()).surviveAnyZone() && !new Cells(after).surviveAnyZone()) {
+            boolean keepsZones = !force && new Cells(nodes()).surviveAnyZone();
+            if (keepsZones && !new Cells(after).surviveAnyZone()) {
                 return invalid("without node " + node.id() + ", losing one zone would cost groups their majority;"
                         + " join another node in zone " + node.zone() + " first, or add --force");
+            }
+            if (keepsZones && heaps.lackAcrossZones(after, groups) > heaps.lackAcrossZones(nodes(), groups)) {
+                return invalid("without node " + node.id() + ", the heaps in zone " + node.zone()
+                        + " cannot hold its share of the groups; join another node there first, or add --force");
             }
         }
         steward.decide(List.of(new Catalog.DrainOrder(node.id(), force)));
@@ -97,6 +104,9 @@ final class Roster {
         if (known.isPresent()) {
             return invalid("that address belongs to node " + known.get().id()
                     + "; an empty node started there rejoins as that node by itself");
+        }
+        if (request.knownVersion() < steward.catalog().lastDrainOrder(dead.id()).version()) {
+            return outdated("the drain of node " + dead.id());
         }
         steward.change(Placer.replace(steward.catalog(), dead, request.fresh().numbered(nodes().size())));
         return DONE;

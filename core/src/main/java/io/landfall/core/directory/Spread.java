@@ -14,7 +14,7 @@ final class Spread {
     static final int MEMBERS = 5;
 
     /// A zone may hold this many members, and its loss still leave a majority.
-    private static final int MOST_IN_A_ZONE = 2;
+    static final int MOST_IN_A_ZONE = 2;
 
     private static final int SHARED_MACHINE = 100;
     private static final int FATAL_ZONE = 100 * SHARED_MACHINE;

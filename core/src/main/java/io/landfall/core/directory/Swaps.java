@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /// Changes groups' members. A group swaps one member at a time, and its next swap waits until its leader has
 /// reported that one done. The leader adds the new voter before it drops the old, so a group never has fewer than five.
@@ -50,6 +51,7 @@ final class Swaps {
 
     /// Takes groups off the nodes in this state.
     void vacate(Node.State state) {
+        boolean anyIsFull = active().anyMatch(layout::isFull);
         walks.walk("vacate " + state, layout.groups(), group -> {
             List<Node> leaving = layout.membersOf(group).stream()
                     .filter(node -> node.state() == state)
@@ -61,9 +63,20 @@ final class Swaps {
                             .filter(node -> layout.sightings.isWithout(group, node.id()))
                             .toList();
             if (!free.isEmpty()) {
-                best(group, free).ifPresent(swap -> make(group, swap));
+                best(group, free)
+                        .or(() -> anyIsFull ? pastTheFull(group, free.getFirst()) : Optional.empty())
+                        .ifPresent(swap -> make(group, swap));
             }
         });
+    }
+
+    /// A full node may never have room, so a group that must leave another does not wait for it.
+    private Optional<Swap> pastTheFull(Group group, Node out) {
+        boolean waits =
+                goal(group).stream().anyMatch(node -> !group.members().contains(node.id()) && layout.isFull(node));
+        return waits
+                ? bestAmong(active().filter(layout.presence::isHeard).toList(), group, out, layout.isForcedOut(out))
+                : Optional.empty();
     }
 
     /// A silent node is given up only after a long time, and never if its whole zone is gone. So a group that must
@@ -71,12 +84,10 @@ final class Swaps {
     /// and [#gather] brings it back later. Unless the drain was forced, it still waits rather than make the
     /// spread worse.
     void passOverTheSilent() {
-        List<Node> active =
-                layout.cells.byNumber().values().stream().flatMap(List::stream).toList();
-        if (active.stream().noneMatch(layout.presence::isSilent)) {
+        if (active().noneMatch(layout.presence::isSilent)) {
             return;
         }
-        List<Node> heard = active.stream().filter(layout.presence::isHeard).toList();
+        List<Node> heard = active().filter(layout.presence::isHeard).toList();
         walks.walk("pass over", layout.groups(), group -> {
             List<Node> draining = layout.drainingIn(group);
             if (!draining.isEmpty()) {
@@ -107,7 +118,7 @@ final class Swaps {
         Shares shares = layout.shares(layout.kindOf(group));
         int before = spread.cost(layout.membersOf(group));
         return candidates.stream()
-                .filter(in -> !group.members().contains(in.id()))
+                .filter(in -> !group.members().contains(in.id()) && !layout.isFull(in))
                 .map(in -> new Swap(out, in))
                 .min(comparingInt((Swap swap) -> spread.cost(after(group, swap)))
                         .thenComparing(swap -> !hasRoom(swap.in))
@@ -230,6 +241,10 @@ final class Swaps {
         layout.set(stays ? next : next.homedAt(neediest.id()));
         layout.sightings.membersChanged(group.id(), Integer.MAX_VALUE);
         arriving.merge(swap.in.id(), 1, Integer::sum);
+    }
+
+    private Stream<Node> active() {
+        return layout.cells.byNumber().values().stream().flatMap(List::stream);
     }
 
     private List<Node> after(Group group, Swap swap) {

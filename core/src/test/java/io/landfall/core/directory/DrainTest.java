@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.directory.Catalog.Node.State;
 import io.landfall.core.message.ToDirectory.Drain;
+import io.landfall.core.message.ToDirectory.Replace;
 import io.landfall.core.message.ToGateway;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -133,6 +134,30 @@ class DrainTest {
 
         assertThat(fleet.ask(cancel)).isInstanceOf(ToGateway.Declined.class);
         assertThat(fleet.stateOf(4)).isEqualTo(State.DRAINING);
+    }
+
+    @Test
+    void aReplaceThatArrivesAfterACancelDrainsNobody() {
+        Fleet fleet = fleet(9);
+        Replace replace = fleet.replacement(4, "z1");
+        fleet.ask(cancel(fleet));
+
+        assertThat(fleet.ask(replace)).isInstanceOf(ToGateway.Declined.class);
+        assertThat(fleet.stateOf(4)).isEqualTo(State.ACTIVE);
+
+        Replace again = fleet.replacement(4, "z1");
+        assertThat(fleet.ask(again)).isInstanceOf(ToGateway.Done.class);
+        assertThat(fleet.ask(again)).as("a resend").isInstanceOf(ToGateway.Done.class);
+    }
+
+    @Test
+    void aNodeOfAZoneThatIsGoneCanBeReplacedInAnother() {
+        Fleet fleet = fleet(9);
+        fleet.silent.addAll(zoneOf(2, 9));
+        fleet.runMinutes(1);
+        fleet.replace(2, "z0");
+        fleet.runMinutes(3);
+        assertThat(fleet.stateOf(2)).isEqualTo(State.RETIRED);
     }
 
     private static Drain cancel(Fleet fleet) {

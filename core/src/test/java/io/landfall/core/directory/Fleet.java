@@ -63,13 +63,22 @@ final class Fleet {
     }
 
     void replace(int dead, String zone) {
-        var _ = new Roster(steward)
-                .replace(new ToDirectory.Replace(
-                        dead, PlacementTest.node(catalog().nodes().size(), zone, "new")));
+        var _ = ask(replacement(dead, zone));
         // A replacement is given all of its groups at once, which the limit on moves does not cover.
         catalog().groups().stream()
                 .filter(group -> group.members().contains(catalog().nodes().size() - 1))
                 .forEach(replaced::add);
+    }
+
+    ToDirectory.Replace replacement(int dead, String zone) {
+        return new ToDirectory.Replace(
+                dead,
+                PlacementTest.node(catalog().nodes().size(), zone, "new"),
+                catalog().version());
+    }
+
+    ToGateway ask(ToDirectory.Replace request) {
+        return new Roster(steward).replace(request);
     }
 
     ToGateway drain(int node) {

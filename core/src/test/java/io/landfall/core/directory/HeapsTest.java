@@ -68,16 +68,60 @@ class HeapsTest {
         assertThat(fleet.catalog().groups()).hasSize(8 + 80);
     }
 
+    @Test
+    void theGroupsOfADeadNodeDoNotWaitForTheFullNodeOfAThirdZone() {
+        Fleet fleet = withAFullThirdZone();
+        fleet.silent.add(0);
+        fleet.runMinutes(20);
+        assertThat(fleet.heldBy(0)).isZero();
+    }
+
+    @Test
+    void aDrainDoesNotWaitForTheFullNodeOfAThirdZone() {
+        Fleet fleet = withAFullThirdZone();
+        assertThat(fleet.drain(0)).isInstanceOf(ToGateway.Done.class);
+        fleet.runMinutes(10);
+        assertThat(fleet.stateOf(0)).isEqualTo(Node.State.RETIRED);
+    }
+
+    @Test
+    void aDrainThatWouldLeaveAZoneTooLittleRoomIsRefusedUnlessItIsForced() {
+        Fleet fleet = new Fleet(found(12, id -> node(id, id < 5 ? "a" : id < 10 ? "b" : "c", "m" + id), 2, 120));
+        watch(fleet, _ -> MOST);
+        assertThat(fleet.drain(11))
+                .isInstanceOfSatisfying(
+                        ToGateway.Declined.class,
+                        refusal -> assertThat(refusal.message()).contains("heaps", "--force"));
+
+        assertThat(fleet.drainByForce(11)).isInstanceOf(ToGateway.Done.class);
+        fleet.runMinutes(10);
+        assertThat(fleet.stateOf(11)).isEqualTo(Node.State.RETIRED);
+    }
+
+    /// Every group wants the lone node, which holds only two thirds of them.
+    private static Fleet withAFullThirdZone() {
+        Fleet fleet = new Fleet(found(20, id -> node(id, "z" + id % 2, "m" + id), 2, 150));
+        watch(fleet, _ -> MOST);
+        fleet.join("third", "lone");
+        fleet.runMinutes(10);
+        assertThat(fleet.heldBy(20)).isEqualTo(MOST);
+        return fleet;
+    }
+
     private static Fleet filled(int nodes, IntUnaryOperator mostGroups) {
         Fleet fleet = new Fleet(found(nodes, id -> node(id, "", "m" + id), 2, 0));
+        watch(fleet, mostGroups);
+        fleet.createUpTo(1_000);
+        return fleet;
+    }
+
+    private static void watch(Fleet fleet, IntUnaryOperator mostGroups) {
         fleet.mostGroups = mostGroups;
         fleet.afterEachPeriod = () -> fleet.catalog()
                 .nodes()
                 .forEach(node ->
                         assertThat(fleet.heldBy(node.id())).isLessThanOrEqualTo(mostGroups.applyAsInt(node.id())));
         fleet.runMinutes(1);
-        fleet.createUpTo(1_000);
-        return fleet;
     }
 
     private static int groupsToCreate(long heapMiB) {
