@@ -10,3 +10,5 @@ once other nodes had taken their entries, and those nodes were over their limits
 **Tests.** `BacklogTest`, and `CollectionTest.onlyWhatASaveCanFreeCountsAsUnsaved`.
 
 **Cost.** One more queue for each written row, whose speed was not measured. During such a burst there is less room for new requests.
+
+**A second reading.** By reading, rows that have yet to commit no longer count towards a backlog, and their charge ends with the term. Nothing was found.

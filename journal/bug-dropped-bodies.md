@@ -13,3 +13,5 @@ Charging alone could have hung a node. Watermarks follow new work, a shard's new
 **Cost.** A new kind of row, and a new message. While such receipts wait for their transactions, there is less room for new work.
 
 **An attempt that failed.** Giving rows only to bodies of 4 KiB or more left the copy stuck on thousands that were just smaller.
+
+**A second reading.** By reading, a budget that is full of receipts drains: watermarks are asked for and logged without a charge. Each charge is released at the end of a term, or with its replica.

@@ -11,3 +11,5 @@ A watermark, the only other decision without a bound, now lists at most 250,000 
 **Test.** `EntrySizeTest`.
 
 **Cost.** Such a commit takes a round for each megabyte.
+
+**A second reading.** By reading, no transaction within the limits reaches 12 MiB. Before a decision an entry holds under 1 MiB. The largest decisions are a commit with 1 MiB of overtakings, an outcome with the actions and keys of one transaction, and a watermark of 250,000 tickets.

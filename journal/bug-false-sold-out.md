@@ -20,7 +20,13 @@ the answer to its PEND was lost, and must then be tried again. Two new messages,
 
 **Attempts that failed.** Doubting every `add` beside any staged credit made an overdraft on a hot key busy for ever. Doubting only transactions that check something left the wrong answer to plain submits.
 
-**Still open,** with a test in `SoldOutTest` that is expected to fail. The second try repeats the `add`, and not the checks of its own part: on a hot key those would be stale every time. They were read, so they held from then until the first try. If another part checks
-that a key is absent, and a rival deletes that key between the two tries, the `add` has failed both before and after that rival, but its own part's checks may no longer have held after it.
-Repeating those checks too would close this, but would keep a true "sold out" busy for as long as their key is hot. A fix that has not been tried repeats them, and when they are stale
-still accepts the answer if the other collection can show that it has deleted no such key since the transaction began.
+**A second reading** closed the last case. The second try repeated the `add`, and not the checks of its own part. So a rival could delete a key that another part wanted absent, and make
+those checks stale, between the two tries. Always repeating them would keep a true "sold out" busy for as long as their key is hot. They are now repeated only if that deletion cannot be ruled out:
+a collection's leader bounds the revision at which a key was last deleted (`Deletions`), and the coordinator compares that with what it had heard of the collection before it began. No clock is involved.
+The four new cases of `SoldOutTest` that want `BUSY` fail without this.
+
+That costs one number in `Stands`, the checks in RECHECK, and 2 KiB in a leader that has deleted a key. Such a booking can be `BUSY` once more after a deletion or an election.
+Keys share 256 places, so if its own keys are hot too, it stays busy while nearly every place sees a deletion between two attempts.
+
+By reading: with a hold of 0, a writer that reaches a checked key before the PEEK makes the loss `BUSY`, as it would overtake a commit. The argument assumes that a checked revision existed when the
+transaction was submitted, which holds for any revision that was read.

@@ -40,3 +40,6 @@ where it asks for 380, 380 and 340. Three rows of `clients/retry-cases.json` hol
   The simulated leaders had too short a turn to show that. Real nodes did.
 
 **A second reading of the clients' part.** By reading, both clients stop only on a loss of their own call, and only after a lookup has shown that nothing holds the name. The next call walks past that loss. Nothing was found.
+
+**A second reading.** By reading, `queuedMillis` cannot shorten a hold. The coordinator adds it to the time at which it first sent the PEND, which is no later than the part began to wait. It is rounded down, and is 0 for
+a repeated answer, a renewed part and an inherited one. Late attempts cannot deadlock: the oldest wounds the holders that keep it waiting, and a line that stands still for a second makes them give way.

@@ -4,7 +4,7 @@
 
 **Cause.** A commit is answered before the ledger records it, and the successor answered from the ledger alone. Hearing from the parts once is not enough either: a deposed coordinator's COMMITs can land, and be answered, after that.
 
-**Fix.** For each lookup of a name whose ticket it has inherited, a successor asks the parts with PEEK. It answers once the ticket is closed, or one part has said that it is not committed (`InheritedLookups`).
+**Fix.** For each lookup of a name whose ticket it has inherited, a successor asks the parts with PEEK. It answers once the ticket is closed, or one part has said that it is not committed (`InheritedRequests`).
 The checker's and the audit's `name-fate` no longer excuse such a lookup.
 
 **Test.** `LookupAfterCommitTest`.
@@ -12,4 +12,6 @@ The checker's and the audit's `name-fate` no longer excuse such a lookup.
 **Cost.** That lookup takes one more round. If all the parts that could still be open are silent, it times out, where it used to say `PENDING` and show the parts that had landed. Answering a commit only once the
 ledger has it would have cost every transaction a third round.
 
-**Not covered.** A submit or a decline that runs out of time says `PENDING` as before, and so can the fate inside an error or inside the loss of another attempt's submit.
+**A second reading** found the same false fate in six other answers: to a resend, a reused ID, another attempt, a decline, and a submit or a lookup with another fingerprint. Each is now a case of
+`LookupAfterCommitTest`, and failed. Every request about such a name now waits as a lookup does, at the same cost, and `name-fate` excuses none. A submit that the ledger never answers is still `PENDING`, with no fate.
+By reading, thousands of such requests cost one PEEK for each part and request, and a ticket asks again only twice a second however many wait.

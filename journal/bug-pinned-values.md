@@ -9,3 +9,5 @@
 **Test.** `PinnedValuesTest`.
 
 **Cost.** A read of a large value on a pinned key goes to the store, as it does for any other key.
+
+**A second reading.** By reading, a slot is cut only when no write of it is unsaved, and a read that finds another revision in the store does not answer from it. Nothing was found.

@@ -10,3 +10,5 @@ Committing after a few tries would have been less code, but that COMMIT would no
 **Tests.** `SlowRenewalTest`, `spec/renewals.pml`, and the four planted bugs `renewals-*`.
 
 **Cost.** If such a transaction is then stranded, rivals wait for the wider window too, which is less than twice its slowest renewal. A new log decision, and one more field in a step and in an open part's row.
+
+**A second reading.** By reading, two successors with different windows are safe. A collection keeps the most doublings that it has been told, and logs them before it answers. It does not answer the older successor's renewal.

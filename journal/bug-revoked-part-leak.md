@@ -11,3 +11,5 @@ Its link to the one before it did the same for the parts that were staged at the
 **Test.** `RevokedMemoryTest`.
 
 **Cost.** None.
+
+**A second reading.** By reading, both links of a released need are cleared, and the one loop that releases holders takes the next one first. Nothing was found.

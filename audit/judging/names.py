@@ -46,10 +46,7 @@ def name_fate(record):
                 yield expect("token" in line and not own.get("retryable"), f"{name} was wrongly withheld", line)
                 continue
             if first and first["end"] < line["start"] and (fate or own.get("outcome") == "LOST" or line["status"] == 404):
-                # A commit is answered before the ledger has it, so a successor may still call that attempt pending, except to a lookup.
-                looked_up = line["call"] in ("lookup", "resolve") and line["status"] != 409
-                allowed = [state_of(decided)] + ["PENDING"] * (state_of(decided) == "COMMITTED" and not looked_up)
-                yield expect(fate.get("state") in allowed and not own.get("retryable")
+                yield expect(fate.get("state") == state_of(decided) and not own.get("retryable")
                              and ("declined" in decided or fate["attempt"] == decided["id"]),
                              f"{name} had been decided, but this does not say so", first, line)
             if fate:

@@ -1,6 +1,7 @@
 package io.landfall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
@@ -129,6 +130,21 @@ class HotKeyOverloadTest {
             leaders.pass(10_000);
         }
         assertThat(readers.stream().map(reader -> reader.tookMillis)).allMatch(millis -> millis < 10_000);
+    }
+
+    /// Expected to fail: see "A slow `transact` function can starve" in the README's known issues.
+    @Test
+    void aFunctionThatIsSlowerThanATurnGetsThroughBesideBlindWriters() {
+        for (int writer = 0; writer < 5; writer++) {
+            keepWriting();
+        }
+        leaders.pass(1_000);
+        Booking reader = new Booking();
+        reader.increment(500, 500);
+        leaders.pass(DEADLINE_MILLIS + 5_000);
+        assertThat(functionRuns).isPositive();
+        assertThatThrownBy(() -> assertThat(reader.tookMillis).isLessThan(DEADLINE_MILLIS))
+                .isInstanceOf(AssertionError.class);
     }
 
     private void keepWriting() {

@@ -4,18 +4,29 @@ import static io.landfall.core.Rivals.put;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Decline;
+import io.landfall.core.model.Fate;
+import io.landfall.core.model.Header;
+import io.landfall.core.model.Origin;
 import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Bytes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/// Once a caller has been told "committed", no later lookup says "pending". Each test starts with both COMMITs held up.
+/// Once a caller has been told "committed", the ledger never says "pending". Each test starts with both COMMITs held
+/// up.
 class LookupAfterCommitTest {
     private static final Bytes KEY = Bytes.of("lane");
 
@@ -23,6 +34,7 @@ class LookupAfterCommitTest {
 
     @BeforeEach
     void stage() {
+        trio.origin = new Origin(1, 5);
         trio.heldUp = (_, message) -> Trio.isStep(message, Verb.COMMIT);
         trio.submit("booking", put(KEY, 1), put(KEY, 1));
     }
@@ -31,6 +43,29 @@ class LookupAfterCommitTest {
     void aSuccessorHearsFromThePartsBeforeItAnswers() {
         tellTheCallerAndLoseTheRecord();
         assertThat(kind(trio.lookUp("booking"))).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    static List<Message> requestsThatAreToldTheFate() {
+        Origin other = new Origin(2, 9);
+        return List.of(
+                submit(1, 7, Origin.NONE),
+                submit(1, 8, Origin.NONE),
+                submit(2, 7, Origin.NONE),
+                submit(1, 7, other),
+                new ToLedger.Lookup(Trio.id("booking"), false, 0, other),
+                new ToLedger.DeclineName(Bytes.of("booking"), new Decline("", Reason.NONE, List.of()), 0, Origin.NONE));
+    }
+
+    @ParameterizedTest
+    @MethodSource("requestsThatAreToldTheFate")
+    void noOtherRequestIsToldThatTheNameIsPending(Message request) {
+        tellTheCallerAndLoseTheRecord();
+        trio.shard.answers.clear();
+        trio.shard.receiveNow(request);
+        trio.pass(200);
+        Message answer = trio.shard.answers.getLast();
+        Fate fate = answer instanceof ToGateway.Declined error ? error.fate() : ((ToGateway.Verdict) answer).fate();
+        assertThat(kind(requireNonNull(fate).outcome())).isEqualTo(Outcome.Kind.COMMITTED);
     }
 
     @Test
@@ -80,6 +115,11 @@ class LookupAfterCommitTest {
         trio.pass(100);
         assertThat(kind(trio.lastTold())).isEqualTo(Outcome.Kind.COMMITTED);
         trio.shard.elect();
+    }
+
+    private static Message submit(int attempt, long fingerprint, Origin origin) {
+        Header header = new Header(new TransactionId(Bytes.of("booking"), attempt), fingerprint, 1, 10_000);
+        return new ToLedger.Submit(header, List.of(Trio.A), List.of(new byte[0]), 5_000, 0, origin);
     }
 
     private static Outcome.Kind kind(@Nullable Outcome outcome) {

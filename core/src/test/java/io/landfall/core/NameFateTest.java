@@ -209,6 +209,7 @@ class NameFateTest {
     private Message ask(Message request) {
         rig.answers.clear();
         rig.receive(request);
+        rig.answerPeeksAsStaged();
         rig.pass(30);
         return rig.answers.getLast();
     }

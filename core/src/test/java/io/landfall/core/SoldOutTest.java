@@ -6,7 +6,6 @@ import static io.landfall.core.Trio.A;
 import static io.landfall.core.Trio.B;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
@@ -24,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SoldOutTest {
     private static final Bytes LANE = Bytes.of("lane");
     private static final Bytes PALLETS = Bytes.of("pallets");
+    private static final Part.Touch DELETE_LANE = new Part.Touch(LANE, Part.UNCHECKED, new Action.Put(Value.absent()));
 
     private final Trio trio = new Trio();
 
@@ -82,20 +82,56 @@ class SoldOutTest {
         assertThat(reason("booking")).isEqualTo(Reason.BUSY);
     }
 
-    /// Expected to fail: see "A sold-out answer can rest on checks that never held together" in the README's known
-    /// issues. Before the rival one check fails, and after it the other. The add fails in both states.
+    /// Before the rival one check fails, and after it the other. The add fails in both states.
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void aBookingIsNotSoldOutIfARivalLetsOneCheckPassAndMakesThatOfTheAddStale(
+            boolean rivalStaysStaged, boolean leaderChanges) {
+        trio.submit("close", put(LANE, 1), pallets(1));
+        trio.heldUp = (to, message) -> (to == A && isPendOf("booking", message))
+                || (to == B && rivalStaysStaged && Trio.isStep(message, Verb.COMMIT));
+        trio.submit("booking", check(LANE, 0), fivePalletsAt(1));
+        trio.submit("reopen", DELETE_LANE, pallets(1));
+        if (leaderChanges) {
+            trio.a.elect();
+        }
+        trio.heldUp = (to, message) -> to == B && Trio.isStep(message, Verb.COMMIT);
+        trio.pass(100);
+        assertThat(reason("booking")).isEqualTo(Reason.BUSY);
+    }
+
+    /// Both parts are refused, so neither keeps its keys.
     @Test
-    void aBookingIsNotSoldOutIfARivalLetsOneCheckPassAndMakesThatOfTheAddStale() {
-        Bytes closed = Bytes.of("closed");
-        trio.submit("close", put(closed, 1), pallets(1));
+    void twoFailedAddsAreNotSoldOutOnChecksThatNeverHeldTogether() {
+        trio.submit("close", put(LANE, 1), pallets(1));
         trio.heldUp = (to, message) -> to == A && isPendOf("booking", message);
-        trio.submit("booking", check(closed, 0), new Part.Touch(PALLETS, 1, new Action.Add(-5, 0, Long.MAX_VALUE)));
-        trio.submit("reopen", new Part.Touch(closed, Part.UNCHECKED, new Action.Put(Value.absent())), pallets(1));
+        trio.submit("booking", new Part.Touch(LANE, 0, pallets(-1).action()), fivePalletsAt(1));
+        trio.submit("reopen", DELETE_LANE, pallets(1));
         trio.heldUp = (_, _) -> false;
         trio.pass(100);
-        Reason reason = reason("booking");
-        assertThatThrownBy(() -> assertThat(reason).isIn(Reason.BUSY, Reason.STALE))
-                .isInstanceOf(AssertionError.class);
+        assertThat(reason("booking")).isEqualTo(Reason.BUSY);
+    }
+
+    /// The coordinator has not heard from A, and so cannot tell that the deletion is old.
+    @Test
+    void aTrueSoldOutOnAQuietKeyIsFinalAtOnceAfterADeletion() {
+        deleteLaneUnderAnotherCoordinator();
+        trio.submit("booking", check(LANE, 0), fivePalletsAt(1));
+        assertThat(reason("booking")).isEqualTo(Reason.OUT_OF_BOUNDS);
+    }
+
+    /// The add's own check is stale at every second try.
+    @Test
+    void aTrueSoldOutOnAHotKeyIsFinalOnceTheCoordinatorHasHeardFromTheOtherCollection() {
+        deleteLaneUnderAnotherCoordinator();
+        for (int attempt = 1; attempt <= 2; attempt++) {
+            trio.heldUp = (_, message) -> message instanceof ToCollection.Recheck;
+            trio.submit("booking" + attempt, check(LANE, 0), fivePalletsAt(attempt));
+            trio.submit("rival" + attempt, null, pallets(1));
+            trio.heldUp = (_, _) -> false;
+            trio.pass(100);
+        }
+        assertThat(reason("booking2")).isEqualTo(Reason.OUT_OF_BOUNDS);
     }
 
     /// Every question is then asked several times.
@@ -113,6 +149,16 @@ class SoldOutTest {
 
     private static Part.Touch pallets(long delta) {
         return new Part.Touch(PALLETS, Part.UNCHECKED, new Action.Add(delta, 0, Long.MAX_VALUE));
+    }
+
+    private static Part.Touch fivePalletsAt(long revision) {
+        return new Part.Touch(PALLETS, revision, pallets(-5).action());
+    }
+
+    private void deleteLaneUnderAnotherCoordinator() {
+        trio.submit("close", put(LANE, 1), pallets(1));
+        trio.submit("reopen", DELETE_LANE, null);
+        trio.shard.elect();
     }
 
     private Reason reason(String name) {

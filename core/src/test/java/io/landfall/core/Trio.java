@@ -8,6 +8,7 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Header;
+import io.landfall.core.model.Origin;
 import io.landfall.core.model.Outcome;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.TransactionId;
@@ -41,6 +42,7 @@ final class Trio {
 
     int holdMillis = 10_000;
     int timeoutMillis = 60_000;
+    Origin origin = Origin.NONE;
 
     private final List<Flight> flights = new ArrayList<>();
     private long nowMillis;
@@ -67,7 +69,7 @@ final class Trio {
             }
         }
         Header header = new Header(id(name), 7, 1 + nowMillis, holdMillis);
-        shard.receiveNow(new ToLedger.Submit(header, collections, bodies, timeoutMillis, 300_000));
+        shard.receiveNow(new ToLedger.Submit(header, collections, bodies, timeoutMillis, 300_000, origin));
         pass(100);
     }
 

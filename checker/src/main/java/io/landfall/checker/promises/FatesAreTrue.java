@@ -42,23 +42,17 @@ final class FatesAreTrue extends Promise {
         }
     }
 
-    /// A commit is answered before the ledger has it, so a successor may still call that attempt pending, except to a
-    /// lookup.
     private static void checkItIsTold(Operation call, Dossier.Told decided, Findings findings) {
         boolean couldMislead = call.outcome().getOutcome() == Outcome.Kind.LOST
                 || (call.call().hasLookup() && call.failedWith(Status.Code.NOT_FOUND))
                 || call.fate().getState() != State.STATE_UNSPECIFIED;
-        boolean isLookup =
-                (call.call().hasLookup() || call.call().hasResolve()) && !call.failedWith(Status.Code.ALREADY_EXISTS);
         State truth = stateOf(decided.outcome());
         State said = call.fate().getState();
         boolean sameAttempt = truth == State.DECLINED
                 || call.fate().getAttempt().equals(decided.outcome().getId());
         findings.require(
                 !couldMislead
-                        || (sameAttempt
-                                && (said == truth || (said == State.PENDING && truth == State.COMMITTED && !isLookup))
-                                && !call.outcome().getRetryable()),
+                        || (sameAttempt && said == truth && !call.outcome().getRetryable()),
                 "%s was told %s after %s had been told %s",
                 call,
                 call.heard(),

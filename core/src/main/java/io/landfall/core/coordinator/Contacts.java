@@ -36,6 +36,7 @@ final class Contacts {
         private long toldInPeriod;
         private long touchedInPeriod;
         private boolean inLine;
+        private long revision;
 
         private Contact(int collection) {
             this.collection = collection;
@@ -60,6 +61,15 @@ final class Contacts {
         void heard() {
             quiet = false;
             lastHeardNanos = host.nanoTime();
+        }
+
+        void reached(long committedRevision) {
+            revision = Math.max(revision, committedRevision);
+        }
+
+        /// A revision that the collection is known to have reached.
+        long revision() {
+            return revision;
         }
 
         void unanswered(long askedNanos) {

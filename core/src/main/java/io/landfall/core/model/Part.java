@@ -11,6 +11,7 @@ import java.util.List;
 /// @param touches each key once
 public record Part(long revision, List<Touch> touches) {
     public static final long UNCHECKED = -1;
+    public static final Part EMPTY = new Part(UNCHECKED, List.of());
 
     /// The most heap that a leader holds for one key of a part or a read, apart from the bytes that the request
     /// brings: its cached row, its reservation, and what is loaded of its present value.
@@ -40,6 +41,16 @@ public record Part(long revision, List<Touch> touches) {
         return revision != UNCHECKED || touches.stream().anyMatch(Touch::checks);
     }
 
+    /// The part without its actions.
+    public Part onlyChecks() {
+        return new Part(
+                revision,
+                touches.stream()
+                        .filter(Touch::checks)
+                        .map(touch -> new Touch(touch.key, touch.revision, Action.none()))
+                        .toList());
+    }
+
     /// Whether it checks a write that had not committed when it was read.
     public boolean checksProvisionally() {
         return touches.stream().anyMatch(touch -> ProvisionalRevisions.isProvisional(touch.revision));
@@ -66,7 +77,10 @@ public record Part(long revision, List<Touch> touches) {
     }
 
     public static Part decode(byte[] body) {
-        Decoder in = new Decoder(body);
+        return read(new Decoder(body));
+    }
+
+    public static Part read(Decoder in) {
         return new Part(in.signed(), in.list(i -> new Touch(i.bytes(), i.signed(), Action.read(i))));
     }
 }
