@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 ///
 /// Such a node still answers heartbeats, so nothing else would take its groups away. While it is stalled, its leaders
 /// hand over to voters that are not, and its members stand for election last, and do not count in the status. They
-/// still vote and take what entries they can. So if every node is stalled, the leaders stay where they are.
+/// take what entries they can, and vote while they can take any. If every node is stalled, the leaders stay.
 ///
 /// Time is counted in ticks, so a process that was paused does not blame its disk.
 public final class DiskWatch {

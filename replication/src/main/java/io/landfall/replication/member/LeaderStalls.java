@@ -3,9 +3,9 @@ package io.landfall.replication.member;
 import java.util.List;
 import java.util.Optional;
 
-/// Decides when a leader gives up its group because of its own log or store.
+/// Decides when a leader gives up its group because of its own log or store, or those of its followers.
 ///
-/// Its followers can commit without either. But one that falls behind is served from them, and so are reads, and a
+/// Its followers can commit without its own. But one that falls behind is served from them, and so are reads, and a
 /// leader takes on no work while its store is behind.
 final class LeaderStalls {
     /// A voter that has kept up for this long would have said so by now, if it had stalled too.
@@ -16,6 +16,7 @@ final class LeaderStalls {
     private final Followers followers;
     private final Handover handover;
     private int backloggedTicks;
+    private int heldUpTicks;
     private boolean triedToHandOver;
 
     LeaderStalls(Member member, Followers followers, Handover handover) {
@@ -36,6 +37,28 @@ final class LeaderStalls {
         int patience = sound > members.voters().size() / 2 ? Ticks.QUORUM_TIMEOUT : Ticks.SLOW_QUORUM_TIMEOUT;
         boolean handoverFailed = triedToHandOver && host.isStalled() && !handover.isUnderWay();
         return waitedTicks > patience || (handoverFailed && successor(members).isPresent());
+    }
+
+    /// Call at each heartbeat. A follower whose store has stalled answers, and takes no entries. If the leader has a
+    /// majority only with those, the sound voters may have one among themselves.
+    boolean isHeldUpByStalledVoters(Configuration members, boolean hasUncommitted) {
+        heldUpTicks = hasUncommitted && followers.committedInLastBeat() == 0 && lacksSoundVoters(members)
+                ? heldUpTicks + Ticks.HEARTBEAT
+                : 0;
+        return heldUpTicks > Ticks.SLOW_QUORUM_TIMEOUT;
+    }
+
+    /// Whether a majority has not stalled, and yet too few of those answer.
+    private boolean lacksSoundVoters(Configuration members) {
+        List<Integer> sound = members.voters().stream()
+                .filter(voter -> !followers.isStalled(voter))
+                .toList();
+        long answering = sound.stream()
+                .filter(voter ->
+                        voter == host.self() || followers.answeredWithin(new Peer(voter), Ticks.QUORUM_TIMEOUT))
+                .count();
+        int half = members.voters().size() / 2;
+        return sound.size() > half && answering <= half;
     }
 
     /// Call at each heartbeat. A stalled leader stays if no other voter is better off.

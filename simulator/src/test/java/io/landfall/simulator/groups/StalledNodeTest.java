@@ -1,6 +1,7 @@
 package io.landfall.simulator.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.RaftSettings;
 import io.landfall.storage.Store;
@@ -115,6 +116,72 @@ class StalledNodeTest {
         assertThat(cluster.count("quorums_lost") + cluster.count("disks_stalled"))
                 .isZero();
         cluster.awaitWrites(A_MINUTE);
+    }
+
+    /// Nodes 2, 3 and 4 are sound and reach each other. Node 1 answers the leader, and takes nothing from it.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaderWhoseMajorityNeedsAStalledNodeMakesWayForTheSoundOnes(boolean inItsStore) {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        if (inItsStore) {
+            cluster.stalledStores.add(storeOf(cluster, 1));
+        } else {
+            cluster.machine(1).delayLog(Duration.ofDays(1));
+        }
+        List.of(3, 4).forEach(node -> cluster.world.wires().cutBothWays(0, node));
+        cluster.world.runFor(Duration.ofSeconds(25));
+
+        // The group's home is still node 0, which must not get it back.
+        for (int second = 0; second < 60; second++) {
+            cluster.awaitWrites(Duration.ofSeconds(3));
+            cluster.world.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
+    void aGroupThatNeedsAStalledStoreGoesOnOnceThatRecovers() {
+        Cluster cluster = settled(10, RaftSettings.defaults());
+        List.of(3, 4).forEach(node -> cluster.machine(node).crash());
+        cluster.stalledStores.add(storeOf(cluster, 1));
+        cluster.world.runFor(A_MINUTE);
+
+        cluster.stalledStores.clear();
+
+        cluster.awaitWrites(A_WHILE);
+    }
+
+    @Test
+    void leadersStayIfNoStoreTakesWrites() {
+        Cluster cluster = settled(10, RaftSettings.defaults());
+        Cluster.FOUNDERS.forEach(node -> cluster.stalledStores.add(storeOf(cluster, node)));
+        cluster.world.runFor(A_MINUTE);
+
+        assertThat(cluster.all(0, member -> member.leader() >= 0)).isTrue();
+        assertThat(cluster.count("quorums_lost")).isZero();
+    }
+
+    /// Expected to fail: see "A hung disk is noticed only once it has work" among the README's known issues.
+    @Test
+    void anIdleNodeWhoseLogHangsIsNotCounted() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.loaded = false;
+        cluster.world.runFor(A_WHILE);
+        cluster.machine(4).delayLog(Duration.ofDays(1));
+        cluster.world.runFor(A_MINUTE);
+        List<Integer> silent = cluster.status(4).getFirst().silent();
+
+        assertThatThrownBy(() -> assertThat(silent).contains(4)).isInstanceOf(AssertionError.class);
+    }
+
+    /// Expected to fail: see "A very slow store keeps its groups" among the README's known issues.
+    @Test
+    void aNodeWhoseStoreMovesButNeverKeepsUpGivesUpItsGroups() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.slowStores.add(storeOf(cluster, 0));
+        cluster.world.runFor(A_MINUTE);
+        int leader = cluster.status(2).getFirst().leader();
+
+        assertThatThrownBy(() -> assertThat(leader).isPositive()).isInstanceOf(AssertionError.class);
     }
 
     private static Store storeOf(Cluster cluster, int node) {
