@@ -74,12 +74,17 @@ public final class Overviews {
         for (Catalog.Group group : catalog.groups()) {
             Survey.Group leader = leaders.get(group.id());
             List<Integer> voters = leader != null ? leader.getVotersList() : group.members();
-            int able = (int) voters.stream()
-                    .filter(voter -> leader == null || !leader.getSilentList().contains(voter))
+            // A stalled leader names itself as silent.
+            List<Integer> able = voters.stream()
+                    .filter(voter -> leader == null
+                            || !leader.getSilentList().contains(voter)
+                            || voter == leader.getOverview().getLeader())
                     .filter(voter -> counts(nodes.get(voter), group.id()))
-                    .count();
-            int spare = able - (voters.size() / 2 + 1);
-            leastSpare = Math.min(leastSpare, spare);
+                    .toList();
+            int spare = able.size() - (voters.size() / 2 + 1);
+            int stalled = (int)
+                    able.stream().filter(voter -> isStalled(nodes.get(voter))).count();
+            leastSpare = Math.min(leastSpare, spare - stalled);
             boolean serving = leader != null && spare >= 0;
             overview.setGroupsNotServing(overview.getGroupsNotServing() + (serving ? 0 : 1));
             if (catalog.isCollection(group.id())) {
@@ -90,6 +95,10 @@ public final class Overviews {
             }
         }
         overview.setFailuresTolerated(Math.max(0, leastSpare));
+    }
+
+    private static boolean isStalled(Survey.@Nullable Node node) {
+        return node != null && node.getStalled();
     }
 
     private static boolean counts(Survey.@Nullable Node node, int group) {

@@ -117,6 +117,7 @@ public final class Sampler {
         boolean counts = knewItsGroups && held.stream().noneMatch(Groups.Status::catchingUp) && !groups.isFenced();
         return Survey.Node.newBuilder()
                 .addAllGroupsCounted(counted)
+                .setStalled(held.stream().anyMatch(group -> group.silent().contains(self)))
                 .setOverview(NodeOverview.newBuilder()
                         .setId(self)
                         .setState(counts ? NodeOverview.State.SERVING : NodeOverview.State.CATCHING_UP)

@@ -61,6 +61,7 @@ class SurveyorTest {
     private final Set<Integer> dead = new HashSet<>();
     private final Set<Integer> emptied = new HashSet<>();
     private final Set<Integer> silent = new HashSet<>();
+    private final Set<Integer> stalled = new HashSet<>();
     private final List<Peer> peers =
             IntStream.range(0, NODES).mapToObj(Peer::new).toList();
 
@@ -117,6 +118,18 @@ class SurveyorTest {
         silent.add(7);
 
         assertThat(overview().getFailuresTolerated()).isEqualTo(1);
+    }
+
+    @Test
+    void soIsOneThatHasStalledThoughItsGroupsMayServeWithIt() {
+        stalled.add(7);
+        assertThat(overview().getFailuresTolerated()).isEqualTo(1);
+
+        IntStream.range(0, NODES).forEach(stalled::add);
+        loop.run(Sampler.SHARED_NANOS);
+        ClusterOverview overview = overview();
+        assertThat(overview.getFailuresTolerated()).isZero();
+        assertThat(overview.getGroupsNotServing()).isZero();
     }
 
     @Test
@@ -188,6 +201,7 @@ class SurveyorTest {
                             .addCollections("c-" + id)
                             .addCollections("c-" + (id + 1)));
             survey.addNodesBuilder()
+                    .setStalled(stalled.contains(id))
                     .addAllGroupsCounted(CATALOG.groups().stream()
                             .filter(group -> group.members().contains(id) && !emptied.contains(id))
                             .map(Catalog.Group::id)
@@ -202,7 +216,9 @@ class SurveyorTest {
                             .setId(group.id())
                             .addAllVoters(group.members())
                             .addAllSilent(silent)
+                            .addAllSilent(stalled.contains(id) ? List.of(id) : List.of())
                             .getOverviewBuilder()
+                            .setLeader(id)
                             .addContendedKeysBuilder()
                             .setKey("key-of-" + group.name()));
             return survey.build();
