@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /// Tells a bad sector of one file from storage that falters for a moment. Shared storage can do that to every node at
 /// once, and if each took it for damage, its groups would refuse work for good.
@@ -30,13 +31,19 @@ public final class Rereads {
     private final AtomicInteger paused = new AtomicInteger();
 
     /// Returns nothing if the read goes on failing.
-    public <T> Optional<T> attempt(Read<T> read) throws ClosedChannelException {
+    public <T> Optional<T> attempt(Read<T> read) throws IOException {
+        return attempt(read, failure -> !(failure instanceof ClosedChannelException));
+    }
+
+    /// The same, but throws any failure that is not of the kind that damage causes.
+    <T> Optional<T> attempt(Read<T> read, Predicate<IOException> mayBeDamage) throws IOException {
         for (int tries = 1; ; tries++) {
             try {
                 return Optional.of(read.run());
-            } catch (ClosedChannelException e) {
-                throw e;
-            } catch (IOException _) {
+            } catch (IOException e) {
+                if (!mayBeDamage.test(e)) {
+                    throw e;
+                }
                 if (!pause() && tries >= LEAST_TRIES) {
                     return Optional.empty();
                 }
