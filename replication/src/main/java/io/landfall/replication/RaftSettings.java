@@ -28,7 +28,9 @@ public record RaftSettings(
     private static final long MIB = 1 << 20;
     private static final long FULL_HEAP_BYTES = 3072 * MIB;
 
-    /// The index takes 16 bytes an entry. It may have three times the heap of the entries, and 32 MiB at the least.
+    /// One member's index counts its entries in an `int`.
+    private static final long MOST_INDEXED_ENTRIES = 1 << 30;
+
     public RaftSettings(
             Duration heartbeat,
             long heapLogBytes,
@@ -47,7 +49,12 @@ public record RaftSettings(
                 pinnedLogBytes,
                 copyBytesPerSecond,
                 handBackShare,
-                Math.max(32 * MIB, 3 * heapLogBytes) / 16);
+                indexedEntriesBeside(heapLogBytes));
+    }
+
+    /// The index takes 16 bytes an entry. It may have three times the heap of the entries, and 32 MiB at the least.
+    private static long indexedEntriesBeside(long heapLogBytes) {
+        return Math.min(Math.max(32 * MIB, 3 * heapLogBytes) / 16, MOST_INDEXED_ENTRIES);
     }
 
     public static RaftSettings defaults() {
@@ -55,7 +62,8 @@ public record RaftSettings(
                 Duration.ofMillis(250), 192 * MIB, 2048, 256 * MIB, 1024 * MIB, 8192 * MIB, 64 * MIB, 0);
     }
 
-    /// A small heap means a small share of the machine, and so of its disk and its traffic too.
+    /// A small heap means a small share of the machine, and so of its disk and its traffic too. Only the index goes on
+    /// growing with a large one, since a long copy needs it.
     public RaftSettings forHeap(long heapBytes) {
         double share = Math.min(1, (double) heapBytes / FULL_HEAP_BYTES);
         return new RaftSettings(
@@ -66,7 +74,8 @@ public record RaftSettings(
                 (long) (keptLogBytes * share),
                 pinnedLogBytes,
                 copyBytesPerSecond,
-                handBackShare);
+                handBackShare,
+                indexedEntriesBeside((long) (heapLogBytes * ((double) heapBytes / FULL_HEAP_BYTES))));
     }
 
     /// So little log that a short test trims it, and makes members catch up from disk and by copy.

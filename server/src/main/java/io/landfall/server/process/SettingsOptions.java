@@ -117,7 +117,8 @@ final class SettingsOptions {
                 keptLogMiB == null ? sizes.keptLogBytes() : within("--kept-log", keptLogMiB, 1, 1 << 20) << MIB_SHIFT,
                 within("--pinned-log", pinnedLogMiB, 1, 1 << 24) << MIB_SHIFT,
                 within("--copy-rate", copyMiBPerSecond, 1, 1 << 20) << MIB_SHIFT,
-                handBackShare == null ? sizes.handBackShare() : handBackShare);
+                handBackShare == null ? sizes.handBackShare() : handBackShare,
+                sizes.indexedEntries());
         return new NodeSettings(
                 protocol,
                 raft,
