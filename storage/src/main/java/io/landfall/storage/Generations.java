@@ -39,17 +39,13 @@ final class Generations {
         database.call(rocks -> marked(rocks, SPARE)).forEach(this::delete);
     }
 
-    /// Tells the [Reclaimer] again of the generations that were replaced before this start.
+    /// Tells the [Reclaimer] again of the generations that were replaced or abandoned before this start.
     void recallDeleted() {
-        Live now = live;
-        now.byGroup()
-                .keySet()
-                .forEach(group -> database.reclaimer()
-                        .deleted(
-                                Table.KEYS,
-                                group,
-                                new Prefix(group, 0).start(),
-                                now.of(group).start()));
+        live.byGroup().forEach((group, generation) -> {
+            Prefix kept = new Prefix(group, generation);
+            database.reclaimer().deleted(Table.KEYS, group, new Prefix(group, 0).start(), kept.start());
+            database.reclaimer().deleted(Table.KEYS, group, kept.end(), new Prefix(group, Integer.MAX_VALUE).start());
+        });
     }
 
     static Live readLive(RocksDB rocks) throws RocksDBException {
@@ -99,6 +95,7 @@ final class Generations {
         delete(old);
     }
 
+    /// Call in order with the group's writes.
     void delete(Prefix spare) {
         database.run(_ -> {
             try (WriteBatch batch = new WriteBatch()) {
@@ -106,6 +103,8 @@ final class Generations {
                     batch.deleteRange(database.families().of(table, spare.group()), spare.start(), spare.end());
                 }
                 batch.delete(mark(SPARE, spare));
+                // Generation 0 needs no mark to be live, but only marked groups are searched for dead space.
+                batch.put(mark(LIVE, live.of(spare.group())), new byte[0]);
                 database.write(batch);
             }
         });

@@ -186,6 +186,42 @@ class RocksStoreTest {
     }
 
     @Test
+    void theSpaceOfAnAbandonedCopyIsGivenBackAfterARestart() throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        Store.Import copy = store.startImport(1);
+        Pages pages = new Pages((table, start, rows) -> {
+            for (int row = start.length == 0 ? 0 : start[0] + 1; table == Table.KEYS && row < 40; row++) {
+                byte[] noise = new byte[1 << 20];
+                random.nextBytes(noise);
+                if (!rows.test(new byte[] {(byte) row}, noise)) {
+                    return;
+                }
+            }
+        });
+        for (byte[] page = pages.next(); page.length > 0; page = pages.next()) {
+            copy.add(page).join();
+        }
+        store.flush().join();
+        assertThat(bytesOnDisk()).isGreaterThan(30_000_000);
+        copy.abandon();
+        store.write(1, rows -> rows.put(Table.KEYS, bytes("k"), bytes("v"))).join();
+        store.flush().join();
+        crash();
+
+        store.reclaim();
+
+        crash();
+        assertThat(bytesOnDisk()).isLessThan(5_000_000);
+        assertThat(rows(1)).hasSize(1);
+    }
+
+    private long bytesOnDisk() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        }
+    }
+
+    @Test
     @Timeout(60)
     void noKeyIsTakenForAbsentWhileItsFilterIsFilledOutgrownOrReplaced() {
         store.close();
