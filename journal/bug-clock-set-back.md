@@ -12,3 +12,5 @@ such a request by writing a tiny table in memory. For that second the rate is ra
 **The test.** `WallClockTest` sets a real process's clock back while its flush sleeps. Without the fix that flush never ends.
 
 **The cost.** Nothing while the clock is sound. For a second after a step, background writes may go 16 times as fast.
+
+**A second reading.** By reading, and `WallClockTest` passed on a busy machine. Nothing was found. A step of under 100 ms wakes nobody, and delays a flush only by as much.

@@ -8,4 +8,7 @@
 
 **The test.** `RocksStoreTest.theSpaceOfADroppedGroupIsGivenBackThoughItSharesEveryFile`, after a restart. It fails without the fix.
 
-**The cost.** One estimate of size at each start for each group that has had a copy. A copy that was abandoned, and never followed by another, is still forgotten.
+**The cost.** Two estimates of size at each start for each group that has had a copy.
+
+**A second reading.** A copy that was abandoned, and never followed by another, was still forgotten. Deleting one now marks the group's live generation, even the first, and a start measures both sides of that.
+The mark has the form that it always had. `theSpaceOfAnAbandonedCopyIsGivenBackAfterARestart` fails without this.

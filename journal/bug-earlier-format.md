@@ -11,3 +11,5 @@ state and in the log. It also has values that the history leaves out or has disp
 The ledger's rows and entries are in the folder, but no command reads them from a stopped node, so they are not pinned.
 
 **The cost.** Folders of format 4 are refused. Their data moves by the old build's `export`, and `import`.
+
+**A second reading.** By reading: the format is checked before the log or the store is opened. Nothing was found.

@@ -15,9 +15,12 @@ nothing to write, and began a new segment after it.
 | A new segment, `identity`, a `.rows` file, an export | It gets its name only after its sync, and the next attempt writes it anew |
 | RocksDB's tables | The manifest names one only after its sync |
 | RocksDB's manifest | Every start writes a new one. `RocksStoreTest.everyStartWritesANewManifest` holds later versions to that |
-| Folders | Every start syncs the data folder and the log's. Their parent was synced only *after* `identity` had its name, and so never if the node stopped in between. It is now synced before. That has no test |
+| Folders | Every start syncs the data folder and the log's. Their parent was synced only *after* `identity` had its name, and so never if the node stopped in between. It is now synced before |
 
 **The test.** `SharedLogFaultsTest.whatWasReportedDurableSurvivesCrashesPowerCutsAndDiskFailures`, now that `SimulatedDisk` does as Linux does. It fails without the fix.
 The kernel's behaviour is modelled, and was not seen on a failing device.
 
 **The cost.** One write at each start, usually of a few kilobytes and at most about 8 MiB.
+
+**A second reading.** By reading: a second failure during the rewrite, a batch that was partly evicted, a failed sync of a spare or of a new segment, and a read-only scan. None loses a confirmed block. The parent folder's
+sync now has a test, `IdentityTest.anIdentityGetsItsNameOnlyOnceItsFolderIsDurable`, which fails with the old order.

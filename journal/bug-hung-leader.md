@@ -13,3 +13,5 @@ no majority of the others is sound. The limit is there because a hung follower m
 **The tests.** `GroupsTest.aLeaderWhoseDiskHasStalledMakesWayHoweverLittleIsWritten`, and in `StalledNodeTest`, `aNodeWhoseLogHangsIsNotCounted` and `leadersStayAndCommitIfEveryLogIsSlow`. Each fails without its fix.
 
 **The cost.** One fsync of over 2.5 s on a leader's node costs its groups an election. A leader that is cut off from the sound members, and reaches a slow one, may keep its place for 15 s and not 2.5.
+
+**A second reading.** In the simulator, a leader that was cut off from two members, and reached one whose log hung, made way after 16 s. With a hung *store* it never did, which is [now fixed](bug-stalled-store.md).

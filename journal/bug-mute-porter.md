@@ -11,4 +11,6 @@ Sending only a gateway's resends directly would have left every call slow, and t
 
 **Cost.** Only above `--relay-above`: two frames of one byte a second on each link in use, and a lookup for each hop. Neither was measured. The ping is new in version 5 of the wire.
 
-**Left.** A porter that reaches the node before it and none after it is not noticed.
+**Left.** A porter that reaches the node before it and none after it is not noticed. The README lists that, and `RelayTest` has a test of it that is expected to fail.
+
+**A second reading.** By reading, a lost ping or answer passes a sound porter over only until the next. What was left is now shown by a test, and is not fixed: a porter cannot tell its own fault from a dead destination.

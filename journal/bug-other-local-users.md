@@ -10,3 +10,5 @@ reader could hold. The folder itself keeps its mode, since it may be one that is
 **The tests.** `DataFolderModesTest`, and `FileSharedLogTest.aNoteThatAnotherUserOwnsIsNotUsed`. Each fails without its fix. `StoppedNodeTest` and `SalvageTest` check the modes of an export and of `set-aside/`.
 
 **The cost.** A backup must run as the node's user or as root. Another user can still take the note's name first, and each restart of that node then counts as a reboot.
+
+**A second reading.** By reading: `log/`, `state/` and `set-aside/` are private also when they are made after the start, in a shared folder. Only `identity` stays readable there. Nothing was changed.

@@ -13,3 +13,5 @@ With the defaults that is a collection of 14 GB at the peak load.
 
 **Left.** A copy that is too slow even then never ends, which the README lists, and the other test there is expected to fail. An unbounded log would fill the sender's disk.
 Writing the group's own entries again at the log's head would not help a hot collection, whose entries are much of the log. Only slowing the writers would do, and that was not built.
+
+**A second reading.** By reading. The README's cure, a larger `--pinned-log`, had been undone by [the limit on the log's index](bug-log-index.md). That is fixed.

@@ -12,3 +12,5 @@ was not checked at all, and a damaged length was believed first.
 **The test.** `SalvageTest.aCopyThatWasSetAsideShowsNoRowOnceAnyByteHasChangedOrIsMissing`, which fails without the check.
 
 **The cost.** The format changed, so a file of an earlier build needs that build. The command reads the file twice, and lists nothing of a damaged one.
+
+**A second reading.** By reading: an empty file, one shorter than its trailer, a wrong length and another format are all refused before any row is shown. Nothing was found.

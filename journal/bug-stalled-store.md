@@ -20,4 +20,13 @@ It counts as stalled for 10 s longer. If all five have stalled, no voter is fit 
 **The cost.** One new message between members. A loop may run eight feeds of a megabyte for each follower, and not eight in all. A node whose store pauses for 5 s under load loses its
 leaderships for at least 13 s. Each task of the store reads the clock once; that was not measured.
 
-**Not covered.** A store that is very slow and keeps moving keeps its groups. A node with no work for its disk cannot know that it hangs.
+**Not covered.** A store that is very slow and keeps moving keeps its groups. A node with no work for its disk cannot know that it hangs. The README lists both, and `StalledNodeTest` has a test of each that is expected to fail.
+
+**A second reading.** Stalling the leaving node, the joining one or a bystander, before and during a move, stopped no simulated group in 27 scenes. Two faults were found and fixed:
+
+- A leader that was cut off from two members, and had its majority only with a stalled store, committed nothing for as long as that lasted, though three sound nodes reached each other.
+  It now steps down after 15 s. That alone failed: the group went home to it again, with the stalled member's vote. So a stalled member does not vote while it takes no entries.
+  `aLeaderWhoseMajorityNeedsAStalledNodeMakesWayForTheSoundOnes` fails without either rule. The cost is that a group with two dead nodes and a stalled store has no leader after 20 s, and needs an election once the store recovers.
+- The console counted a stalled follower among the failures that the cluster can take. A survey now has a field for that. `SurveyorTest` failed without it.
+
+False stalls under overload were judged only by reading: they move leaders and lower the count in `status`, and no answer depends on them.

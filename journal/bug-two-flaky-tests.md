@@ -24,3 +24,6 @@ processes that use it too. That is likely, and not proved. Every test of this su
 
 **What changed.** When a test of that class fails, it now prints each of its nodes' output and whether the node had exited, and keeps
 that in `target/node-logs`.
+
+**A second reading.** By reading, [the founder that was still starting](bug-init-meets-a-starting-node.md) does not explain it: that needs a secured cluster, and is a refusal on an open connection. A node that had lost only its
+own port would have failed `init`, which waits until all five serve. What fits is another cluster on the same five ports, whose last node was then stopped, or a signal from outside. Neither is proved, and no fault was found in the test or in `FreePorts`.

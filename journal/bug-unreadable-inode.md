@@ -13,3 +13,7 @@ also mends the older checks for a full disk and a missing file.
 **The limit.** A damaged state is set aside as a whole folder, but a segment is renamed. If the file system refuses that too, the node stops and names the file. That is among the README's known issues.
 
 **The cost.** The system's errors are always in English.
+
+**A second reading.** The fix brought a new fault: one passing `EIO` when a file was opened now set the log or the state aside, where it used to stop the node harmlessly. On shared storage that could spoil three replicas at once.
+A start now tries again for 2.5 s, as it does for a sector of the log. `aSegmentThatCannotBeOpenedForAMomentIsNoDamage` failed without that, and `StoreFailureTest` covers the store's retries with injected errors.
+A running store still restarts its node at the first such error, and the salvage is then its second try.

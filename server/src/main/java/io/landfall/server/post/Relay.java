@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// collection, so sent directly each message would have a packet, and each pair of nodes a connection, to itself.
 ///
 /// A stop that does not answer, or cannot send, is passed over, and each hop leaves a message fewer stops. So nodes
-/// need not agree
-/// on the grid, and a failure on the way only loses messages, which their senders repeat.
+/// need not agree on the grid, and a failure on the way only loses messages, which their senders repeat.
 public final class Relay implements Network {
     private static final Stop[] STOPS = Stop.values();
 

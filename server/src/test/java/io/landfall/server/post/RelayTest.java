@@ -2,6 +2,7 @@ package io.landfall.server.post;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.directory.Catalog;
 import io.landfall.replication.loop.Loop;
@@ -86,6 +87,27 @@ class RelayTest {
         assertAllArrive(relays, loop, _ -> true);
 
         isCut = (from, _) -> from == mute;
+        sendForTwoSeconds(relays, loop);
+
+        assertAllArrive(relays, loop, node -> node != mute);
+    }
+
+    /// Expected to fail: see "A porter that reaches only its own machine" among the README's known issues.
+    @Test
+    void aPorterThatReachesNoOtherMachineIsPassedOverByItsOwn() {
+        int porter = 7 * PER_MACHINE + PER_MACHINE - 1;
+        ManualLoop loop = new ManualLoop();
+        List<Relay> relays = relays(0);
+        assertAllArrive(relays, loop, _ -> true);
+
+        isCut = (from, to) -> from == porter && machine(to) != machine(porter);
+        sendForTwoSeconds(relays, loop);
+
+        assertThatThrownBy(() -> assertAllArrive(relays, loop, node -> node != porter))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static void sendForTwoSeconds(List<Relay> relays, ManualLoop loop) {
         relays.forEach(relay -> relay.listen(Network.Channel.APPLICATION, (_, _, _, _) -> {}));
         for (int second = 0; second < 2; second++) {
             IntStream.range(0, NODES * NODES)
@@ -93,8 +115,6 @@ class RelayTest {
                             relays.get(pair / NODES).send(loop, pair % NODES, Network.Channel.APPLICATION, 0, _ -> {}));
             loop.run(SECONDS.toNanos(1));
         }
-
-        assertAllArrive(relays, loop, node -> node != mute);
     }
 
     private List<Relay> relays(int relayAbove) {
