@@ -19,3 +19,7 @@ is passed on without a lookup: it says only "call again", and does not last.
 **A second reading.** Each wait for an open attempt put the deadline off by another 2 s, so a failed call followed another caller's attempts for as long as those went on. The time is now given once
 (`aFailedCallDoesNotFollowAnotherCallersAttemptsPastItsDeadline` and its twin in Node.js, which never ended without that). A refusal for general overload does come without a lookup, but it claims nothing about the name,
 and the next call that is admitted learns of the commit. The documents of `transact` now say so.
+Each client then made some thousands of bookings that use up a quote, each delivered three times, while nodes were frozen and killed. All three deliveries got the same commit, and none threw.
+
+**What is left.** In that run a call with a deadline of 4 s took 6.4 s. The 2 s for asking the ledger come after the deadline, as they always did for a timeout. That is among the README's known issues
+(`transactEndsWithinItsDeadline`), and no fix was tried. One to try: end the attempts that much earlier.
