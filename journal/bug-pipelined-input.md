@@ -10,3 +10,5 @@ Under the same flood the slowest commit takes 0.2 s. [The admission notes](admis
 **The test.** `FairInputTest`.
 
 **The cost.** A read is at most 16 KiB, where it was 64, and each passes through a scheduler. That was not measured by itself. Clients behind one address share its turns.
+
+**A second reading.** By reading, no input or end of a read is lost between slices, and the first read, which comes before the handlers that count, is at most one slice. The flood was not run again.

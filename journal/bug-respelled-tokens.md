@@ -9,3 +9,5 @@
 **The test.** `AuthorityTest.aTokenCannotBeRespelledToFillANodesMemory`.
 
 **The cost.** A token with padding added is now refused.
+
+**A second reading.** By reading: the cache is keyed by the checked text, without the header's spaces, and the signature covers the spelling of the rest. Nothing was found.

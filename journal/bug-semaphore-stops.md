@@ -9,3 +9,5 @@
 **The test.** `FairnessTest.workThatThrowsNeitherKeepsItsPermitNorStopsTheSemaphore`.
 
 **The cost.** None.
+
+**A second reading.** By reading, nothing was found. The exception may reach a caller other than the one whose work threw.

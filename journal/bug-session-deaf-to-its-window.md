@@ -14,3 +14,5 @@ Its connection is closed too. Before that was added, up to six of the 30 got the
 **The tests.** `SessionTest.aSessionWhoseWindowUpdateCannotBeReadIsEndedInWordsAndNotLeftSilent`, and the four after it.
 
 **The cost.** Such a client must connect again and resend. One tenant's half-received messages can take half of the free budget, where they took a third.
+
+**A second reading.** The thirty sessions were run again, and the longest silence was 13 s. By reading, a session that is paused always waits for its reader or its turn, so none is left silent.

@@ -6,6 +6,8 @@
 
 **The fix.** The node ends every followed stream with `UNAVAILABLE` as it begins to refuse calls.
 
-**The test.** `FollowerTest`, which covers the API's part. No test sends the signal.
+**The test.** `FollowerTest`, and `RollingRestartTest.aStoppingNodeTellsItsStreamsWhyTheyEnd`, which sends the signal.
 
 **The cost.** None. A node that is killed, or whose client is not reading, still cannot say so.
+
+**A second reading.** The test with a real signal was added, and passes. By reading, a stream that opens after that moment is refused like any other call.

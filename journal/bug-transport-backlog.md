@@ -18,3 +18,7 @@ clients that uploaded over links of 50 kB/s, up to 15 were cut in 30 s. None is 
 **The tests.** `TransportBacklogTest`, and `HostileClientsTest.aStrangerWhoGivesAnAnswerNoWindowIsClosedAllTheSame`.
 
 **The cost.** A listener for each write of HTTP/2, and a copy of each piece of an HTTP/1 body. A session builds its next message only once the socket has taken the last. None of that was measured. The sizes of Netty's objects are estimates, and the handlers depend on the layout of Armeria's pipeline, which those tests pin.
+
+**A second reading.** Floods of pings over TLS (157 MB) and of settings (104 MB) killed no node. Bodies of 600,000 one-byte HTTP/1 chunks at eight routes left under 1 MB on the heap.
+About 12,000 raw sessions had small and large windows, and were finished, reset or dropped at random. Each of the 862 that were finished got every answer once, and every charge came back.
+By reading, the minute in which an answer must be read now covers a session's only message too, so a link under about 50 kB/s can be closed for a message of 3 MiB. The manual says so.

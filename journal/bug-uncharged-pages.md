@@ -14,3 +14,6 @@
 **The tests.** `GatewayMemoryTest`, and `CoordinatorTest.largePartialsAreLoadedByOnlyAFewShardsOfANodeAtATime`. No test covers the charge for a long answer that waits for the directory.
 
 **The cost.** Shorter pages under memory pressure. A lookup of a long row can wait for other shards' rounds, or for a shard that has lost its majority to step down.
+
+**A second reading.** By reading: every path that charges a call also answers it, a refusal by the directory ends as a timeout and never as a stale catalog, and every end of a term gives back its place.
+A shard without a majority keeps its place until it steps down. The list that killed a node was sent again, and every node lived.

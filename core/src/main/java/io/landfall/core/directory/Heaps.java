@@ -23,6 +23,10 @@ final class Heaps {
         smallest = Math.min(smallest, groups);
     }
 
+    boolean isKnown(Node node) {
+        return mostGroups.containsKey(node.id());
+    }
+
     int mostGroups(Node node) {
         return mostGroups.getOrDefault(node.id(), smallest);
     }

@@ -70,7 +70,7 @@ final class Roster {
             Heaps heaps = steward.heaps();
             int groups = steward.catalog().groups().size();
             if (!heaps.hold(after, groups)) {
-                return invalid("the heaps of the other nodes cannot hold the groups of node " + node.id()
+                return noRoom("the heaps of the other nodes cannot hold the groups of node " + node.id()
                         + "; give them larger heaps, or join another node first");
             }
             boolean keepsZones = !force && new Cells(nodes()).surviveAnyZone();
@@ -79,13 +79,20 @@ final class Roster {
                         + " join another node in zone " + node.zone() + " first, or add --force");
             }
             if (keepsZones && heaps.lackAcrossZones(after, groups) > heaps.lackAcrossZones(nodes(), groups)) {
-                return invalid("without node " + node.id() + ", the heaps in zone " + node.zone()
+                return noRoom("without node " + node.id() + ", the heaps in zone " + node.zone()
                         + " cannot hold its share of the groups; join another node there first, or add --force");
             }
         }
         steward.decide(List.of(new Catalog.DrainOrder(node.id(), force)));
         steward.change(changesState ? List.of(next) : List.of());
         return DONE;
+    }
+
+    private ToGateway noRoom(String message) {
+        return invalid(
+                steward.awaitsHeaps()
+                        ? "the directory has yet to hear how large each node's heap is; ask again in 20 s"
+                        : message);
     }
 
     ToGateway replace(ToDirectory.Replace request) {

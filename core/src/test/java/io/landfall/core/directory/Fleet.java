@@ -93,9 +93,13 @@ final class Fleet {
         return new Roster(steward).drain(request);
     }
 
+    boolean isFull() {
+        return steward.fullFounder("new", _ -> true).isPresent();
+    }
+
     /// Creates collections until the steward finds no room, or there are that many more.
     void createUpTo(int count) {
-        for (int i = 0; i < count && steward.fullFounder("new", _ -> true).isEmpty(); i++) {
+        for (int i = 0; i < count && !isFull(); i++) {
             assertThat(steward.create("new-" + catalog().groups().size(), _ -> true))
                     .isTrue();
             Group made = catalog().groups().getLast();

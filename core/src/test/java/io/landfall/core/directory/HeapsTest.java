@@ -3,10 +3,15 @@ package io.landfall.core.directory;
 import static io.landfall.core.directory.PlacementTest.found;
 import static io.landfall.core.directory.PlacementTest.node;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.directory.Catalog.Node;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.message.ToDirectory.Report;
 import io.landfall.core.message.ToGateway;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// No node is given more groups than its heap holds.
@@ -66,6 +71,56 @@ class HeapsTest {
         Catalog founded = found(10, id -> node(id, "", "m" + id), 2, 0);
         Fleet fleet = filled(10, node -> founded.nodes().get(node).cell() == 0 ? 10 : MOST);
         assertThat(fleet.catalog().groups()).hasSize(8 + 80);
+    }
+
+    @Test
+    void aNewLeaderRefusesNothingForHeapsThatItHasYetToHearOf() {
+        Catalog catalog = filled(6, node -> node == 2 ? 10 : MOST).catalog();
+        Steward steward = new Steward(catalog, Balancing.defaults().withMostGroups(10), 0, _ -> {}, _ -> {});
+        steward.reported(2, new Report(catalog.version(), 5000, List.of(), 10));
+        assertThat(steward.fullFounder("new", _ -> true)).isEmpty();
+        assertThat(steward.create("new", _ -> true)).as("nor does it guess").isFalse();
+        assertThat(new Roster(steward).drain(new ToDirectory.Drain(2, false, false, catalog.version())))
+                .isInstanceOfSatisfying(
+                        ToGateway.Declined.class,
+                        refusal -> assertThat(refusal.message()).contains("again"));
+
+        Stream.of(0, 1, 3, 4, 5)
+                .forEach(node -> steward.reported(node, new Report(catalog.version(), 5000, List.of(), 2 * MOST)));
+        assertThat(steward.create("new", _ -> true)).isTrue();
+    }
+
+    @Test
+    void aDeadNodeDoesNotKeepAFullClusterFromSayingSo() {
+        Fleet fleet = filled(5, _ -> MOST);
+        fleet.silent.add(4);
+        fleet.startNewTerm();
+        fleet.runMinutes(1);
+        assertThat(fleet.isFull()).isTrue();
+    }
+
+    /// Expected to fail: see "A node whose heap is too small for its groups" among the README's known issues.
+    @Test
+    void aReplacementGetsNoMoreThanItHolds() {
+        Fleet fleet = filled(5, _ -> MOST);
+        fleet.afterEachPeriod = () -> {};
+        fleet.mostGroups = node -> node == 5 ? 10 : MOST;
+        fleet.silent.add(4);
+        fleet.replace(4);
+        fleet.runMinutes(20);
+        assertThatThrownBy(() -> assertThat(fleet.heldBy(5)).isLessThanOrEqualTo(10))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /// Expected to fail, under the same entry.
+    @Test
+    void aNodeThatComesBackWithASmallerHeapKeepsNoMoreThanItHolds() {
+        Fleet fleet = filled(5, _ -> MOST);
+        fleet.afterEachPeriod = () -> {};
+        fleet.mostGroups = node -> node == 4 ? 10 : MOST;
+        fleet.runMinutes(20);
+        assertThatThrownBy(() -> assertThat(fleet.heldBy(4)).isLessThanOrEqualTo(10))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
