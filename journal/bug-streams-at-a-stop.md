@@ -8,6 +8,7 @@
 
 **The test.** `FollowerTest`, and `RollingRestartTest.aStoppingNodeTellsItsStreamsWhyTheyEnd`, which sends the signal.
 
-**The cost.** None. A node that is killed, or whose client is not reading, still cannot say so.
+**The cost.** A node that is killed, or whose client is not reading, still cannot say so.
 
-**A second reading.** The test with a real signal was added, and passes. By reading, a stream that opens after that moment is refused like any other call.
+**A second reading.** The test with a real signal was added, and fails without the fix. By reading, the node gave the event only its last 200 ms to leave, which a busy machine can miss.
+It now waits for that, within the 3 s that it waits for submits. So a follower that is not reading can make a stop take those 3 s. No test starves the node to show the race.

@@ -5,6 +5,7 @@ import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Status;
 import io.landfall.api.Failure;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /// Serves a [Feed] to one client. It asks for a page only once the client has taken the one before, so a slow reader
@@ -44,9 +45,10 @@ final class Follower {
         var _ = context.log().whenComplete().thenRun(() -> intake.followers().remove(this));
     }
 
-    /// Any thread may call.
-    void endSoon(Failure failure) {
+    /// Completes once the socket has taken the stream's end, or the client has gone. Any thread may call.
+    CompletableFuture<?> endSoon(Failure failure) {
         context.eventLoop().execute(() -> end(failure));
+        return context.log().whenComplete();
     }
 
     private void end(Failure failure) {

@@ -1,6 +1,7 @@
 package io.landfall.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
@@ -29,7 +30,8 @@ class FollowerTest {
                     .openConnection();
             stream.setReadTimeout(30_000);
             try (InputStream events = stream.getInputStream()) {
-                node.endStreams(new Refusal(Status.Code.UNAVAILABLE, "this node is stopping"));
+                node.endStreams(new Refusal(Status.Code.UNAVAILABLE, "this node is stopping"))
+                        .get(30, SECONDS);
                 assertThat(new String(events.readAllBytes(), UTF_8)).contains("event: failure", "is stopping");
             } finally {
                 pages.release();
