@@ -11,3 +11,5 @@ since retired counted as lost disks.
 **Test.** `FormerMembersTest` fails in nine cases of ten without it. [retirement.pml](../spec/retirement.pml) has the rule.
 
 **Cost.** None.
+
+**A second reading.** By reading: a configuration is dropped only for an entry that one log has both applied and reached, so none that could still win is lost. Nothing was found.

@@ -25,3 +25,6 @@ The console also shows a node as catching up until it knows its groups, which ha
 node that a group has left twice. `GroupStatus` and the console's survey each have a new field, `silent`.
 
 **Left.** A woken process cannot know that it has been superseded until a peer has answered it. `status` does not count it meanwhile, but its own state can look sound.
+
+**A second reading.** By reading `Ties`, the retirement rules and their model, no voter was found that stays retired or says `SERVING` without its groups.
+What is left could not be shown in the simulator: a woken process said `UNCONFIRMED` at once, or `WAITING` if it was cut off, and never `SERVING`.

@@ -26,7 +26,12 @@ and all three had forgotten it. Two of those had left the group, so they were no
 
 **What is left.** With no disk known to be lost, three restored disks still start a former configuration. They hold just what they would after a plain
 power cut, which must need no command. `FormerClusterTest` has both scenes. Step 2 also misses a group that moved, lost power and had a disk restored within the ten
-minutes, if every node that knows of the move stays off. Step 3 is a guess once the false side has added more nodes or made more changes than it lost.
+minutes, if every node that knows of the move stays off, and a clock that stood still during the outage stretches those. Step 3 is a guess once the false side has added more nodes or
+made more changes than it lost. Each has a test there that is expected to fail.
 
 **Rejected.** A rule among the five alone: they see exactly a power cut with two empty disks. And an order for every cold start with a lost disk, which would
 close the ten minutes too, but would end the promise that such a start needs nobody's help also after the shortest outage.
+
+**A second reading.** In the simulator, a restored directory that made two collections outweighed the sound node. That node could then never start again, and the manual
+said to empty it. `--keep-history` now clears its mark, and the manual says to choose a side first. By reading, a node that is merely stale or is from another cluster stops
+nobody: its history is a prefix, or it is refused at the handshake. Also by reading, an old order helps a former configuration only together with three restored disks.

@@ -8,4 +8,8 @@
 | `host down` left nodes running after a drained node's folder was deleted. | It stopped at the first gap in the numbers. | It lists the folders. | `HostNodesTest` |
 
 **What it cost.** A failed join is reported 5 s later, since peers may yet invite a member that has lost its disk. And five disks that are all restored to the moment
-between `init` and the first election now start an empty cluster, where they were refused.
+between `init` and the first election now start empty if no other node shows a collection, as copies from a moment later always did.
+
+**A second reading.** The first fix judged by the member's own catalog, which is restored with its disk. So in the simulator a restored ledger shard started empty inside
+a running cluster, and a restored directory began a second history. Both used to refuse. Such a start now searches for a later catalog and waits 2.5 s, and refuses again if
+it finds a collection (`aGroupThatIsRestoredToBeforeItsFirstElection…` failed in both cases without that). The other three fixes were only read, and nothing was found.

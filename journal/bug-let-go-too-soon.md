@@ -12,3 +12,5 @@ and then two disks were lost. The others still showed six voters, of which three
 **Test.** `RecordedRemovalTest`, `aLeaderIsReportedOnlyOnceItHasCommittedInItsTerm` and `aRemovedNodeIsNoLongerListedAlthoughTheEntryThatRecordedThatWasReplaced` each fail without their part.
 
 **Cost.** A node is let go one round later, and a new leader shows in its own status one round later.
+
+**A second reading.** By reading: the awaited index is cut back when the log is cut or reset, and the model needs the record on a majority. Nothing was found.

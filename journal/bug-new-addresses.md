@@ -11,3 +11,6 @@
 **What it cost.** Two more fields in that request. A node that has moved is looked for at its new address only, so that is where an emptied one must start.
 
 **What is left.** A node must still find one peer that it knows, so all cannot move at once. Its zone and machine stay as they were when it joined.
+
+**A second reading.** Two nodes that swap their addresses are followed, also through a power cut with one of them emptied (`twoNodesCanSwapTheirAddresses`).
+But see [the wrong identity](bug-wrong-identity.md) for a peer that missed the moves.

@@ -11,3 +11,5 @@ and until its copy arrived it said that the founders were the members. A member 
 **Test.** `ReturningMembersTest` fails in all ten cases without it. [retirement.pml](../spec/retirement.pml) has the rule. It was not run on real processes.
 
 **Cost.** The byte that marked a removal in the hard state has two more values, within format 5.
+
+**A second reading.** By reading: every path that empties a member keeps its removal, and the model has the same three standings. Nothing was found.

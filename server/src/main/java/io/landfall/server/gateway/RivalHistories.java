@@ -9,6 +9,7 @@ import io.landfall.server.Platform;
 import io.landfall.server.member.StoredRows;
 import io.landfall.server.post.Post;
 import io.landfall.storage.Store;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,12 @@ final class RivalHistories {
         if (platform.store().readNow(CatalogCache.ROWS, rows -> rows.get(Store.Table.STATE, OUTWEIGHED_ROW)) != null) {
             throw outweighed();
         }
+    }
+
+    /// The weights are only a guess at which history is the true one, so the operator has the last word.
+    static CompletableFuture<Void> forgetDefeat(Store store) {
+        return store.write(CatalogCache.ROWS, rows -> rows.delete(Store.Table.STATE, OUTWEIGHED_ROW))
+                .thenCompose(_ -> store.flush());
     }
 
     /// The directory cannot be behind a copy. If it follows the lighter history, so may any node.
