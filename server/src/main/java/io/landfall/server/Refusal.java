@@ -6,6 +6,8 @@ import io.landfall.api.Failure;
 /// A request that was not carried out. The message says what to do next.
 public final class Refusal extends RuntimeException {
     public static final int RETRY_AFTER_MILLIS = 50;
+    public static final String NO_MAJORITY =
+            "no majority answered in time; send the same request again, and check `landfall status`";
 
     private final Status.Code code;
 
@@ -16,6 +18,10 @@ public final class Refusal extends RuntimeException {
 
     public static Refusal invalid(String message) {
         return new Refusal(Status.Code.INVALID_ARGUMENT, message);
+    }
+
+    public static Refusal noMajority() {
+        return new Refusal(Status.Code.UNAVAILABLE, NO_MAJORITY);
     }
 
     public Failure toFailure() {

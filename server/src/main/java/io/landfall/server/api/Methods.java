@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -97,16 +98,20 @@ final class Methods {
                         .overview()
                         .thenApplyAsync(all -> Overviews.narrow(all, look, name -> caller.may(Grant.Level.READ, name)));
             case FormRequest form -> backend.form(form).thenCompose(_ -> backend.status(false));
-            case ReplaceRequest replace -> backend.front().replace(replace).thenCompose(_ -> backend.status(false));
-            case JoinRequest join -> backend.front().join(join).thenCompose(_ -> backend.status(false));
-            case DrainRequest drain -> backend.front().drain(drain).thenCompose(_ -> backend.status(false));
+            case ReplaceRequest replace ->
+                changeDirectory(headers, waitedMillis, () -> backend.front().replace(replace));
+            case JoinRequest join ->
+                changeDirectory(headers, waitedMillis, () -> backend.front().join(join));
+            case DrainRequest drain ->
+                changeDirectory(headers, waitedMillis, () -> backend.front().drain(drain));
             case ProceedWithoutRequest proceed -> {
                 backend.front().proceedWithout(Set.copyOf(proceed.getNodesList()));
                 yield backend.status(false);
             }
             case RevokeRequest revoke ->
-                backend.front().revoke(tokenId(revoke)).thenCompose(_ -> backend.status(false));
-            case Retention retention -> backend.front().retain(retention).thenCompose(_ -> backend.status(false));
+                changeDirectory(headers, waitedMillis, () -> backend.front().revoke(tokenId(revoke)));
+            case Retention retention ->
+                changeDirectory(headers, waitedMillis, () -> backend.front().retain(retention));
             case HopsRequest hops -> backend.front().hops(hops);
             case Faults faults -> {
                 backend.setFaults(faults);
@@ -118,6 +123,17 @@ final class Methods {
                         requester,
                         toCall(method, request).setDeadlineMillis(Math.max(1, deadlineMillis(headers) - waitedMillis)));
         };
+    }
+
+    /// The change may still take effect after the caller's deadline, as after any error.
+    private CompletableFuture<NodeStatus> changeDirectory(
+            RequestHeaders headers, int waitedMillis, Supplier<CompletableFuture<Void>> change) {
+        int leftMillis = Math.max(1, deadlineMillis(headers) - waitedMillis);
+        return change.get()
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, leftMillis, TimeUnit.MILLISECONDS)
+                .thenCompose(
+                        done -> done ? backend.status(false) : CompletableFuture.failedFuture(Refusal.noMajority()));
     }
 
     private static String tokenId(RevokeRequest request) {

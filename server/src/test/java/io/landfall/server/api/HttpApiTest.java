@@ -16,6 +16,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,6 +149,19 @@ class HttpApiTest {
         assertThat(send("GET", "/", "").body()).contains("/console/main.js");
         node.status = NodeStatus.newBuilder().setState(NodeStatus.State.WAITING).build();
         assertThat(send("GET", "/healthz", "").statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void aChangeThatTheDirectoryDoesNotAnswerEndsAtItsCallersDeadline() throws Exception {
+        node.retained = new CompletableFuture<>();
+        HttpRequest request = HttpRequest.newBuilder(URI.create(node.url() + "/v1/admin/retention"))
+                .header("Grpc-Timeout", "100m")
+                .timeout(Duration.ofSeconds(12))
+                .POST(HttpRequest.BodyPublishers.ofString("{}"))
+                .build();
+        HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+        assertThat(response.statusCode()).isEqualTo(503);
+        assertThat(response.body()).contains("no majority answered in time");
     }
 
     private HttpResponse<String> failWith(Status status) throws Exception {
