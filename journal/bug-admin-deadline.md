@@ -9,3 +9,5 @@
 **Test.** `HttpApiTest.aChangeThatTheDirectoryDoesNotAnswerEndsAtItsCallersDeadline`.
 
 **Cost.** None. The commands wait for 30 s, so they behave as before.
+
+**A second reading.** By reading, a malformed deadline is refused before the change is sent, and a caller that gives none still gets 15 s. Nothing was found.

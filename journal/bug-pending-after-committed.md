@@ -15,3 +15,6 @@ ledger has it would have cost every transaction a third round.
 **A second reading** found the same false fate in six other answers: to a resend, a reused ID, another attempt, a decline, and a submit or a lookup with another fingerprint. Each is now a case of
 `LookupAfterCommitTest`, and failed. Every request about such a name now waits as a lookup does, at the same cost, and `name-fate` excuses none. A submit that the ledger never answers is still `PENDING`, with no fate.
 By reading, thousands of such requests cost one PEEK for each part and request, and a ticket asks again only twice a second however many wait.
+
+**A third reading.** In 19,000 random scenes a successor got twelve mixed requests, some of them cancelled, while messages were held up or lost and the collections changed leaders. Each scene had as many answers as requests,
+and no fate was false. With only lookups waiting, nearly half of the scenes failed. By reading, a request whose cancel is lost, or whose gateway has died, stays charged to its client until a part answers or the term ends.

@@ -30,3 +30,6 @@ leaderships for at least 13 s. Each task of the store reads the clock once; that
 - The console counted a stalled follower among the failures that the cluster can take. A survey now has a field for that. `SurveyorTest` failed without it.
 
 False stalls under overload were judged only by reading: they move leaders and lower the count in `status`, and no answer depends on them.
+
+**A third reading** tried those two rules in 375 simulated scenes: one or two stalled stores, beside a dead node or cut links that left three sound nodes connected. From 30 s after the fault, a write landed within 4 s
+at each of 60 tries. By reading, safety is untouched, since a withheld vote is a lost message.

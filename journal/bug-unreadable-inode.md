@@ -17,3 +17,5 @@ also mends the older checks for a full disk and a missing file.
 **A second reading.** The fix brought a new fault: one passing `EIO` when a file was opened now set the log or the state aside, where it used to stop the node harmlessly. On shared storage that could spoil three replicas at once.
 A start now tries again for 2.5 s, as it does for a sector of the log. `aSegmentThatCannotBeOpenedForAMomentIsNoDamage` failed without that, and `StoreFailureTest` covers the store's retries with injected errors.
 A running store still restarts its node at the first such error, and the salvage is then its second try.
+
+**A third reading.** By reading, only errors of the disk are tried again, and a failed try closes the store. Each segment that stays unreadable adds 2.5 s to the start.
