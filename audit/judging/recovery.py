@@ -57,6 +57,8 @@ def finishes(record):
     """When the faults end, with no operator's or client's help, all serve, nothing is open and replicas are level."""
     rests = record.notes("rested")
     yield expect(rests and all(map(at_rest, rests[0]["statuses"])), "the cluster did not come to rest", *rests)
+    for note in record.notes("not_level"):
+        yield expect(not note["not_level"], "replicas were not level in time", note)
     for fault in record.notes("fault"):
         yield expect(fault.get("recovered", True), "the cluster did not recover", fault)
     for tx in record.transactions.values():

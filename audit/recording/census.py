@@ -45,6 +45,8 @@ class Census:
         await self.record_everything()
 
     async def record_everything(self):
+        behind = await asyncio.gather(*(self.replicas_behind(collection) for collection in self.load.collections))
+        self.client.recorder.write(not_level=[replica for each in behind for replica in each])
         ids = list(self.load.sent)
         await asyncio.gather(*(self.ask_outcomes(ids) for _ in range(48)))
         await asyncio.gather(*(self.copy_collection(collection) for collection in self.load.collections))
@@ -76,6 +78,24 @@ class Census:
                 return reply
             await asyncio.sleep(0.2)
 
+    def members(self, created):
+        return [node for node, status in zip(self.client.in_use, self.seen)
+                if status and status["self"].get("id", 0) in created.body.get("members", [])]
+
+    async def replicas_behind(self, collection):
+        """Asked first, so that a long record gives a replica no more time to catch up."""
+        created = await self.insist("create", {"collection": collection}, record=False)
+        scanned = await self.insist("scan", {"collection": collection, "limit": 1}, record=False)
+        if not (created.ok and scanned.ok):
+            return [{"collection": collection}]
+        revision, behind = int(scanned.body.get("revision", 0)), []
+        last = {"collection": collection, "local": True, "after": revision - 1}
+        for node in self.members(created) if revision else []:
+            reply = await self.insist("changes", last, lambda reply: reply.body.get("changes"), node=node, record=False)
+            if not reply.body.get("changes"):
+                behind.append({"collection": collection, "node": node})
+        return behind
+
     async def ask_outcomes(self, ids):
         while ids:
             id = ids.pop()
@@ -94,15 +114,14 @@ class Census:
         created = await self.insist("create", {"collection": collection})
         self.revisions[collection] = await self.copy_changes({"collection": collection})
         await scan_pages(self.insist, {"collection": collection}, most_pages=10**6)
-        for node, status in zip(self.client.in_use, self.seen):
-            if status and status["self"].get("id", 0) in created.body.get("members", []):
-                await self.copy_changes({"collection": collection, "local": True}, self.revisions[collection], node)
+        for node in self.members(created):
+            await self.copy_changes({"collection": collection, "local": True}, self.revisions[collection], node)
 
     async def copy_changes(self, request, at_least=0, node=None):
         after = 0
         while True:
             page = (await self.insist("changes", {**request, "after": after}, node=node)).body
-            if page.get("changes"):
+            if page.get("changes") and int(page["changes"][-1]["revision"]) > after:
                 after = int(page["changes"][-1]["revision"])
             elif after >= at_least or time.monotonic() > self.end:
                 return after
@@ -114,5 +133,8 @@ class Census:
         while token := (await self.insist("partials", request)).body.get("nextPageToken"):
             request = {**request, "pageToken": token}
         page = (await self.insist("feed", {"limit": 50})).body
-        while not page.get("caughtUp") and (page.get("events") or time.monotonic() < self.end):
-            page = (await self.insist("feed", {"limit": 50, "cursor": page["cursor"]})).body
+        moved = page.get("events")
+        while not page.get("caughtUp") and (moved or time.monotonic() < self.end):
+            cursor = page["cursor"]
+            page = (await self.insist("feed", {"limit": 50, "cursor": cursor})).body
+            moved = page.get("events") and page["cursor"] != cursor
