@@ -169,7 +169,13 @@ final class Operator {
     private void cancelADrain() {
         int node = pickLeavers(1).getFirst();
         beginToDrain(node);
-        var _ = commands.run("drain", id(node), "--cancel");
+        Commands.Result cancel = commands.run("drain", id(node), "--cancel");
+        if (!cancel.succeeded() && cancel.output().contains("is retired for good")) {
+            // A retired node never serves again, so the cluster cannot settle while it is counted.
+            drain(List.of(node));
+            placement.awaitSettled();
+            return;
+        }
         placement.awaitSettled();
         if (isLeaving(node)) {
             drain(List.of(node));
