@@ -10,6 +10,8 @@ long turns keep coming. And a slow function loses its first turn, and its retry 
 **The tests.** `SaturatedKeyTest.slowTurnsThatKeepComingBetweenFastOnesCountInFull`, and `HotKeyOverloadTest.aLineOfReadersDrainsInAboutTwoSecondsHoweverUnevenTheirTurnsAre`,
 whose median wait is 3.0 s without the second change and 2.0 s with it.
 
-**What it cost.** Such a key refuses its excess sooner. The 2 s remain a forecast: on a busy machine the median wait was 1.7 to 2.1 s, and the longest 4.7 s.
+**What it cost.** Such a key refuses its excess sooner. The 2 s remain a forecast: on a busy machine the median wait was 1.7 to 2.1 s, and the longest 5.1 s.
 
 **What failed.** The first change alone left a median of 4.2 s on real nodes.
+
+**A second reading.** By reading, nothing was found.

@@ -1,0 +1,50 @@
+package io.landfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Durations;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.PartialFeedRequest;
+import io.landfall.server.budget.ClientIds;
+import io.landfall.server.budget.Requester;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// A stream of partials ends when no majority has answered for a page's deadline. All times are simulated.
+class CutOffFeedTest {
+    private final World world = new World(1);
+    private final Cluster cluster = new Cluster(world, Plans.idle(2, List.of()));
+
+    @Test
+    void aWaitingPageFailsIfItsNodeIsCutOffAfterTheShardsFirstAnswered() {
+        cluster.members().forEach(Host::start);
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(waitingPage(() -> {}).getPartialFeed().getCaughtUp()).isTrue();
+
+        Answer cutOff = waitingPage(() -> {
+            for (int other = 1; other < 5; other++) {
+                world.wires().cutBothWays(0, other);
+            }
+        });
+        assertThat(cutOff.hasFailure()).isTrue();
+    }
+
+    private Answer waitingPage(Runnable meanwhile) {
+        Call call = Call.newBuilder()
+                .setPartialFeed(PartialFeedRequest.newBuilder().setWait(Durations.fromSeconds(5)))
+                .setDeadlineMillis(15_000)
+                .build();
+        List<Answer> answers = new ArrayList<>();
+        Host gateway = cluster.members().getFirst();
+        gateway.front().call(new Requester(ClientIds.of("client", 0)), List.of(call), answers::add);
+        world.runFor(Duration.ofMillis(500));
+        meanwhile.run();
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(answers).hasSize(1);
+        return answers.getFirst();
+    }
+}
