@@ -18,7 +18,7 @@ final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (Admins admins = new Admins()) {
-            Health health = Health.ask(admins, cluster.addresses());
+            Health health = Health.pastHandovers(() -> Health.ask(admins, cluster.addresses()));
             new StatusReport(health).print(json);
             return health.isServing() ? 0 : 1;
         }
