@@ -35,3 +35,7 @@ close the ten minutes too, but would end the promise that such a start needs nob
 **A second reading.** In the simulator, a restored directory that made two collections outweighed the sound node. That node could then never start again, and the manual
 said to empty it. `--keep-history` now clears its mark, and the manual says to choose a side first. By reading, a node that is merely stale or is from another cluster stops
 nobody: its history is a prefix, or it is refused at the handshake. Also by reading, an old order helps a former configuration only together with three restored disks.
+
+**A wait that the fix brought, and that is open.** In seed 44020759 at `d18f36b`, node 13 died and was replaced. Two stores of `ledger/1` then rotted, and its members restarted. They waited for node 13 for good.
+It was the node that the placement had dropped last, and `SuccessorSearch.suspects` waits for that one unless the member has seen it take part. `ReplacedMemberTest` replays the seed, and is expected to fail.
+An untried fix: the dropped node cannot vote if the known configuration has a member that was first placed with that drop or after it. `Departures` has the order for that.
