@@ -38,4 +38,5 @@ nobody: its history is a prefix, or it is refused at the handshake. Also by read
 
 **A wait that the fix brought, and that is open.** In seed 44020759 at `d18f36b`, node 13 died and was replaced. Two stores of `ledger/1` then rotted, and its members restarted. They waited for node 13 for good.
 It was the node that the placement had dropped last, and `SuccessorSearch.suspects` waits for that one unless the member has seen it take part. `ReplacedMemberTest` replays the seed, and is expected to fail.
+With `proceed-without 13` the seed keeps every promise.
 An untried fix: the dropped node cannot vote if the known configuration has a member that was first placed with that drop or after it. `Departures` has the order for that.
