@@ -21,7 +21,7 @@
 
 byte voters[SWAPS + 1], present;
 byte knows[5];              /* the latest configuration on each disk */
-byte placed, lastDropped, droppedBefore, dropped;   /* what the directory has on record */
+byte placed, newcomer, lastDropped, droppedBefore, dropped;   /* what the directory has on record */
 byte wiped, old, seen, awaited, tookPart, n, m, holders;
 
 inline anyOf(set, node) {
@@ -37,6 +37,7 @@ inline anyOf(set, node) {
 inline place() {
   anyOf(placed, n); anyOf(~placed, m);
   placed = (placed & ~bit(n)) | bit(m);
+  newcomer = bit(m) & ~dropped;
   droppedBefore = dropped; lastDropped = bit(n); dropped = dropped | bit(n);
   n = 0; m = 0
 }
@@ -97,11 +98,12 @@ init {
           tookPart = 0;
           for (n : 0 .. seen) { tookPart = tookPart | voters[n] }
           awaited = awaited | placed;
+          holders = ((newcomer & voters[seen]) -> 0 : lastDropped);   /* it is never added after a newcomer */
 #ifndef BUG_LAST_DROPPED_NOT_AWAITED
-          awaited = awaited | (lastDropped & ~tookPart);
+          awaited = awaited | (holders & ~tookPart);
 #endif
 #ifndef BUG_RETURNED_NODE_NOT_AWAITED
-          awaited = awaited | (lastDropped & droppedBefore)
+          awaited = awaited | (holders & droppedBefore)
 #endif
        :: else
        fi;

@@ -1,26 +1,69 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.ByteArrayOutputStream;
-import java.io.PrintStream;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
+import io.landfall.api.ReplaceRequest;
+import io.landfall.core.directory.Balancing;
+import io.landfall.server.NodeSettings;
+import io.landfall.simulator.NodeRecoveryTest.Scene;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/// A dead node that a group has replaced must not hold up its cold start. All times are simulated.
 class ReplacedMemberTest {
-    /// Expected to fail: "A group can wait for a dead node that has already been replaced" in the README's known
-    /// issues. A change that makes the seed play differently ends this test too, so script the scene then.
-    @Test
-    void aGroupWithTwoLostDisksDoesNotWaitForANodeThatItHasReplaced() {
-        ByteArrayOutputStream told = new ByteArrayOutputStream();
-        Simulation.Result result = Simulation.run(44020759, new PrintStream(told, true, StandardCharsets.UTF_8));
-        String story = told.toString(StandardCharsets.UTF_8);
+    private static final Duration A_WHILE = Duration.ofSeconds(15);
+    private static final Duration REPLACE_AFTER = Duration.ofSeconds(30);
 
-        assertThat(story.lines().filter(line -> line.contains("ABANDON, picking node 13")))
-                .hasSize(1);
-        assertThatThrownBy(() -> assertThat(result.failure()).isNull()).hasMessageContaining("finishes by itself");
-        assertThat(story.lines().filter(line -> line.contains("waiting for [13]")))
-                .isNotEmpty();
+    @SuppressWarnings("NullAway.Init") // Each test forms its own.
+    private Scene scene;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aGroupWithTwoLostDisksDoesNotWaitForANodeThatItHasReplaced(int seed) {
+        placeEveryGroupOnADeadNode(seed);
+        scene.operator.join();
+        scene.world.runFor(REPLACE_AFTER.multipliedBy(3));
+        assertThatEveryGroupStartsWithTwoEmptyDisks(0, 1, 2, 3, 6);
+    }
+
+    /// Node 5 dies before it has taken part, so no member's disk shows that it came and went.
+    private void placeEveryGroupOnADeadNode(int seed) {
+        NodeSettings usual = NodeSettings.defaults();
+        Balancing balancing = new Balancing(REPLACE_AFTER, 8, usual.balancing().leastLoad());
+        scene = new Scene(
+                seed,
+                5,
+                new NodeSettings(
+                        usual.protocol(),
+                        usual.raft(),
+                        usual.maxTimeout(),
+                        usual.maxHold(),
+                        balancing,
+                        usual.relayAbove()));
+        scene.workload.create("orders");
+        scene.world.runFor(A_WHILE);
+        var _ = scene.cluster
+                .host(0)
+                .front()
+                .replace(ReplaceRequest.newBuilder()
+                        .setDead(4)
+                        .setReplacement(scene.cluster.newAddresses())
+                        .build());
+        scene.world.runFor(A_WHILE);
+    }
+
+    private void assertThatEveryGroupStartsWithTwoEmptyDisks(Integer... voters) {
+        assertThat(scene.cluster.voters().values())
+                .as("the scene")
+                .hasSize(3)
+                .allSatisfy(hosts -> assertThat(hosts).extracting(Host::id).containsExactlyInAnyOrder(voters));
+        scene.cluster.switchOff();
+        List.of(0, 1).forEach(node -> scene.cluster.host(node).machine.wipeDisk());
+        List.of(voters).forEach(node -> scene.cluster.host(node).start());
+        scene.world.runFor(REPLACE_AFTER);
+        assertThat(scene.cluster.awaitedIds()).isEmpty();
+        assertThat(scene.cluster.groupsWithALeader()).hasSize(3);
     }
 }

@@ -46,16 +46,22 @@ final class SuccessorSearch {
     }
 
     /// Nodes that may vote in a later configuration. A verdict waits for them as it does for members.
-    Set<Integer> suspects() {
+    Set<Integer> suspects(Configuration known) {
         Set<Integer> nodes = new TreeSet<>();
         if (found != null) {
             nodes.addAll(found.members());
-            // One that has taken part left before the known configuration. Any other may have come after it.
-            found.replaced().stream()
-                    .filter(node -> fences().confirmedRunOf(node) == NodeRun.NONE)
-                    .forEach(nodes::add);
+            found.dropped().stream()
+                    .filter(departure -> mayHaveComeAfter(known, departure))
+                    .forEach(departure -> nodes.add(departure.node()));
         }
         return nodes;
+    }
+
+    /// A node that was placed only once, and has taken part, came before the known configuration. And no leader acts
+    /// on an older placement than an earlier leader did, so a dropped node is never added after a newcomer.
+    private boolean mayHaveComeAfter(Configuration known, Groups.Departure departure) {
+        return !(departure.isFirst() && fences().confirmedRunOf(departure.node()) != NodeRun.NONE)
+                && departure.newcomers().stream().noneMatch(known.all()::contains);
     }
 
     /// Every node that a member has heard from. Most have left for good, so they are given only a moment to answer.

@@ -4,14 +4,30 @@ import io.landfall.core.directory.Catalog;
 import io.landfall.replication.Groups;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /// The nodes that each group's placements have dropped. A group swaps one member at a time, so besides those of its
 /// latest placement only the one that was dropped last can still have a vote.
 final class Departures {
-    /// In order, and once for each time.
-    private final Map<Integer, List<Integer>> dropped = new HashMap<>();
+    private static final class Moves {
+        final Set<Integer> everDropped = new HashSet<>();
+        final List<Groups.Departure> latest = new ArrayList<>();
+
+        void swap(List<Integer> before, List<Integer> after) {
+            List<Integer> newcomers = after.stream()
+                    .filter(node -> !before.contains(node) && !everDropped.contains(node))
+                    .toList();
+            latest.clear();
+            before.stream()
+                    .filter(node -> !after.contains(node))
+                    .forEach(node -> latest.add(new Groups.Departure(node, everDropped.add(node), newcomers)));
+        }
+    }
+
+    private final Map<Integer, Moves> byGroup = new HashMap<>();
 
     void note(List<Catalog.Event> events, Catalog before) {
         Map<Integer, Catalog.Group> latest = new HashMap<>();
@@ -19,27 +35,19 @@ final class Departures {
             if (event instanceof Catalog.Group group) {
                 Catalog.Group old = latest.getOrDefault(group.id(), before.group(group.id()));
                 latest.put(group.id(), group);
-                (old == null ? List.<Integer>of() : old.members())
-                        .stream()
-                                .filter(node -> !group.members().contains(node))
-                                .forEach(node -> dropped.computeIfAbsent(group.id(), _ -> new ArrayList<>())
-                                        .add(node));
+                if (old != null && !group.members().containsAll(old.members())) {
+                    byGroup.computeIfAbsent(group.id(), _ -> new Moves()).swap(old.members(), group.members());
+                }
             }
         }
     }
 
+    /// No group counts on a retired node.
     Groups.Whereabouts whereabouts(int group, Catalog catalog, boolean byDirectory) {
         Catalog.Group placed = catalog.group(group);
-        List<Integer> members = new ArrayList<>(placed == null ? List.of() : placed.members());
-        List<Integer> gone = dropped.getOrDefault(group, List.of());
-        // No group counts on a retired node.
-        if (gone.isEmpty() || catalog.nodes().get(gone.getLast()).retired()) {
-            return new Groups.Whereabouts(members, List.of(), byDirectory);
-        }
-        if (gone.indexOf(gone.getLast()) < gone.size() - 1) {
-            members.add(gone.getLast());
-            return new Groups.Whereabouts(members, List.of(), byDirectory);
-        }
-        return new Groups.Whereabouts(members, List.of(gone.getLast()), byDirectory);
+        List<Groups.Departure> dropped = byGroup.getOrDefault(group, new Moves()).latest.stream()
+                .filter(departure -> !catalog.nodes().get(departure.node()).retired())
+                .toList();
+        return new Groups.Whereabouts(placed == null ? List.of() : placed.members(), dropped, byDirectory);
     }
 }

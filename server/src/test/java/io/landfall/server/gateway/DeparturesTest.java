@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.directory.Catalog;
+import io.landfall.replication.Groups.Departure;
 import io.landfall.replication.Groups.Whereabouts;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,7 +21,8 @@ class DeparturesTest {
     void theNodeThatWasDroppedLastMayStillVote() {
         place(1, 2, 3, 4, 5);
         place(0, 1, 2, 3, 4);
-        assertThat(whereabouts()).isEqualTo(new Whereabouts(List.of(0, 1, 2, 3, 4), List.of(5), true));
+        assertThat(whereabouts())
+                .isEqualTo(new Whereabouts(List.of(0, 1, 2, 3, 4), List.of(new Departure(5, true, List.of())), true));
     }
 
     @Test
@@ -28,7 +30,13 @@ class DeparturesTest {
         place(1, 2, 3, 4, 5);
         place(0, 1, 2, 3, 4);
         place(1, 2, 3, 4, 5);
-        assertThat(whereabouts().members()).contains(0);
+        assertThat(whereabouts().dropped()).containsExactly(new Departure(0, false, List.of()));
+    }
+
+    @Test
+    void aNodeThatIsPlacedForTheFirstTimeIsANewcomer() {
+        place(1, 2, 3, 4, 5);
+        assertThat(whereabouts().dropped()).containsExactly(new Departure(0, true, List.of(5)));
     }
 
     @Test
