@@ -14,11 +14,8 @@
 
 **The cost.** Reports have one more field. A node with 256 MiB takes 2,048 groups, where about 6,000 would have fitted if nothing else ran. 20,000 on five nodes need 2 GiB each.
 
-**What it does not cover.** The figures are not stored, so a node that has not reported in this term is taken to be as small as the smallest that has. A node that is smaller than all the others can be given too much while it is down.
-So can one that is started with a smaller heap, or that `replace` gives a larger node's groups. That node alone fails, after a warning, and starts again with a larger heap.
-Groups are not shuffled to make room, so with nearly every node full a move can wait although the sum of the heaps would do.
+**What it does not cover.** Groups are not shuffled to make room, so with nearly every node full a move can wait although the sum of the heaps would do.
 
 **A second reading.** With mixed heaps, a new leader of the directory took every node that had yet to report for the smallest, and so refused creations with 400 and a false figure.
 A creation that seems not to fit now waits until each node has reported or is silent, which takes at most 15 s, and a drain is told to ask again. The refusal says when it rests on a guess about a dead node.
-`HeapsTest.aNewLeaderRefusesNothingForHeapsThatItHasYetToHearOf` failed before. The smaller heap and the smaller replacement are in the README's known issues, with two tests that are expected to fail.
-No fix was tried for them: on five nodes the groups have nowhere else to go.
+`HeapsTest.aNewLeaderRefusesNothingForHeapsThatItHasYetToHearOf` failed before. What was left then is in [the next fix](bug-smaller-heap.md).

@@ -52,6 +52,11 @@ public final class NodeInfos {
         return toNode(info.toBuilder().clearId().build());
     }
 
+    /// If the caller does not say, the new node itself refuses groups that it cannot hold.
+    static int mostGroups(NodeInfo info) {
+        return info.hasMostGroups() ? Math.max(0, info.getMostGroups()) : Integer.MAX_VALUE;
+    }
+
     /// A node that names no machine is taken to be on the one in its peer address.
     public static Catalog.Node toNode(NodeInfo info) {
         String peer = info.getPeer();

@@ -69,12 +69,8 @@ final class Reporter {
         }
     }
 
-    /// The directory gives a node no more than it holds, but it may be started again with a smaller heap, or replace a
-    /// larger node.
     private void sayIfFull(Catalog known) {
-        long placed = known.groups().stream()
-                .filter(group -> group.members().contains(post.self()))
-                .count();
+        int placed = known.groupsOn(post.self());
         if (placed >= mostGroups && !wasFull) {
             LOG.warn(
                     "This node has {} groups, and its heap is enough for {}. It takes no more, even from a dead node."

@@ -2,25 +2,39 @@ package io.landfall.core.directory;
 
 import io.landfall.core.directory.Catalog.Node;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/// How many groups each node's heap holds, as its reports say. Kept for one term only.
+/// How many groups each node's heap holds, as its reports say, or the catalog until it has reported in this term.
 ///
 /// Even an empty group costs each of its members memory, and a collection cannot be deleted. So a node is never given
 /// more groups than it holds, and new collections stop short of that, to leave room for the groups of nodes that go.
 final class Heaps {
     private final Map<Integer, Integer> mostGroups = new HashMap<>();
-    /// A node that has not reported is taken to be as small as any other.
+    private final Set<Integer> reported = new HashSet<>();
+    /// A node that has never reported is taken to be as small as any other.
     private int smallest;
 
     Heaps(Balancing own) {
         smallest = own.mostGroups();
     }
 
+    /// Takes a figure from the catalog, or from an operator.
+    void assume(int node, int groups) {
+        mostGroups.put(node, groups);
+    }
+
     void reported(int node, int groups) {
+        reported.add(node);
         mostGroups.put(node, groups);
         smallest = Math.min(smallest, groups);
+    }
+
+    /// A node that has not may have been started with another heap.
+    boolean hasReported(Node node) {
+        return reported.contains(node.id());
     }
 
     boolean isKnown(Node node) {

@@ -22,10 +22,10 @@ final class Placer {
         Cells cells = new Cells(nodes);
         Shares shards = new Shares(nodes, List.of());
         List<Event> events = new ArrayList<>(nodes);
-        events.add(group(Catalog.DIRECTORY, "directory/0", nodes, cells, shards, _ -> false, runOf)
+        events.add(group(Catalog.DIRECTORY, "directory/0", nodes, cells, shards, _ -> false, _ -> false, runOf)
                 .born());
         for (int shard = 0; shard < ledgerShards; shard++) {
-            Group group = group(1 + shard, "ledger/" + shard, nodes, cells, shards, _ -> false, runOf)
+            Group group = group(1 + shard, "ledger/" + shard, nodes, cells, shards, _ -> false, _ -> false, runOf)
                     .born();
             shards.add(group);
             events.add(group);
@@ -35,9 +35,16 @@ final class Placer {
 
     /// @param shares of the collections
     /// @param silent the nodes to avoid
+    /// @param full those of them that cannot be founders at all, and so come last
     static Group collection(
-            Catalog catalog, Cells cells, Shares shares, Predicate<Node> silent, IntToLongFunction runOf, String name) {
-        return group(catalog.groups().size(), name, catalog.nodes(), cells, shares, silent, runOf);
+            Catalog catalog,
+            Cells cells,
+            Shares shares,
+            Predicate<Node> silent,
+            Predicate<Node> full,
+            IntToLongFunction runOf,
+            String name) {
+        return group(catalog.groups().size(), name, catalog.nodes(), cells, shares, silent, full, runOf);
     }
 
     /// Gives a node's cell and all its groups to a new one. The old one is only draining, because it may hold the
@@ -73,6 +80,7 @@ final class Placer {
             Cells cells,
             Shares shares,
             Predicate<Node> silent,
+            Predicate<Node> full,
             IntToLongFunction runOf) {
         Comparator<Node> fewestHomes = comparing(silent::test)
                 .thenComparingInt(shares::homes)
@@ -84,6 +92,7 @@ final class Placer {
                 .pick(
                         requireNonNull(cells.byNumber().get(first.cell())),
                         comparing((Node node) -> !node.equals(first))
+                                .thenComparing(full::test)
                                 .thenComparing(silent::test)
                                 .thenComparingInt(shares::held));
         List<Integer> members = set.stream().map(Node::id).sorted().toList();

@@ -115,7 +115,17 @@ final class Roster {
         if (request.knownVersion() < steward.catalog().lastDrainOrder(dead.id()).version()) {
             return outdated("the drain of node " + dead.id());
         }
-        steward.change(Placer.replace(steward.catalog(), dead, request.fresh().numbered(nodes().size())));
+        int id = nodes().size();
+        List<Catalog.Event> events =
+                Placer.replace(steward.catalog(), dead, request.fresh().numbered(id));
+        int groups = steward.catalog().with(events).groupsOn(id);
+        if (groups > request.mostGroups()) {
+            return invalid("the new node's heap holds " + request.mostGroups() + " groups, and it would get " + groups
+                    + " from node " + dead.id() + "; start it with a heap of " + Balancing.heapMiBFor(groups)
+                    + " MiB or more");
+        }
+        steward.change(events);
+        steward.recordHeap(id, request.mostGroups());
         return DONE;
     }
 

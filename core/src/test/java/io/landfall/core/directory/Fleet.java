@@ -74,7 +74,8 @@ final class Fleet {
         return new ToDirectory.Replace(
                 dead,
                 PlacementTest.node(catalog().nodes().size(), zone, "new"),
-                catalog().version());
+                catalog().version(),
+                mostGroups.applyAsInt(catalog().nodes().size()));
     }
 
     ToGateway ask(ToDirectory.Replace request) {

@@ -3,7 +3,6 @@ package io.landfall.core.directory;
 import static io.landfall.core.directory.PlacementTest.found;
 import static io.landfall.core.directory.PlacementTest.node;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.directory.Catalog.Node;
 import io.landfall.core.message.ToDirectory;
@@ -75,7 +74,9 @@ class HeapsTest {
 
     @Test
     void aNewLeaderRefusesNothingForHeapsThatItHasYetToHearOf() {
-        Catalog catalog = filled(6, node -> node == 2 ? 10 : MOST).catalog();
+        // The groups alone, so that the catalog has no record of any heap.
+        Catalog catalog = found(6, id -> node(id, "", "m" + id), 2, 0)
+                .with(filled(6, node -> node == 2 ? 10 : MOST).catalog().groups());
         Steward steward = new Steward(catalog, Balancing.defaults().withMostGroups(10), 0, _ -> {}, _ -> {});
         steward.reported(2, new Report(catalog.version(), 5000, List.of(), 10));
         assertThat(steward.fullFounder("new", _ -> true)).isEmpty();
@@ -99,28 +100,54 @@ class HeapsTest {
         assertThat(fleet.isFull()).isTrue();
     }
 
-    /// Expected to fail: see "A node whose heap is too small for its groups" among the README's known issues.
     @Test
     void aReplacementGetsNoMoreThanItHolds() {
         Fleet fleet = filled(5, _ -> MOST);
-        fleet.afterEachPeriod = () -> {};
         fleet.mostGroups = node -> node == 5 ? 10 : MOST;
         fleet.silent.add(4);
+        assertThat(fleet.ask(fleet.replacement(4, "")))
+                .isInstanceOfSatisfying(
+                        ToGateway.Declined.class,
+                        refusal -> assertThat(refusal.message()).contains("heap holds 10 groups", "128 MiB"));
+        assertThat(fleet.catalog().nodes()).hasSize(5).allMatch(Node::isActive);
+
+        fleet.mostGroups = _ -> 80;
         fleet.replace(4);
         fleet.runMinutes(20);
-        assertThatThrownBy(() -> assertThat(fleet.heldBy(5)).isLessThanOrEqualTo(10))
-                .isInstanceOf(AssertionError.class);
+        assertThat(fleet.heldBy(5)).isEqualTo(80);
     }
 
-    /// Expected to fail, under the same entry.
     @Test
-    void aNodeThatComesBackWithASmallerHeapKeepsNoMoreThanItHolds() {
-        Fleet fleet = filled(5, _ -> MOST);
-        fleet.afterEachPeriod = () -> {};
-        fleet.mostGroups = node -> node == 4 ? 10 : MOST;
-        fleet.runMinutes(20);
-        assertThatThrownBy(() -> assertThat(fleet.heldBy(4)).isLessThanOrEqualTo(10))
-                .isInstanceOf(AssertionError.class);
+    void theSmallestNodeGetsNoMoreThanItHoldsWhileItIsDownSinceTheElection() {
+        Fleet fleet = new Fleet(found(5, id -> node(id, "", "m" + id), 2, 0));
+        watch(fleet, node -> node == 4 ? 10 : MOST);
+        fleet.silent.add(4);
+        fleet.startNewTerm();
+        fleet.runMinutes(1);
+        fleet.createUpTo(1_000);
+        assertThat(fleet.heldBy(4)).isEqualTo(8);
+    }
+
+    @Test
+    void aLargeNodeThatIsDownSinceTheElectionIsNotTakenForTheSmallest() {
+        Fleet fleet = new Fleet(found(6, id -> node(id, "", "m" + id), 2, 0));
+        watch(fleet, node -> node == 2 ? 10 : MOST);
+        fleet.silent.add(4);
+        fleet.startNewTerm();
+        fleet.runMinutes(1);
+        fleet.createUpTo(1_000);
+        assertThat(fleet.catalog().groups()).hasSizeGreaterThanOrEqualTo(80);
+    }
+
+    @Test
+    void theHeapThatARefusalNamesIsEnough() {
+        for (int groups = 1; groups < 21_000; groups++) {
+            assertThat(Balancing.defaults()
+                            .forHeap(Balancing.heapMiBFor(groups) << 20)
+                            .mostGroups())
+                    .isGreaterThanOrEqualTo(groups);
+        }
+        assertThat(Balancing.heapMiBFor(2_560)).isEqualTo(256);
     }
 
     @Test

@@ -57,7 +57,7 @@ class PlacementTest {
         Cells cells = new Cells(catalog.nodes());
         Shares shares = new Shares(catalog.nodes(), List.of());
         for (int i = 0; i < collections; i++) {
-            Group group = Placer.collection(catalog, cells, shares, _ -> false, _ -> 1, "c" + i);
+            Group group = Placer.collection(catalog, cells, shares, _ -> false, _ -> false, _ -> 1, "c" + i);
             shares.add(group);
             catalog = catalog.with(List.of(group));
         }

@@ -1,6 +1,7 @@
 package io.landfall.replication.member;
 
 import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.loop.Halt;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
@@ -12,8 +13,23 @@ import org.jspecify.annotations.Nullable;
 
 /// Reads the shared log at start, and sorts its records by group.
 public final class Replay implements SharedLog.BlockReader {
+    private static final int HEAP_PER_ENTRY = 64;
+    private static final int HEAP_PER_INDEXED_ENTRY = 16;
+    private static final int WEIGHINGS_PER_LIMIT = 8;
+
     private final Map<Integer, Found> groups = new TreeMap<>();
+    private final long mostHeapBytes;
+    private long unweighedBytes;
     private NodeRun.Saved lastRun = NodeRun.Saved.NOTHING;
+
+    public Replay() {
+        this(Long.MAX_VALUE);
+    }
+
+    /// @param mostHeapBytes the node stops once what has been read takes more than about this
+    public Replay(long mostHeapBytes) {
+        this.mostHeapBytes = mostHeapBytes;
+    }
 
     /// One group's records. The log is trimmed wherever a file ends, so they can begin with any kind.
     static final class Found {
@@ -35,6 +51,13 @@ public final class Replay implements SharedLog.BlockReader {
         /// Whether nothing between the base and the last entry is missing.
         boolean isWhole() {
             return base != null && anchored && index.covers(base.index());
+        }
+
+        private long heapBytes() {
+            return HEAP_PER_INDEXED_ENTRY * (index.last() - index.origin())
+                    + entries.stream()
+                            .mapToLong(entry -> HEAP_PER_ENTRY + Wire.payload(entry).length)
+                            .sum();
         }
 
         private void entry(LogEntry entry, Block block, int offset, int size) {
@@ -75,6 +98,7 @@ public final class Replay implements SharedLog.BlockReader {
 
     @Override
     public void read(long position, ByteBuf in) {
+        weighNowAndThen(in.readableBytes());
         Block block = Block.durableAt(position);
         int start = in.readerIndex();
         while (in.isReadable()) {
@@ -95,6 +119,19 @@ public final class Replay implements SharedLog.BlockReader {
                 case HARD_STATE -> found.hardState = HardState.read(in);
                 case BASE, RESET -> found.base(Wire.readPoint(in), kind == RecordKind.RESET, position);
                 case RUN -> {}
+            }
+        }
+    }
+
+    private void weighNowAndThen(int blockBytes) {
+        unweighedBytes += blockBytes;
+        if (unweighedBytes > mostHeapBytes / WEIGHINGS_PER_LIMIT) {
+            unweighedBytes = 0;
+            if (groups.values().stream().mapToLong(Found::heapBytes).sum() > mostHeapBytes) {
+                throw Halt.because(
+                        "its heap is too small for the log that it wrote with a larger one. Start it with that heap."
+                                + " Or, if `landfall status` shows every group serving, with an empty data folder",
+                        null);
             }
         }
     }

@@ -2,8 +2,10 @@ package io.landfall.replication.member;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.Groups;
+import io.landfall.replication.loop.Halt;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -53,6 +55,28 @@ class ReplayTest {
         assertThat(found.isWhole()).isTrue();
         assertThat(found.index.end()).isEqualTo(new LogEnd(3, 2));
         assertThat(found.index.latestMembers().voters()).isEqualTo(FOUNDERS);
+    }
+
+    @Test
+    void aLogThatTheHeapCannotHoldIsRefusedInWords() {
+        Replay replay = new Replay(100_000);
+        Halt.throwing(_ -> {}, () -> {
+            for (long last = 100; last <= 3_000; last += 100) {
+                entries(1, last - 99, last);
+                base(last);
+                replay.read(last, records);
+            }
+            assertThatThrownBy(() -> {
+                        for (long last = 3_100; last <= 5_000; last += 100) {
+                            entries(1, last - 99, last);
+                            replay.read(last, records);
+                        }
+                        entries(1, 5_001, 8_000);
+                        replay.read(8_000, records);
+                    })
+                    .as("the entries after the base take far more than their index")
+                    .hasMessageContaining("heap is too small for the log");
+        });
     }
 
     private void entries(int term, long first, long last) {

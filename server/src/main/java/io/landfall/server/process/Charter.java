@@ -43,7 +43,8 @@ public record Charter(String cluster, List<NodeInfo> founders, int ledgerShards)
                 require(isAddress(address), "give each founder's api and peer as HOST:PORT");
                 require(addresses.add(address), address + " is named twice: give each founder its own addresses");
             }
-            founders.add(node.toBuilder().setId(founders.size()).build());
+            founders.add(
+                    node.toBuilder().setId(founders.size()).clearMostGroups().build());
         }
         return new Charter(
                 request.getCluster(),
