@@ -11,4 +11,4 @@
 **The cost.** A flood that opens that many connections during each handshake of a peer keeps that peer from connecting. Links that are open stay open. A flood needs a firewall, as before.
 
 **A second reading.** By reading, the bound holds, and its queue is used on one thread. A node that did run out of files advised freeing disk space. It now says to raise the limit on open files,
-for the log and for the store (`aLackOfDescriptorsIsNotBlamedOnTheDisk`).
+for the log and for the store (`aLackOfDescriptorsIsNotBlamedOnTheDisk`, in `FileSharedLogTest` and in `StoreFailureTest`). Each was seen to fail with its advice taken out.

@@ -49,30 +49,46 @@ final class Moment implements Store.View, AutoCloseable {
     public void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
         database.run(rocks -> {
             try (ReadOptions options = options()) {
-                scan(rocks, database.families().of(table, prefix.group()), options, prefix, start, visitor);
+                scan(
+                        rocks,
+                        database.families().of(table, prefix.group()),
+                        options,
+                        prefix,
+                        start,
+                        visitor,
+                        new Retries());
             }
         });
     }
 
+    /// A try that follows an error of the disk goes on after the last row that was visited.
     static void scan(
             RocksDB rocks,
             ColumnFamilyHandle family,
             ReadOptions options,
             Prefix prefix,
             byte[] start,
-            BiPredicate<byte[], byte[]> visitor)
+            BiPredicate<byte[], byte[]> visitor,
+            Retries retries)
             throws RocksDBException {
-        try (Slice end = new Slice(prefix.end());
-                RocksIterator rows = rocks.newIterator(
-                        family, options.setIterateUpperBound(end).setFillCache(false))) {
-            for (rows.seek(prefix.before(start)); rows.isValid(); rows.next()) {
-                byte[] key = rows.key();
-                if (!visitor.test(Arrays.copyOfRange(key, Prefix.BYTES, key.length), rows.value())) {
-                    return;
+        byte[] visited = null;
+        while (true) {
+            try (Slice end = new Slice(prefix.end());
+                    RocksIterator rows = rocks.newIterator(
+                            family, options.setIterateUpperBound(end).setFillCache(false))) {
+                rows.seek(visited == null ? prefix.before(start) : Arrays.copyOf(visited, visited.length + 1));
+                for (; rows.isValid(); rows.next()) {
+                    visited = rows.key();
+                    if (!visitor.test(Arrays.copyOfRange(visited, Prefix.BYTES, visited.length), rows.value())) {
+                        return;
+                    }
                 }
+                // Corruption looks like the end of the rows until this is asked.
+                rows.status();
+                return;
+            } catch (RocksDBException e) {
+                retries.pauseOrThrow(e);
             }
-            // Corruption looks like the end of the rows until this is asked.
-            rows.status();
         }
     }
 

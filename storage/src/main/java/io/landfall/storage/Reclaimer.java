@@ -71,7 +71,7 @@ final class Reclaimer implements Runnable {
 
     /// Finds out whether rows of the history were deleted before this start, and have not been compacted since.
     void recallDeletedHistory() {
-        if (database.call(rocks -> rocks.getPropertiesOfAllTables(history)).values().stream()
+        if (database.read(rocks -> rocks.getPropertiesOfAllTables(history)).values().stream()
                 .anyMatch(table -> table.getNumRangeDeletions() > 0)) {
             historyWasDeleted.set(true);
         }

@@ -29,6 +29,8 @@ public final class Salvage {
 
     private final RocksDB rocks;
     private final Families families;
+    /// Renewed by each group that could be read.
+    private Retries retries = new Retries();
 
     private Salvage(RocksDB rocks, Families families) {
         this.rocks = rocks;
@@ -44,11 +46,12 @@ public final class Salvage {
     public static List<Integer> copy(Path damaged, Store into, IntPredicate wanted) {
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try (Tuning tuning = new Tuning();
-                RocksDB rocks = RocksDB.openReadOnly(
-                        tuning.database().setParanoidChecks(false),
-                        damaged.toString(),
-                        Families.describe(tuning),
-                        families)) {
+                RocksDB rocks = new Retries()
+                        .attempt(() -> RocksDB.openReadOnly(
+                                tuning.database().setParanoidChecks(false),
+                                damaged.toString(),
+                                Families.describe(tuning),
+                                families))) {
             try {
                 return new Salvage(rocks, new Families(families)).copyGroups(into, wanted);
             } finally {
@@ -60,11 +63,12 @@ public final class Salvage {
     }
 
     private List<Integer> copyGroups(Store into, IntPredicate wanted) throws RocksDBException {
-        Generations.Live live = Generations.readLive(rocks);
+        Generations.Live live = retries.attempt(() -> Generations.readLive(rocks));
         List<Integer> copied = new ArrayList<>();
         for (long group = nextGroup(0); group <= Integer.MAX_VALUE; group = nextGroup(group + 1)) {
             if (wanted.test((int) group) && copyGroup(live.of((int) group), into)) {
                 copied.add((int) group);
+                retries = new Retries();
             }
         }
         return copied;
@@ -76,10 +80,14 @@ public final class Salvage {
         if (from > Integer.MAX_VALUE) {
             return from;
         }
-        try (RocksIterator rows = rocks.newIterator(families.of(Table.STATE, 0))) {
-            rows.seek(new Prefix((int) from, 0).start());
-            rows.status();
-            return rows.isValid() ? ByteBuffer.wrap(rows.key()).getInt() : Long.MAX_VALUE;
+        try {
+            return retries.attempt(() -> {
+                try (RocksIterator rows = rocks.newIterator(families.of(Table.STATE, 0))) {
+                    rows.seek(new Prefix((int) from, 0).start());
+                    rows.status();
+                    return rows.isValid() ? ByteBuffer.wrap(rows.key()).getInt() : Long.MAX_VALUE;
+                }
+            });
         } catch (RocksDBException e) {
             return from < MOST_GROUPS ? from : Long.MAX_VALUE;
         }
@@ -107,7 +115,7 @@ public final class Salvage {
 
     private void scan(Prefix prefix, Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
         try (ReadOptions options = new ReadOptions()) {
-            Moment.scan(rocks, families.of(table, prefix.group()), options, prefix, start, visitor);
+            Moment.scan(rocks, families.of(table, prefix.group()), options, prefix, start, visitor, retries);
         } catch (RocksDBException e) {
             throw new Unreadable(e);
         }

@@ -38,7 +38,7 @@ final class Scrubber implements Runnable {
 
     /// Returns the key to go on from, or an empty one at the end of the family.
     private byte[] step(ColumnFamilyHandle family, byte[] start) {
-        return database.call(rocks -> {
+        return database.read(rocks -> {
             ByteBuffer ignored = ByteBuffer.allocate(1);
             try (ReadOptions options = new ReadOptions().setFillCache(false);
                     RocksIterator rows = rocks.newIterator(family, options)) {

@@ -1,0 +1,13 @@
+# A read of the store that failed once was taken for damage
+
+**How it showed.** By reading, and then with reads of RocksDB's files that really failed for 300 ms. The first such error marked the state as damaged, so the node restarted and copied all of it, or waited for room to do so.
+A salvage that met the error gave up the groups that it was reading. On shared storage that can happen to three replicas at once, and their groups then refuse work for good, with no byte damaged.
+
+**The cause.** Only the log, the identity and the opening of the store tried again.
+
+**The fix.** Lookups, scans, the scrubber and the salvage try again for 2.5 s. A scan goes on after its last row. RocksDB cannot repeat a compaction that failed, and takes no writes after it.
+So the node reads that file itself, and if it can within 2.5 s, it restarts without marking the state. Wrong bytes are still damage at once.
+
+**The test.** `FalteringDiskTest`. Each of its cases fails with the retries taken out. The restart without a mark has no test of its own.
+
+**The cost.** A bad sector is acted on up to 5 s later, and its reader waits meanwhile. A salvage waits 2.5 s for each stretch of groups that it cannot read. An error that lasts longer is still damage.
