@@ -36,7 +36,8 @@ class Cluster:
         self.authority, self.token_ids = None, {}
         self.environment = {"LANDFALL_NODE_JAVA_OPTS": SMALL_JVM, **os.environ}
         self.stopped_by_themselves, self.stops = [], []
-        self.preloaded = None
+        self.preloaded = []
+        self.ids = list(range(FOUNDERS))
 
     def data(self, node):
         return self.folder / f"node-{node}"
@@ -88,11 +89,24 @@ class Cluster:
                                                         env=self.environment_of(node))
             self.network.pids[node] = self.processes[node].pid
 
+    def preload(self, name):
+        """It needs a C compiler, and glibc. A library that comes later is called first."""
+        library, source = self.folder.resolve() / f"{name}.so", Path(__file__).with_name(f"{name}.c")
+        subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-o", library, source], check=True)
+        self.preloaded.insert(0, str(library))
+
+    def journal_writes(self):
+        """Lets `unsynced.lose` undo what the nodes that start from now on have not synced."""
+        self.preload("unsynced")
+        for node in range(MOST_NODES):
+            self.undo(node).mkdir()
+
+    def undo(self, node):
+        return self.folder.resolve() / f"undo-{node}"
+
     def take_over_machines(self):
-        """Lets `set_machine` reach the nodes that start from now on. It needs a C compiler, and glibc."""
-        self.preloaded = self.folder.resolve() / "machine.so"
-        source = Path(__file__).with_name("machine.c")
-        subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-o", self.preloaded, source], check=True)
+        """Lets `set_machine` reach the nodes that start from now on."""
+        self.preload("machine")
         for node in range(MOST_NODES):
             self.machine(node).write_bytes(struct.pack("qq", 0, 0))
 
@@ -104,10 +118,18 @@ class Cluster:
             file.write(struct.pack("qq", seconds_ahead * 10**9, disk_hangs))
 
     def environment_of(self, node):
-        machine = {"LD_PRELOAD": str(self.preloaded), "AUDIT_MACHINE": str(self.machine(node))}
+        machine = {"LD_PRELOAD": " ".join(self.preloaded), "AUDIT_MACHINE": str(self.machine(node)),
+                   "AUDIT_DATA": f"{self.data(node).resolve()}/", "AUDIT_UNDO": str(self.undo(node))}
         return {**self.environment, **(machine if self.preloaded else {})}
 
-    def start_another(self, options):
+    def move(self, node):
+        """Starts a stopped node's folder on another machine, which has no note of it."""
+        self.forget_memory(node)
+        self.data(node).rename(self.data(self.started))
+        return self.start_another((), self.ids[node])
+
+    def start_another(self, options, id=None):
+        self.ids.append(max(self.ids) + 1 if id is None else id)
         self.start(self.started, options=options)
         self.started += 1
         return self.started - 1
@@ -152,7 +174,7 @@ class Cluster:
     def forget_memory(self, *nodes):
         """What a reboot does to the note that a node keeps in /dev/shm. Unsynced writes survive, though."""
         for node in nodes:
-            Path(f"/dev/shm/landfall-{self.id}@{node}").unlink(missing_ok=True)
+            Path(f"/dev/shm/landfall-{self.id}@{self.ids[node]}").unlink(missing_ok=True)
 
     async def copy_disk(self, node):
         """Copies a running node's folder at one instant, as a snapshot of its volume would."""
@@ -173,10 +195,10 @@ class Cluster:
             process.kill()
             process.wait()
         self.network.process.kill()
-        self.forget_memory(*range(MOST_NODES))
+        self.forget_memory(*range(self.started))
 
     def delete_data(self):
         for node in range(MOST_NODES):
-            for folder in (self.data(node), self.old_disk(node)):
+            for folder in (self.data(node), self.old_disk(node), self.undo(node)):
                 with contextlib.suppress(FileNotFoundError):
                     shutil.rmtree(folder)

@@ -8,6 +8,7 @@ import threading
 import time
 
 MOST_NODES = 32
+SLOW_DELAY_SECONDS, SLOW_BYTES_A_SECOND = 0.05, 2 << 20
 
 
 class Network:
@@ -18,6 +19,7 @@ class Network:
         context = multiprocessing.get_context("fork")
         self.pids = context.RawArray("i", MOST_NODES)
         self.cuts = context.RawArray("b", MOST_NODES * MOST_NODES)
+        self.slow = context.RawArray("b", MOST_NODES)
         self.drops_held_bytes = context.RawValue("b", 0)
         self.looking, self.looked_at, self.owners = threading.Lock(), 0, {}
         listeners = [socket.create_server((outer_host, first_port + node)) for node in range(MOST_NODES)]
@@ -35,6 +37,10 @@ class Network:
         others = [node for node in range(MOST_NODES) if node not in side]
         self.cut(side, others)
         self.cut(others, side)
+
+    def slow_down(self, nodes):
+        """Every link of these nodes, and no other."""
+        self.slow[:] = [node in nodes for node in range(MOST_NODES)]
 
     def heal(self, drop=False):
         """What was sent during the cut arrives late, or with `drop` is lost along with its connection."""
@@ -66,6 +72,8 @@ class Network:
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while True:
                 data = source.recv(1 << 18)
+                if any(self.slow[end] for end in divmod(link, MOST_NODES)):
+                    time.sleep(SLOW_DELAY_SECONDS + len(data) / SLOW_BYTES_A_SECOND)
                 held = self.cuts[link]
                 while self.cuts[link]:
                     time.sleep(0.02)

@@ -1,0 +1,107 @@
+"""Faults that run only when they are named, because they are long or slow every node down."""
+
+import asyncio
+
+from local import unsynced
+from local.membership import REPLACE_AFTER_SECONDS, FaultsAndMoves
+from recording.census import PATIENCE_SECONDS, wait_until
+
+LOSING_WRITES = ["lose_unsynced", "tear_unsynced"]  # These need `Cluster.journal_writes`.
+ALL = [*LOSING_WRITES, "slow_links", "move", "proceed_without", "former_members"]
+
+
+class FurtherFaults(FaultsAndMoves):
+    async def lose_unsynced(self, torn=False):
+        """A power cut of all five, which costs each what it had not synced."""
+        await self.linger()
+        nodes = list(self.client.in_use)
+        await self.cluster.kill(*nodes)
+        self.cluster.forget_memory(*nodes)
+        lost = [await asyncio.to_thread(unsynced.lose, self.cluster.undo(node), self.random, torn) for node in nodes]
+        self.cluster.start(*nodes)
+        return {"bytes lost": lost}
+
+    async def tear_unsynced(self):
+        return await self.lose_unsynced(torn=True)
+
+    async def slow_links(self):
+        """Two nodes are far away and on thin links, and the death of a third makes them needed."""
+        *far, victim = self.pick(3)
+        self.network.slow_down(far)
+        await self.linger()
+        await self.cluster.kill(victim)
+        await self.expect_commits([node for node in self.client.in_use if node != victim], "slow links")
+        await self.linger()
+        self.cluster.start(victim)
+        await self.linger()
+        self.network.slow_down([])
+        return {"far": far, "killed": victim}
+
+    async def move(self):
+        """A node's folder goes to a machine with other addresses. Then two more die, so that it is needed."""
+        mover, *victims = self.pick(3)
+        await self.cluster.kill(mover)
+        self.client.in_use.remove(mover)
+        moved = self.cluster.move(mover)
+        self.client.in_use.append(moved)
+        if await wait_until(self.all_serve, PATIENCE_SECONDS):
+            await self.linger()
+            await self.cluster.kill(*victims)
+            await self.expect_commits([node for node in self.client.in_use if node not in victims], "a moved node")
+            self.cluster.start(*victims)
+        return {"from": mover, "to": moved, "killed": victims}
+
+    async def proceed_without(self):
+        """A power cut with two machines dead. One order ends the wait, and still holds after a second power cut."""
+        everyone = self.pick(5)
+        dead, left = everyone[:2], everyone[2:]
+        ids = [str(await self.id_of(node)) for node in dead]
+        # Two of those that are left lack the last commits.
+        self.network.separate(left[:2])
+        await asyncio.sleep(3)
+        await self.cluster.kill(*everyone)
+        self.network.heal(drop=True)
+        self.cluster.forget_memory(*everyone)
+        with self.no_majority(everyone, why="forgetful"):
+            self.cluster.start(*left)
+            await self.until_listening(*left)
+            await asyncio.sleep(5)
+        await self.operate("proceed-without", *ids)
+        await self.expect_commits(left, "an order to proceed")
+        await self.cluster.kill(*left)
+        self.cluster.forget_memory(*left)
+        self.cluster.start(*left)
+        await self.expect_commits(left, "an order to proceed, and then a power cut")
+        self.cluster.start(*dead)
+        return {"named": dead, "behind": left[:2]}
+
+    async def former_members(self):
+        """One by one all five die and are replaced. After a power cut they start first, each with the disk it had."""
+        former, ids = self.pick(5), []
+        for dead in former:
+            ids.append(await self.id_of(dead))
+            await self.join()
+            await self.cluster.kill(dead)
+            self.client.in_use.remove(dead)
+
+            async def replaced():
+                return all(len(voters) == 5 and ids[-1] not in voters for voters in (await self.voters()).values())
+
+            await wait_until(replaced, REPLACE_AFTER_SECONDS + PATIENCE_SECONDS)
+            await self.note_voters(ids[-1])
+        present = list(self.client.in_use)
+        await self.linger()
+        await self.cluster.kill(*present)
+        self.cluster.forget_memory(*former, *present)
+        self.client.in_use[:] = former
+        with self.no_majority(former, why="forgetful"):
+            self.cluster.start(*former)
+            await self.until_listening(*former)
+            await asyncio.sleep(20)
+        self.cluster.start(*present)
+        self.client.in_use.extend(present)
+        await self.expect_commits(present, "the return of former members")
+        await asyncio.gather(*(self.operate("drain", str(id)) for id in ids))
+        for node in former:
+            await self.remove(node)
+        return {"former": former, "present": present}
