@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +36,7 @@ class LateCommitTest {
     private static final String SHARD = "ledger/0";
     private static final List<String> COLLECTIONS = List.of("a", "b", "c", "d", "e", "f");
     private static final Duration A_MOMENT = Duration.ofMillis(300);
+    private static final Duration ELECTION = Duration.ofSeconds(2);
     private static final Duration WELL_WITHIN_THE_HOLD = Duration.ofSeconds(4);
 
     enum Broken {
@@ -141,6 +143,40 @@ class LateCommitTest {
     @Test
     void aCommitThatIsLostForLongerLetsTheRivalIn() {
         assertThat(afterCommitsAreLost(0, 11_600)).isEqualTo(Outcome.Kind.PARTIAL);
+    }
+
+    enum Delay {
+        NONE,
+        SLOW_STAGING,
+        NEW_COORDINATOR,
+        NEW_LEADER_OF_THE_COLLECTION
+    }
+
+    /// The COMMIT never arrives. A hold starts again with a new leader, so the wait is counted from there.
+    @ParameterizedTest
+    @CsvSource({"NONE, 11500", "SLOW_STAGING, 15500", "NEW_COORDINATOR, 15500", "NEW_LEADER_OF_THE_COLLECTION, 15500"})
+    void aRivalWaitsForAHoldNoLongerThanIsPromised(Delay delay, int promisedMillis) {
+        form(5, false);
+        if (delay == Delay.SLOW_STAGING) {
+            stall(orders, Step.PEND);
+            book();
+            world.runFor(Duration.ofSeconds(2));
+        }
+        stall(lanes, Step.COMMIT);
+        book();
+        assertThat(world.runUntil(() -> lookUp().getParts(0).getRevision() > 0, WELL_WITHIN_THE_HOLD))
+                .isTrue();
+        if (delay == Delay.NEW_COORDINATOR || delay == Delay.NEW_LEADER_OF_THE_COLLECTION) {
+            leaderOf(delay == Delay.NEW_COORDINATOR ? SHARD : lanes).machine.losePower();
+            world.runFor(ELECTION);
+        }
+        Transaction.Builder rival = transaction("rival", lanes).setTimeout(Durations.fromSeconds(60));
+        calls.send(leaderOf(SHARD), Call.newBuilder().setSubmit(rival).setDeadlineMillis(60_000), _ -> {});
+
+        world.runFor(Duration.ofSeconds(9));
+        assertThat(count("revoked")).isZero();
+        world.runFor(Duration.ofMillis(promisedMillis).minusSeconds(9).plus(A_MOMENT)); // for the counter to show it
+        assertThat(count("revoked")).isOne();
     }
 
     @Test
