@@ -21,5 +21,4 @@ is passed on without a lookup: it says only "call again", and does not last.
 and the next call that is admitted learns of the commit. The documents of `transact` now say so.
 Each client then made some thousands of bookings that use up a quote, each delivered three times, while nodes were frozen and killed. All three deliveries got the same commit, and none threw.
 
-**What is left.** In that run a call with a deadline of 4 s took 6.4 s. The 2 s for asking the ledger come after the deadline, as they always did for a timeout. That is among the README's known issues
-(`transactEndsWithinItsDeadline`), and no fix was tried. One to try: end the attempts that much earlier.
+In that run a call with a deadline of 4 s took 6.4 s. That has [since been mended](bug-transact-outlasts-its-deadline.md).

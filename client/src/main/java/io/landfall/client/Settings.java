@@ -56,7 +56,8 @@ public final class Settings implements Cloneable {
 
     /**
      * How long a call, or a whole {@code transact}, keeps trying. 30 s by default. Large calls are sent a few at a
-     * time, and waiting behind others that are being answered does not count.
+     * time, and waiting behind others that are being answered does not count. A {@code transact} keeps the last
+     * quarter, and 2 s at most, for asking the ledger whether its name has landed: it starts no run or read then.
      */
     public Settings withDeadline(Duration deadline) {
         Settings copy = clone();

@@ -173,7 +173,8 @@ class NamesTest {
         List<ThrowingCallable> reuses = List.of(
                 () -> landfall.transact(name, "pay 2", tx -> tx.add(orders, "n", 1)),
                 () -> landfall.transact(name, "pay 2", tx -> tx.giveUp("no")),
-                () -> landfall.withDeadline(Duration.ZERO).transact(name, "pay 2", tx -> tx.add(orders, "n", 1)));
+                () -> landfall.transact(
+                        name, "pay 2", _ -> landfall.withDeadline(Duration.ZERO).read(orders, "n")));
         reuses.forEach(reuse -> assertThatThrownBy(reuse).isInstanceOfSatisfying(LandfallException.class, e -> {
             assertThat(e.isOtherRequest()).isTrue();
             assertThat(e.fate().flatMap(Fate::outcome)).contains(paid);
