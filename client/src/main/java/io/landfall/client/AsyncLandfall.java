@@ -18,6 +18,7 @@ import io.landfall.api.ReadResponse;
 import io.landfall.api.ScanRequest;
 import io.landfall.api.ScanResponse;
 import io.landfall.api.Transaction;
+import io.landfall.client.Exchange.Until;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -35,11 +36,22 @@ public final class AsyncLandfall {
     private final Cluster cluster;
     private final Settings settings;
     private final long deadlineNanos;
+    private final Until until;
 
     AsyncLandfall(Cluster cluster, Settings settings, Duration deadline) {
+        this(cluster, settings, deadline.toNanos(), Until.ANSWERED);
+    }
+
+    private AsyncLandfall(Cluster cluster, Settings settings, long deadlineNanos, Until until) {
         this.cluster = cluster;
         this.settings = settings;
-        this.deadlineNanos = deadline.toNanos();
+        this.deadlineNanos = deadlineNanos;
+        this.until = until;
+    }
+
+    /** For the pages of a stream. One that failed at the deadline while it was crossing would do so every time. */
+    AsyncLandfall forStream() {
+        return new AsyncLandfall(cluster, settings, deadlineNanos, Until.ARRIVED);
     }
 
     /** The same connections, with another deadline for each call. Cheap enough to use for every call. */
@@ -135,7 +147,7 @@ public final class AsyncLandfall {
     }
 
     private CompletableFuture<Answer> call(Call.Builder call) {
-        return admit(deadline -> cluster.call(call, deadline, false));
+        return admit(deadline -> cluster.call(call, deadline, until));
     }
 
     /** Starts the call, which is given its deadline, once the window has room for it. */

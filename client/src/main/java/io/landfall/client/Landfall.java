@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -117,9 +118,10 @@ public final class Landfall implements AutoCloseable {
     public Stream<Entry> scan(String collection, String prefix) {
         var request = ScanRequest.newBuilder().setCollection(collection).setPrefix(prefix);
         return pages(
-                        scan(request.build()),
+                        page(AsyncLandfall::scan, request.build()),
                         page -> !page.getNextPageToken().isEmpty(),
-                        page -> scan(
+                        page -> page(
+                                AsyncLandfall::scan,
                                 request.setPageToken(page.getNextPageToken()).build()))
                 .flatMap(page -> page.getEntriesList().stream());
     }
@@ -133,9 +135,11 @@ public final class Landfall implements AutoCloseable {
     public Stream<Change> changes(String collection, long after) {
         var request = ChangesRequest.newBuilder().setCollection(collection).setAfter(after);
         return pages(
-                        changes(request.build()),
+                        page(AsyncLandfall::changes, request.build()),
                         page -> page.getChangesCount() > 0 && lastRevision(page) < page.getRevision(),
-                        page -> changes(request.setAfter(lastRevision(page)).build()))
+                        page -> page(
+                                AsyncLandfall::changes,
+                                request.setAfter(lastRevision(page)).build()))
                 .flatMap(page -> page.getChangesList().stream());
     }
 
@@ -146,9 +150,10 @@ public final class Landfall implements AutoCloseable {
      */
     public Stream<Change> followChanges(String collection, long after) {
         var request = ChangesRequest.newBuilder().setCollection(collection).setAfter(after);
-        return pages(changes(request.build()), page -> true, page -> {
+        return pages(page(AsyncLandfall::changes, request.build()), page -> true, page -> {
                     request.setAfter(page.getChangesCount() > 0 ? lastRevision(page) : request.getAfter());
-                    return changes(request.setWait(FOLLOW_WAIT).build());
+                    return page(
+                            AsyncLandfall::changes, request.setWait(FOLLOW_WAIT).build());
                 })
                 .flatMap(page -> page.getChangesList().stream());
     }
@@ -162,9 +167,10 @@ public final class Landfall implements AutoCloseable {
     public Stream<Outcome.Partial> partials() {
         var request = PartialsRequest.newBuilder();
         return pages(
-                        partials(request.build()),
+                        page(AsyncLandfall::partials, request.build()),
                         page -> !page.getNextPageToken().isEmpty(),
-                        page -> partials(
+                        page -> page(
+                                AsyncLandfall::partials,
                                 request.setPageToken(page.getNextPageToken()).build()))
                 .flatMap(page -> page.getPartialsList().stream())
                 .map(partial -> (Outcome.Partial) Outcome.of(partial));
@@ -182,11 +188,13 @@ public final class Landfall implements AutoCloseable {
     public Stream<FollowedPartial> followPartials(String cursor) {
         var request = PartialFeedRequest.newBuilder().setCursor(cursor);
         return pages(
-                        partialFeed(request.build()),
+                        page(AsyncLandfall::partialFeed, request.build()),
                         page -> true,
-                        page -> partialFeed(request.setCursor(page.getCursor())
-                                .setWait(FOLLOW_WAIT)
-                                .build()))
+                        page -> page(
+                                AsyncLandfall::partialFeed,
+                                request.setCursor(page.getCursor())
+                                        .setWait(FOLLOW_WAIT)
+                                        .build()))
                 .flatMap(page -> page.getEventsList().stream())
                 .map(event -> new FollowedPartial((Outcome.Partial) Outcome.of(event.getPartial()), event.getCursor()));
     }
@@ -290,6 +298,10 @@ public final class Landfall implements AutoCloseable {
     private AsyncLandfall blocking() {
         cluster.requireMayBlock();
         return async;
+    }
+
+    private <R, P> P page(BiFunction<AsyncLandfall, R, CompletableFuture<P>> call, R request) {
+        return await(call.apply(blocking().forStream(), request));
     }
 
     private static long lastRevision(ChangesResponse page) {

@@ -39,8 +39,9 @@ final class NodeChooser {
     Link choose(CallOrBuilder call, @Nullable Link avoid) {
         Object group = groupOf(call);
         Integer leader = group == null ? null : leaders.get(group);
-        Link chosen = leader == null ? null : anyThatAnswers(byNode.get(leader), avoid, leader);
-        chosen = chosen != null ? chosen : anyThatAnswers(links, avoid, null);
+        Link chosen = leader == null ? null : anyThatAnswers(byNode.get(leader), avoid, leader, false);
+        chosen = chosen != null ? chosen : anyThatAnswers(links, avoid, null, false);
+        chosen = chosen != null ? chosen : anyThatAnswers(links, avoid, null, true);
         return chosen == null && avoid != null && avoid.isUp() ? avoid : chosen;
     }
 
@@ -86,7 +87,7 @@ final class NodeChooser {
 
     /** A few random tries spread the load evenly, and cost the same however many links there are. */
     private static @Nullable Link anyThatAnswers(
-            @Nullable List<Link> among, @Nullable Link avoid, @Nullable Integer node) {
+            @Nullable List<Link> among, @Nullable Link avoid, @Nullable Integer node, boolean mayBeSlow) {
         if (among == null || among.isEmpty()) {
             return null;
         }
@@ -97,6 +98,7 @@ final class NodeChooser {
                     : (index + 1) % among.size();
             Link link = among.get(index);
             if (link.isUp()
+                    && (mayBeSlow || !link.isSlow())
                     && (node == null || link.node() == node)
                     && (avoid == null || !link.address().equals(avoid.address()))) {
                 return link;

@@ -2,6 +2,7 @@ package io.landfall.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -12,12 +13,16 @@ import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.landfall.api.Answers;
 import io.landfall.api.LandfallGrpc;
+import io.landfall.api.SlowTransfers;
 import java.util.Optional;
 
 /** One connection and the one gRPC stream on it. It is used, and calls its listener, on its event loop alone. */
 final class Session {
     interface Listener {
         void onAnswers(Answers answers);
+
+        /** More has crossed of a message that is slow to do so, in either direction. */
+        void onProgress();
 
         /** There is room to send again. */
         void onReady();
@@ -31,6 +36,9 @@ final class Session {
     private static final MethodDescriptor<byte[], Answers> METHOD = LandfallGrpc.getSessionMethod().toBuilder(
                     EncodedCalls.MARSHALLER, LandfallGrpc.getSessionMethod().getResponseMarshaller())
             .build();
+
+    private static final Metadata.Key<String> PROGRESS =
+            Metadata.Key.of(SlowTransfers.PROGRESS_HEADER, Metadata.ASCII_STRING_MARSHALLER);
 
     private static final int MAX_ANSWERS_BYTES = 256 << 20;
     private static final int WINDOW_BYTES = 16 << 20;
@@ -49,12 +57,17 @@ final class Session {
                 .flowControlWindow(WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_ANSWERS_BYTES)
                 .build();
-        stream = channel.newCall(METHOD, CallOptions.DEFAULT);
+        var arrivals = new Arrivals(() -> loop.execute(() -> unlessClosed(listener::onProgress)));
+        Metadata headers = new Metadata();
+        headers.put(PROGRESS, "1");
+        stream = channel.newCall(METHOD, CallOptions.DEFAULT.withStreamTracerFactory(arrivals));
         stream.start(
                 new ClientCall.Listener<>() {
                     @Override
                     public void onMessage(Answers answers) {
-                        if (loop.inEventLoop()) {
+                        if (answers.getAnswersCount() == 0) {
+                            later(listener::onProgress);
+                        } else if (loop.inEventLoop()) {
                             unlessClosed(() -> listener.onAnswers(answers));
                         } else {
                             later(() -> listener.onAnswers(answers));
@@ -79,7 +92,7 @@ final class Session {
                         }
                     }
                 },
-                new Metadata());
+                headers);
         // What can arrive is bounded by what was asked.
         stream.request(Integer.MAX_VALUE);
     }
@@ -109,5 +122,33 @@ final class Session {
     void close() {
         closed = true;
         channel.shutdownNow();
+    }
+
+    /** Sees each frame of a message, where a call's listener sees only the whole. */
+    private static final class Arrivals extends ClientStreamTracer.Factory {
+        private final Runnable onProgress;
+
+        Arrivals(Runnable onProgress) {
+            this.onProgress = onProgress;
+        }
+
+        @Override
+        public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+            return new ClientStreamTracer() {
+                private long beganNanos;
+
+                @Override
+                public void inboundMessage(int number) {
+                    beganNanos = System.nanoTime();
+                }
+
+                @Override
+                public void inboundWireSize(long bytes) {
+                    if (System.nanoTime() - beganNanos >= SlowTransfers.SLOW_NANOS) {
+                        onProgress.run();
+                    }
+                }
+            };
+        }
     }
 }

@@ -1,10 +1,13 @@
 package io.landfall.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Change;
+import io.landfall.api.ChangesResponse;
 import io.landfall.api.Entry;
 import io.landfall.api.ReadResponse;
 import java.io.IOException;
@@ -12,6 +15,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -19,23 +24,74 @@ import org.junit.jupiter.api.Timeout;
 class SlowLinkTest {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final int BYTES_PER_SECOND = 500_000;
+    private static final String FOUR_SECONDS = "x".repeat(4 * BYTES_PER_SECOND);
+
+    private final ScriptedNode node = new ScriptedNode(SlowLinkTest::answer);
+    private final ServerSocket proxy = new ServerSocket(0, 0, LOOPBACK);
+    private final String slowAddress = "localhost:" + proxy.getLocalPort();
+
+    SlowLinkTest() throws IOException {}
+
+    @BeforeEach
+    void start() {
+        inBackground(() -> forward(proxy, node.port()));
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        proxy.close();
+        node.close();
+    }
 
     @Test
-    void anAnswerThatNeedsMostOfTheDeadlineArrives() throws IOException {
-        Entry large = Entry.newBuilder()
-                .setBytes(ByteString.copyFrom(new byte[4 * BYTES_PER_SECOND]))
-                .build();
-        try (ScriptedNode node = new ScriptedNode(call ->
-                        Answer.newBuilder().setRead(ReadResponse.newBuilder().addEntries(large)));
-                ServerSocket proxy = new ServerSocket(0, 0, LOOPBACK)) {
-            inBackground(() -> forward(proxy, node.port()));
-            try (Landfall landfall = Landfall.connect("localhost:" + proxy.getLocalPort())) {
-                // Expected to fail: see "A very slow link needs a longer deadline" in the README's known issues.
-                assertThatThrownBy(() ->
-                                landfall.withDeadline(Duration.ofSeconds(6)).read("c", "k"))
-                        .hasMessageContaining("No answer in time");
+    void anAnswerThatKeepsArrivingIsNotAskedForAgain() {
+        // The second link stays lively, which makes the client quick to give up on a silent one.
+        try (Landfall landfall = Landfall.connect(slowAddress + "," + slowAddress)) {
+            assertThat(landfall.read("c", "large").getText()).isEqualTo(FOUR_SECONDS);
+        }
+        assertThat(node.calls).hasSize(1);
+    }
+
+    @Test
+    void aStreamWaitsForAPageThatTakesLongerThanTheDeadline() {
+        try (Landfall landfall = Landfall.connect(slowAddress)) {
+            landfall.read("c", "small");
+            assertThat(landfall.withDeadline(Duration.ofSeconds(2))
+                            .followChanges("c", 0)
+                            .findFirst())
+                    .isPresent();
+        }
+    }
+
+    @Test
+    void aCallThatIsTooLargeForOneNodesLinkEndsInTimeAndTheNextGoesElsewhere() {
+        try (Landfall landfall = Landfall.connect(slowAddress + "," + node.address())) {
+            Landfall hasty = landfall.withDeadline(Duration.ofSeconds(2));
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            hasty.read("c", "large");
+                        }
+                    })
+                    .hasMessageContaining("No answer in time");
+            // The slow link has connected again by then.
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            for (int i = 0; i < 10; i++) {
+                assertThat(hasty.read("c", "large").getText()).isEqualTo(FOUR_SECONDS);
             }
         }
+    }
+
+    private static Answer.Builder answer(Call call) {
+        if (call.hasChanges()) {
+            Change change = Change.newBuilder()
+                    .setRevision(1)
+                    .setTransaction(FOUR_SECONDS)
+                    .build();
+            return Answer.newBuilder().setChanges(ChangesResponse.newBuilder().addChanges(change));
+        }
+        String text = call.getRead().getKeys(0).equals("large") ? FOUR_SECONDS : "";
+        return Answer.newBuilder()
+                .setRead(ReadResponse.newBuilder().addEntries(Entry.newBuilder().setText(text)));
     }
 
     private static void forward(ServerSocket proxy, int port) throws IOException {

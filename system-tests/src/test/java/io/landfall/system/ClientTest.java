@@ -14,6 +14,7 @@ import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
 import io.landfall.client.Settings;
 import io.landfall.client.Tx;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,17 @@ class ClientTest {
 
         assertThat(before).isPositive();
         assertThat(forwarded).isLessThan(30);
+    }
+
+    @Test
+    void aTransactionThatIsSlowToCrossIsNotStartedAgain() throws IOException {
+        try (var link = new SlowUplink(cluster.nodes().node(0).api(), 150_000);
+                Landfall far = Landfall.connect(link.address()).withDeadline(Await.LIMIT)) {
+            var large = new Draft().put(first, "k", "x".repeat(900_000)).build(unique("large"));
+            assertThat(far.submit(large)).isInstanceOf(Outcome.Committed.class);
+            // The client gives up on a connection after 5 s of silence, and this takes 6 s to cross.
+            assertThat(link.connections()).isOne();
+        }
     }
 
     @Test

@@ -30,6 +30,7 @@ import io.landfall.api.AdminGrpc;
 import io.landfall.api.Answers;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
+import io.landfall.api.SlowTransfers;
 import io.landfall.server.CallRunner;
 import io.landfall.server.Refusal;
 import io.landfall.server.access.Access;
@@ -226,6 +227,9 @@ final class GrpcApi {
                     exchange,
                     intake,
                     context.eventLoop().withoutContext());
+            if (context.request().headers().contains(SlowTransfers.PROGRESS_HEADER)) {
+                exchange.whenBodyArrives(() -> session.reportProgress(System.nanoTime()));
+            }
             var _ = context.log().whenComplete().thenRun(session::onCancel);
             return session;
         } catch (Refusal refusal) {

@@ -40,6 +40,7 @@ final class OpenExchange implements UnreadInput.Behind {
     private final Duration patience;
     private final Runnable disconnect;
     private Consumer<Refusal> whenBodyIsRefused = _ -> {};
+    private Runnable whenBodyArrives = () -> {};
     private Runnable whenClosed = () -> {};
     private @Nullable Refusal refusalOfBody;
     private long untakenBytes;
@@ -88,6 +89,7 @@ final class OpenExchange implements UnreadInput.Behind {
             if (!input.tryGrow(CHUNK_BYTES + chunk.length())) {
                 throw Failures.noRoom();
             }
+            whenBodyArrives.run();
             return HttpData.wrap(chunk.array()).withEndOfStream(chunk.isEndOfStream());
         } catch (Refusal refusal) {
             refusalOfBody = refusal;
@@ -99,6 +101,11 @@ final class OpenExchange implements UnreadInput.Behind {
     /// For a response that has begun, and so must end in its own way.
     void whenBodyIsRefused(Consumer<Refusal> listener) {
         whenBodyIsRefused = listener;
+    }
+
+    /// Runs for each piece, before any message that the piece completes is delivered.
+    void whenBodyArrives(Runnable listener) {
+        whenBodyArrives = listener;
     }
 
     void whenClosed(Runnable listener) {
