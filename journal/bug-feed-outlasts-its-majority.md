@@ -8,4 +8,8 @@
 
 **The test.** `CutOffFeedTest`, which fails without the fix.
 
-**What it cost.** Nothing. Nobody else has yet tried to break this fix.
+**What it cost.** Nothing.
+
+**A second reading** found that the fix failed pages of a sound cluster. A wait leaves a quarter of the deadline for the last answers. If a round trip took longer, the page failed with "no majority", where it used to be empty:
+with 60 ms between nodes, at a deadline of 400 ms. Now it fails only if no shard has answered for a second (`aWaitingPageWhoseShardsKeepAnswering…`, which failed before). A stream's page waits for 5 s of its 15, so it ends as before.
+By reading, nothing else was found: news always ends a page by half of its deadline, a refused resend cannot end one early because the request has no effect, and a page that fails moves no cursor.

@@ -33,10 +33,33 @@ class CutOffFeedTest {
         assertThat(cutOff.hasFailure()).isTrue();
     }
 
+    @Test
+    void aWaitingPageWhoseShardsKeepAnsweringDoesNotFailBecauseTheLastAnswersAreLate() {
+        cluster.members().forEach(Host::start);
+        world.runFor(Duration.ofSeconds(20));
+        for (int from = 0; from < 5; from++) {
+            for (int to = 0; to < 5; to++) {
+                if (from != to) {
+                    world.wires().delay(from, to, Duration.ofMillis(60));
+                }
+            }
+        }
+        world.runFor(Duration.ofSeconds(5));
+        for (int deadlineMillis = 400; deadlineMillis <= 1_000; deadlineMillis += 100) {
+            assertThat(waitingPage(deadlineMillis, () -> {}).hasPartialFeed())
+                    .as("with a deadline of %d ms", deadlineMillis)
+                    .isTrue();
+        }
+    }
+
     private Answer waitingPage(Runnable meanwhile) {
+        return waitingPage(15_000, meanwhile);
+    }
+
+    private Answer waitingPage(int deadlineMillis, Runnable meanwhile) {
         Call call = Call.newBuilder()
                 .setPartialFeed(PartialFeedRequest.newBuilder().setWait(Durations.fromSeconds(5)))
-                .setDeadlineMillis(15_000)
+                .setDeadlineMillis(deadlineMillis)
                 .build();
         List<Answer> answers = new ArrayList<>();
         Host gateway = cluster.members().getFirst();
