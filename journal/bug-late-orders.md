@@ -8,7 +8,7 @@ The simulated operator had been taught to put up with such copies. In the same w
 
 **The fix.** A request carries the catalog's version from when it was made. The directory logs every order about a drain, also one that changes nothing, and refuses a
 request that is older than the last order and would change something. `landfall drain` takes the version from the statuses, so that covers a node that was paused.
-Other calls get it from the node that takes them. So a retention that is held up *before* it reaches a node is like one that was sent later.
+Calls that give none get it from the node that takes them.
 
 **Tests.** `DrainTest.aLateCopy…` and `aCancelAlsoTakesBack…`, `NodeRecoveryTest.aDrainThatArrivesAfterItsCancelRetiresNobody`, and
 `StaleRetentionTest.aRequestThatArrivesLate…`. The seeds now fail if a node is retired after its cancel.
@@ -19,3 +19,6 @@ The seed passes with the fix, but takes another course, so the tests above are t
 
 **A second reading.** A `replace` carried no version, so one that was held up could still drain a node after a later `--cancel`. It now carries one, in the API too
 (`DrainTest.aReplaceThatArrivesAfterACancel…`). A negative `catalog_version` got no clear error, and now does (`NodeRecoveryTest.aDrainWithANegativeVersion…`).
+
+**A retention that was held up before it reached a node** still got a fresh version there. Its caller had timed out, so the order of the two calls broke no rule. But the operator had no way to take it back, and pruning is final.
+`Retention` now has a `catalog_version` too, and `landfall retention` sets it (`StaleRetentionTest.norDoesOneThatWasHeldUp…`). That costs the command one more round of statuses. An API call without the field is as before.

@@ -6,6 +6,7 @@ import io.landfall.api.Retention;
 import io.landfall.api.StatusRequest;
 import io.landfall.local.Admins;
 import io.landfall.local.Health;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +54,13 @@ final class RetentionCommand implements Runnable {
             wanted.setChanges(changes);
         }
         try (Admins admins = new Admins()) {
-            var node = admins.at(
-                    Health.ask(admins, cluster.addresses()).reachable().getFirst());
+            List<String> reachable = Health.ask(admins, cluster.addresses()).reachable();
+            var node = admins.at(reachable.getFirst());
+            // The request may outlive this command, in a node that is paused, and must not then undo a later one.
+            admins.statuses(reachable, false).values().stream()
+                    .mapToInt(NodeStatus::getCatalogVersion)
+                    .max()
+                    .ifPresent(wanted::setCatalogVersion);
             NodeStatus status = outcomes == null && changes == null
                     ? node.status(StatusRequest.getDefaultInstance())
                     : node.setRetention(wanted.build());

@@ -38,10 +38,9 @@ final class Retentions {
     }
 
     /// The shards' clocks may jump to the time in the request, so that must not be one node's alone.
-    CompletableFuture<ToDirectory.Retain> request(io.landfall.api.Retention asked) {
+    CompletableFuture<ToDirectory.Retain> request(io.landfall.api.Retention asked, int knownVersion) {
         long outcomes = asked.hasOutcomes() ? millis(asked.getOutcomes()) : ToDirectory.Retain.UNCHANGED;
         long changes = asked.hasChanges() ? millis(asked.getChanges()) : ToDirectory.Retain.UNCHANGED;
-        int knownVersion = catalog.get().version();
         CompletableFuture<Long> setAt = new CompletableFuture<>();
         if (outcomes == ToDirectory.Retain.UNCHANGED || outcomes == Retention.FOR_EVER) {
             setAt.complete(0L);

@@ -150,6 +150,24 @@ class StaleRetentionTest {
         assertThat(directory.status().getRetention().getChanges().getSeconds()).isEqualTo(3600);
     }
 
+    @Test
+    void norDoesOneThatWasHeldUpBeforeItReachedAnyNode() {
+        cluster.members().forEach(Host::start);
+        world.runFor(A_WHILE);
+        Host node = cluster.host(0);
+        Retention heldUp = Retention.newBuilder()
+                .setChanges(Durations.fromSeconds(1))
+                .setCatalogVersion(node.status().getCatalogVersion())
+                .build();
+        // This changes nothing, and still takes the other back.
+        keepChanges(node, 0);
+        var late = node.front().retain(heldUp);
+        world.runFor(A_WHILE);
+
+        assertThat(node.status().getRetention().getChanges().getSeconds()).isZero();
+        assertThat(late.exceptionNow()).hasMessageContaining("another request has just set the retention");
+    }
+
     private Answer submitNamed(long ageMillis, int number) {
         long millis = cluster.members().stream()
                         .mapToLong(host -> host.machine.process().wallMicros() / 1000)
