@@ -12,3 +12,6 @@ Whatever the ledger has not confirmed by the deadline is pending, so no commit i
 **Cost.** A contended call has 28 s of its 30 to commit. With a short deadline, more calls end as pending that used to end late as a loss or an error.
 
 **What remains by design.** The application's own function is never interrupted. And as in every call, a try at a silent node ends 0.3 s after its time, so that a last-moment answer counts. Java looks every 0.1 s.
+
+**The other rows of `retry-cases.json`** that the fixes of the clients added or changed were run against the clients from before those fixes. Nineteen fail there, in each client.
+Two only limit the rule for saturated keys, and so pass there. They fail once that rule ignores the call's patience, or whose loss it was.

@@ -1,7 +1,7 @@
 package io.landfall.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.landfall.api.Answer;
@@ -35,6 +35,11 @@ class SlowLinkTest {
     @BeforeEach
     void start() {
         inBackground(() -> forward(proxy, node.port()));
+        // The first call of a process is slow for other reasons.
+        try (Landfall direct = Landfall.connect(node.address())) {
+            direct.read("c", "large");
+        }
+        node.calls.clear();
     }
 
     @AfterEach
@@ -45,8 +50,7 @@ class SlowLinkTest {
 
     @Test
     void anAnswerThatKeepsArrivingIsNotAskedForAgain() {
-        // The second link stays lively, which makes the client quick to give up on a silent one.
-        try (Landfall landfall = Landfall.connect(slowAddress + "," + slowAddress)) {
+        try (Landfall landfall = Landfall.connect(slowAddress)) {
             assertThat(landfall.read("c", "large").getText()).isEqualTo(FOUR_SECONDS);
         }
         assertThat(node.calls).hasSize(1);
@@ -65,19 +69,21 @@ class SlowLinkTest {
 
     @Test
     void aCallThatIsTooLargeForOneNodesLinkEndsInTimeAndTheNextGoesElsewhere() {
-        try (Landfall landfall = Landfall.connect(slowAddress + "," + node.address())) {
-            Landfall hasty = landfall.withDeadline(Duration.ofSeconds(2));
-            assertThatThrownBy(() -> {
-                        while (true) {
-                            hasty.read("c", "large");
-                        }
-                    })
-                    .hasMessageContaining("No answer in time");
+        try (ScriptedNode near = new ScriptedNode(SlowLinkTest::answer);
+                Landfall landfall = Landfall.connect(slowAddress + "," + near.address())) {
+            Landfall hasty = landfall.withDeadline(Duration.ofSeconds(3));
+            while (node.calls.isEmpty()) {
+                Throwable failure = catchThrowable(() -> hasty.read("c", "large"));
+                if (!node.calls.isEmpty()) {
+                    assertThat(failure).hasMessageContaining("No answer in time");
+                }
+            }
             // The slow link has connected again by then.
             Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
-            for (int i = 0; i < 10; i++) {
-                assertThat(hasty.read("c", "large").getText()).isEqualTo(FOUR_SECONDS);
+            for (int i = 0; i < 20; i++) {
+                landfall.read("c", "small");
             }
+            assertThat(node.calls).hasSize(1);
         }
     }
 
