@@ -74,6 +74,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--hops-every", paramLabel = "N", description = "Traces one booking in N (default: 100).")
     int hopsEvery = 100;
 
+    /// Shows what an abusive client costs the others, and gains no speed. Off, because p99 was then 1.8 to 6.3
+    /// s at 10,000 a second. Turn it on to test the memory budget and the tenants' shares. See
+    /// journal/memory-budget.md.
     @Option(names = "--hostile", description = "Runs a client beside it that uses every route at and past every limit.")
     boolean hostile;
 

@@ -15,6 +15,9 @@ final class ClientOptions {
     @Nullable
     String turns;
 
+    /// Gives the baseline for checks by key, and gains no speed: 71 and 89 commits a second against 101 and 75,
+    /// among 20 rivals. Off, because a collection then has one winner a round trip. Turn it on to repeat
+    /// journal/contention.md.
     @Option(names = "--whole-collection", description = "Checks the revision of each collection read, not of each key.")
     boolean wholeCollection;
 
@@ -26,9 +29,14 @@ final class ClientOptions {
     @Nullable
     Long timeoutMs;
 
+    /// Shows what holds, turns and checks by key are for, and gains nothing. Off, because 51 to 62% of crossing
+    /// bookings were partial with it. Turn it on to repeat journal/contention.md.
     @Option(names = "--naive", description = "Short for --whole-collection --hold-ms 0 --turns never.")
     boolean naive;
 
+    /// Shows the nodes' refusals, which the client otherwise waits out. No gain was measured. Off, because
+    /// applications wait by default. Turn it on to measure one that would rather fail at once.
+    /// journal/overload.md describes the waiting.
     @Option(
             names = "--shed",
             description = "Counts a booking that an overloaded node refuses as shed, without waiting.")

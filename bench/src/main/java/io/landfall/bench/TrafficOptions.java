@@ -78,12 +78,20 @@ final class TrafficOptions {
     @Option(names = "--collections", paramLabel = "N", description = "For Tidewell: a multiple of 5 (default: 300).")
     int collections = 300;
 
+    /// Lets a retention prune the run's outcomes. Its effect on speed was not measured by itself. Off, because
+    /// the IDs then depend on the clock, and a pruned outcome cannot be checked. Turn it on against a cluster
+    /// with a retention. See journal/retention.md.
     @Option(names = "--timed-ids", description = "Uses UUIDv7s of the present as IDs, which a retention can prune.")
     boolean timedIds;
 
+    /// Takes away the hot leader's limit: 100 machines carried 1.9 times as much. Off, because hot collections
+    /// are part of the job. Turn it on to find the next limit, as in journal/scale.md.
     @Option(names = "--uniform", description = "For tidewell: no hot collections, and no popular lanes.")
     boolean uniform;
 
+    /// Lets the bookings of one key share rounds: a sell-out had a p99 of 53 and 52 ms against 615 and 441.
+    /// Off, because Tidewell is defined to read and then write, which is the harder case. Turn it on to measure
+    /// an application that uses `add`. See journal/contention.md.
     @Option(names = "--add", description = "Reserves with a bounded add, instead of reading and then writing.")
     boolean add;
 

@@ -55,9 +55,15 @@ final class ClusterCommand {
         @Option(names = "--ledger-shards", paramLabel = "N", description = "Fixed for the life of the cluster.")
         int ledgerShards;
 
+        /// Gives every node `--test-faults`, so that a test can cut links. There is no gain to measure. Off,
+        /// because a caller could then stop the cluster. Turn it on only for tests, such as those of
+        /// journal/torture.md.
         @Option(names = "--test-faults", description = "Lets anyone inject faults. For tests only.")
         boolean testFaults;
 
+        /// Makes keys, and gives every node `--security`. At 30,000 bookings a second that cost a p99 of 59 and
+        /// 56 ms against 48 and 52 (docs/performance.md). Off, because a local cluster listens only on
+        /// loopback. Turn it on to try tokens, or if others use the machine. See journal/security.md.
         @Option(names = "--secure", description = "Turns on TLS and tokens for good, with its keys in D/authority.")
         boolean secure;
 

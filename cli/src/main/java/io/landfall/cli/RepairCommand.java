@@ -33,6 +33,9 @@ final class RepairCommand extends OutcomeReport implements Callable<Integer> {
     @Parameters(paramLabel = "ID", description = "The partial's ID, or its name.")
     String id = "";
 
+    /// Saves typing the adds that did not land. There is no gain to measure. Off, because only the application
+    /// knows whether a partial is to be finished or compensated. Turn it on to finish one. See
+    /// journal/repair.md.
     @Option(
             names = "--redo",
             description = "Takes on the adds that did not land. A put, a delete or a failed check is refused.")

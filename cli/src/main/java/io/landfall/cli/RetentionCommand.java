@@ -26,6 +26,9 @@ final class RetentionCommand implements Runnable {
     private static final String UNITS = "dhms";
     private static final long[] UNIT_SECONDS = {86_400, 3_600, 60, 1};
 
+    /// Stops outcomes from filling the disk, at 60 bytes each in journal/ageing.md. Off, because a pruned
+    /// outcome can no longer be asked for. Turn it on when names are UUIDv7s and the disk would fill, with a
+    /// time far longer than any retry. See journal/retention.md.
     @Option(
             names = "--outcomes",
             paramLabel = "TIME",
@@ -34,6 +37,9 @@ final class RetentionCommand implements Runnable {
     @Nullable
     Duration outcomes;
 
+    /// Stops the history from filling the disk: in journal/retention.md a node's 24 MB went to nothing. Off,
+    /// because a reader that falls further behind cannot catch up from changes. Turn it on when the disk would
+    /// fill, with a time longer than any reader's absence.
     @Option(names = "--changes", paramLabel = "TIME", converter = Time.class, description = "For every collection.")
     @Nullable
     Duration changes;

@@ -19,6 +19,10 @@ public final class Settings implements Cloneable {
     /** What a read inside {@code transact} makes the transaction depend on. */
     public enum Checks {
         PER_KEY,
+        // Loses the attempt if anything in a collection that it read has changed. That gains no speed: 71 and
+        // 89 commits a second against 101 and 75, among 20 rivals. Off, because a collection then has one
+        // winner a round trip. Turn it on if a decision rests on more of a collection than the keys that were
+        // read. See journal/contention.md.
         WHOLE_COLLECTION
     }
 

@@ -24,6 +24,10 @@ import picocli.CommandLine.Option;
 final class SecurityOptions {
     private static final Duration RENEWAL_WARNING = Duration.ofDays(30);
 
+    /// Keeps out strangers, and limits each client to its grants. At 30,000 bookings a second it cost a p99 of
+    /// 59 and 56 ms against 48 and 52 (docs/performance.md). Off, because it needs certificates, and a node
+    /// without it listens only on loopback. Turn it on for any node that other machines reach. See
+    /// journal/security.md.
     @Option(
             names = "--security",
             paramLabel = "FOLDER",
@@ -31,6 +35,9 @@ final class SecurityOptions {
     @Nullable
     Path folder;
 
+    /// Lets a cluster span machines without certificates, and saves what `--security` costs. Off, because
+    /// whoever reaches a port can then read and change everything. Turn it on only in a network that you trust,
+    /// as the measurements in journal/separate-machines.md did.
     @Option(names = "--insecure", description = "Listens beyond loopback with no TLS and no tokens.")
     boolean insecure;
 

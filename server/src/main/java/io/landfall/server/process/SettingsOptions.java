@@ -68,6 +68,10 @@ final class SettingsOptions {
             description = "The most groups on their way to one node at once (${DEFAULT-VALUE}).")
     int movesPerNode = USUAL.balancing().movesPerNode();
 
+    /// Saves the handovers and copies that follow a change of load. The one comparison showed no gain: the
+    /// spikes that we had blamed on moves stayed (journal/network-thread.md). Off, because two hot collections
+    /// could then stay on one node. Turn it on to rule moves out as the cause of a delay. See
+    /// journal/placement.md.
     @Option(names = "--ignore-load", description = "Moves no leader or collection because of its load.")
     boolean ignoreLoad;
 
@@ -84,9 +88,15 @@ final class SettingsOptions {
                     "How long a busy node gathers work (${DEFAULT-VALUE} ms). Longer saves CPU, and adds waiting.")
     double beatMillis = NettyLoops.USUAL_BEAT.toNanos() / 1e6;
 
+    /// Makes a short test reach the flushes, trims and copies that otherwise take gigabytes, and sets
+    /// `--hand-back` to 5%. What it costs was not measured. Off, because a member that falls a little behind
+    /// then needs a whole copy. Turn it on only in fault tests. See journal/link-batches.md.
     @Option(names = "--tiny-log", hidden = true, description = "Flushes, trims and copies after very little work.")
     boolean tinyLog;
 
+    /// Exercises the change from the fast path to MicroRaft, and at 1 leaves the fast path out. Off, because it
+    /// gains no speed: at 1, p99 was 215 ms against 87 and 72, with the same CPU. Turn it on in fault tests, or
+    /// to see whether a bug is in the fast path. See journal/link-batches.md.
     @Option(names = "--hand-back", hidden = true, description = "The share of replication that skips the fast path.")
     @Nullable
     Double handBackShare;
