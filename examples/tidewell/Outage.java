@@ -3,7 +3,6 @@ import io.landfall.api.NodeInfo;
 import io.landfall.api.StatusRequest;
 import io.landfall.local.Admins;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -23,9 +22,9 @@ final class Outage implements AutoCloseable {
     }
 
     void lastUntil(BooleanSupplier condition) {
-        Instant limit = Instant.now().plusSeconds(60);
+        long limit = System.nanoTime() + Duration.ofMinutes(1).toNanos();
         while (!condition.getAsBoolean()) {
-            if (Instant.now().isAfter(limit)) {
+            if (System.nanoTime() - limit > 0) {
                 throw new IllegalStateException("Nothing happened for a minute. Check ./landfall status.");
             }
             LockSupport.parkNanos(Duration.ofMillis(20).toNanos());

@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 
 /// A cluster of node processes on loopback, all kept in one folder that `cluster.json` describes.
 ///
@@ -111,7 +113,12 @@ public final class LocalCluster implements AutoCloseable {
         launchWith(index, List.of());
     }
 
-    /// The same, with more arguments for `landfall node`, which hold for this start alone.
+    /// Adds to the environment of each node that this object starts from now on. It is not kept in `cluster.json`.
+    public void launchWithEnvironment(IntFunction<Map<String, String>> byIndex) {
+        processes.setEnvironment(byIndex);
+    }
+
+    /// The same as [#launch], with more arguments for `landfall node`, which hold for this start alone.
     public synchronized void launchWith(int index, List<String> options) {
         file.update(content -> {
             LocalNode old = content.node(index);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,9 +32,14 @@ final class NodeProcesses {
 
     private final Map<Long, Process> children = new ConcurrentHashMap<>();
     private final Path dir;
+    private volatile IntFunction<Map<String, String>> environment = _ -> Map.of();
 
     NodeProcesses(Path dir) {
         this.dir = dir;
+    }
+
+    void setEnvironment(IntFunction<Map<String, String>> byIndex) {
+        environment = byIndex;
     }
 
     long launch(LocalNode node, String cluster, Settings settings) {
@@ -79,6 +85,7 @@ final class NodeProcesses {
                 .redirectInput(new File("/dev/null"))
                 .redirectOutput(Redirect.appendTo(log))
                 .redirectErrorStream(true);
+        builder.environment().putAll(environment.apply(node.index()));
         builder.environment().put("CLASSPATH", classPath());
         // Huge pages are faster, but each of malloc's arenas then takes whole ones.
         builder.environment()

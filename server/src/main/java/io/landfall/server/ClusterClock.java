@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The time that gives transactions their age. The oldest gets a key first, so callers that were dated by a clock that
 /// is behind would starve the others. This is the median of the clocks of one group's members, which no minority can
-/// move. It decides only the order of rivals: [WallClocks] serves what cannot be undone.
+/// move. It orders rivals and dates outcomes: [WallClocks] serves what cannot be undone.
 final class ClusterClock implements AgeDating {
     private static final int INBOX = -1;
     private static final long TICK_NANOS = SECONDS.toNanos(1);

@@ -35,6 +35,7 @@ class WrongClockTest {
             new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));
     private final int[] commitsByNode = new int[3];
     private int begun;
+    private boolean goesOn = true;
     private boolean datesByHand;
 
     @BeforeEach
@@ -77,6 +78,45 @@ class WrongClockTest {
         }
     }
 
+    /// A reader may keep younger ones waiting for as long as it has lived, so its age must be taken by one clock.
+    @Test
+    void aLeaderWhoseClockIsAheadLetsNoNewReaderKeepAKeyForLonger() {
+        // The leader learns how long a turn usually takes.
+        contend();
+        goesOn = false;
+        Host leader = cluster.members().stream()
+                .filter(host -> host.status().getGroupsList().stream()
+                        .anyMatch(group ->
+                                group.getName().equals("stock") && group.hasLeader() && group.getLeader() == host.id()))
+                .findFirst()
+                .orElseThrow();
+        leader.machine.skewClocks(0, 1);
+        world.runFor(Duration.ofSeconds(3));
+        long usualMillis = waitBehindAReaderThatHasGone(leader, "a");
+        leader.machine.skewClocks(MINUTE_MICROS, 1);
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(waitBehindAReaderThatHasGone(leader, "b")).isLessThan(usualMillis + 50);
+    }
+
+    private long waitBehindAReaderThatHasGone(Host via, String key) {
+        long millis = 0;
+        for (String name : List.of("gone-" + key, "next-" + key)) {
+            var read = ReadRequest.newBuilder().setCollection("stock").addKeys(key);
+            read.getTurnBuilder().setName(name);
+            List<Answer> answers = new ArrayList<>();
+            via.front()
+                    .call(
+                            Requester.NODE,
+                            List.of(Call.newBuilder().setRead(read).build()),
+                            answers::add);
+            for (millis = 0; answers.isEmpty(); millis++) {
+                world.runFor(Duration.ofMillis(1));
+            }
+            assertThat(answers.getFirst().hasRead()).isTrue();
+        }
+        return millis;
+    }
+
     private void contend() {
         for (int i = 0; i < CALLERS_AT_EACH_NODE * commitsByNode.length; i++) {
             book(i % commitsByNode.length);
@@ -91,6 +131,9 @@ class WrongClockTest {
     }
 
     private void book(int node) {
+        if (!goesOn) {
+            return;
+        }
         long sinceMicros = datesByHand ? cluster.host(node).machine.process().wallMicros() : 0;
         String name = "b" + begun++;
         var read = ReadRequest.newBuilder().setCollection("stock").addKeys("lane");

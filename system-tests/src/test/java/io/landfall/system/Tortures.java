@@ -18,12 +18,16 @@ final class Tortures {
 
     /// Requires every promise to be kept. A failure leaves the history and the nodes' logs in `target/torture/`.
     static Report survive(Scenario scenario) throws IOException {
+        return survive(scenario, LENGTH);
+    }
+
+    static Report survive(Scenario scenario, Duration length) throws IOException {
         Path evidence = Path.of("target", "torture", scenario.toString());
-        Report report = new Torture(Plan.of(SEED, LENGTH), evidence, false, System.out::println).local(scenario);
+        Report report = new Torture(Plan.of(SEED, length), evidence, false, System.out::println).local(scenario);
         assertThat(report.passed())
                 .withFailMessage(
                         "%s%nEvidence: %s%nAgain: ./landfall torture --scenario %s --seed %d --seconds %d",
-                        report, evidence.toAbsolutePath(), scenario, SEED, LENGTH.toSeconds())
+                        report, evidence.toAbsolutePath(), scenario, SEED, length.toSeconds())
                 .isTrue();
         return report;
     }

@@ -1,6 +1,8 @@
 package io.landfall.torture;
 
 import io.landfall.checker.Conditions;
+import io.landfall.local.LocalCluster;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +27,8 @@ public enum Scenario {
     DISASTERS,
     /// A client uses every route at and past every limit.
     HOSTILE_CLIENTS,
+    /// The wall clocks of nodes and of applications are stepped. It needs a C compiler.
+    WRONG_CLOCKS,
     COORDINATOR_CRASH,
     SUCCESSOR_DIES,
     COORDINATOR_PAUSED,
@@ -56,6 +60,15 @@ public enum Scenario {
         return this == RESIZING ? new String[] {"--replace-after", "5"} : new String[0];
     }
 
+    /// Before any node starts.
+    void prepare(LocalCluster cluster) throws IOException {
+        if (this == WRONG_CLOCKS) {
+            var clocks = new WallClocks(cluster.dir());
+            clocks.compile();
+            cluster.launchWithEnvironment(node -> clocks.environmentOf(WallClocks.node(node)));
+        }
+    }
+
     void play(Run run, Nodes nodes) {
         Function<RandomGenerator, List<Nemesis.Fault>> network = random -> new NetworkFaults(run, nodes, random).all();
         switch (this) {
@@ -67,6 +80,7 @@ public enum Scenario {
             case LIFETIME -> new Lifetime(run, nodes).playByTheManual();
             case DISASTERS -> new Lifetime(run, nodes).playDisasters();
             case HOSTILE_CLIENTS -> new HostileClients(run, nodes).play();
+            case WRONG_CLOCKS -> new ClockSteps(run, nodes).play();
             case COORDINATOR_CRASH -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.KILLED).play();
             case SUCCESSOR_DIES -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.SUCCESSOR_DIES).play();
             case COORDINATOR_PAUSED -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.PAUSED).play();

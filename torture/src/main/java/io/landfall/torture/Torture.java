@@ -34,6 +34,7 @@ public record Torture(Plan plan, Path evidence, boolean keep, Consumer<String> p
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         boolean passed = false;
         try {
+            scenario.prepare(cluster);
             cluster.up();
             try (var run = new Run(plan, cluster.addresses(), scenario.conditions(), progress)) {
                 var nodes = new Nodes(run, cluster);

@@ -11,7 +11,6 @@ import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
 import io.landfall.local.LocalCluster;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -157,8 +156,8 @@ public final class Stories {
     }
 
     private static <T> T await(Supplier<Optional<T>> source) {
-        Instant limit = Instant.now().plus(PATIENCE);
-        for (; Instant.now().isBefore(limit); pause(Duration.ofMillis(100))) {
+        long limit = System.nanoTime() + PATIENCE.toNanos();
+        for (; System.nanoTime() - limit < 0; pause(Duration.ofMillis(100))) {
             Optional<T> found = source.get();
             if (found.isPresent()) {
                 return found.get();
