@@ -47,6 +47,9 @@ final class FinishedParts {
             shard.others.forEach((ticket, receipt) ->
                     bodyBytes -= !receipt.inherited && watermark.covers(ticket) ? receipt.standing.bodyBytes() : 0);
             shard.forget(watermark);
+            if (shard.committed == 0 && shard.others.isEmpty()) {
+                byShard.remove(watermark.floor().shard());
+            }
         }
     }
 

@@ -43,7 +43,7 @@ final class Turns {
     /// From the answer to a read until its part arrives.
     private final RunningMedian usualTurn;
 
-    private final Map<Bytes, Turn> byName = new LinkedHashMap<>();
+    private Map<Bytes, Turn> byName = new LinkedHashMap<>();
 
     Turns(Host host, RowCache<Slot> cache, Slot whole) {
         this.host = host;
@@ -150,6 +150,12 @@ final class Turns {
         Turn turn = byName.get(name);
         if (turn != null) {
             turn.lastAskedNanos = host.nanoTime();
+        }
+    }
+
+    void shrink() {
+        if (byName.isEmpty()) {
+            byName = new LinkedHashMap<>();
         }
     }
 

@@ -16,6 +16,10 @@ public interface Leader {
     /// Called now and then after a message, for as long as it returns true.
     boolean tick();
 
+    /// Called when [#tick] has found nothing left to do. Tables and buffers stay as large as the busiest moment made
+    /// them, and nobody is charged for that, so a leader of which a node may have thousands lets go of them here.
+    default void shrink() {}
+
     /// The sender of a request that this leader has yet to answer still waits for it.
     default void askedAgain(Message request) {}
 

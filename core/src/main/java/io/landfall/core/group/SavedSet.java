@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class SavedSet<V> {
     private final byte prefix;
     private final BiConsumer<V, Encoder> writer;
-    private final Map<Ticket, V> items = new LinkedHashMap<>();
-    private final Map<Ticket, V> view = Collections.unmodifiableMap(items);
+    private Map<Ticket, V> items = new LinkedHashMap<>();
+    private Map<Ticket, V> view = Collections.unmodifiableMap(items);
 
     /// The items that the rows hold as they are now.
-    private final Set<Ticket> saved = new HashSet<>();
+    private Set<Ticket> saved = new HashSet<>();
 
     /// The tickets whose rows are out of date.
     private final Encoder outdated = new Encoder();
@@ -43,6 +43,7 @@ public final class SavedSet<V> {
         saved.addAll(items.keySet());
     }
 
+    /// Valid until the next save.
     public Map<Ticket, V> items() {
         return view;
     }
@@ -60,7 +61,13 @@ public final class SavedSet<V> {
 
     public Consumer<Rows.Writer> takeUnsaved() {
         byte[] gone = outdated.toArray();
-        outdated.recycle();
+        outdated.release();
+        if (items.isEmpty()) {
+            // Their tables are as large as they have ever had to be.
+            items = new LinkedHashMap<>();
+            view = Collections.unmodifiableMap(items);
+            saved = new HashSet<>();
+        }
         List<Map.Entry<Ticket, V>> added = new ArrayList<>();
         items.forEach((ticket, item) -> {
             if (saved.add(ticket)) {

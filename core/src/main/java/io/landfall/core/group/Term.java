@@ -85,8 +85,14 @@ public final class Term {
 
     private void tick() {
         ticking = false;
-        if (!rounds.hasEnded() && (leader.tick() || !rounds.isIdle())) {
+        if (rounds.hasEnded()) {
+            return;
+        }
+        if (leader.tick() || !rounds.isIdle()) {
             keepTicking();
+        } else {
+            leader.shrink();
+            rounds.shrink();
         }
     }
 }

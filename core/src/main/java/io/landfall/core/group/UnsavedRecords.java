@@ -16,6 +16,8 @@ public final class UnsavedRecords {
     private final SpareBuffers spares;
     private final Deque<List<Encoder>> saving = new ArrayDeque<>();
     private List<Encoder> fresh = new ArrayList<>();
+    /// The room that the fresh ones have taken.
+    private long freshBytes;
 
     public UnsavedRecords(SpareBuffers spares) {
         this.spares = spares;
@@ -25,7 +27,11 @@ public final class UnsavedRecords {
     public Encoder add(int bytes) {
         Encoder last = fresh.isEmpty() ? null : fresh.getLast();
         if (last == null || last.buffer().length - last.size() < bytes + NUMBERS_BYTES) {
-            last = spares.take(bytes + NUMBERS_BYTES);
+            // Only records are charged for, so a whole buffer for each of thousands of quiet groups would be too much.
+            last = freshBytes < SpareBuffers.BUFFER_BYTES / 4
+                    ? new Encoder((int) freshBytes + bytes + NUMBERS_BYTES)
+                    : spares.take(bytes + NUMBERS_BYTES);
+            freshBytes += last.buffer().length;
             fresh.add(last);
         }
         return last;
@@ -39,6 +45,7 @@ public final class UnsavedRecords {
     /// Hands the fresh ones to a save, which may read them on any thread.
     public List<Encoder> take() {
         saving.add(fresh);
+        freshBytes = 0;
         fresh = new ArrayList<>();
         return saving.getLast();
     }

@@ -16,7 +16,7 @@ public final class Watchers {
 
     private final Host host;
     private final LongSupplier position;
-    private final List<Watcher> watchers = new ArrayList<>();
+    private List<Watcher> watchers = new ArrayList<>();
 
     public Watchers(Host host, LongSupplier position) {
         this.host = host;
@@ -40,8 +40,8 @@ public final class Watchers {
         }
         long now = host.nanoTime();
         long reached = position.getAsLong();
-        List<Watcher> all = List.copyOf(watchers);
-        watchers.clear();
+        List<Watcher> all = watchers;
+        watchers = new ArrayList<>();
         for (Watcher watcher : all) {
             if (reached > watcher.after || now - watcher.deadlineNanos >= 0) {
                 watcher.answer.run();

@@ -135,6 +135,14 @@ public final class Encoder {
         }
     }
 
+    /// Empties one of which each group has its own. Even a modest buffer is too much to keep for thousands of groups.
+    public void release() {
+        size = 0;
+        if (buffer.length > FIRST_BUFFER_BYTES) {
+            buffer = new byte[FIRST_BUFFER_BYTES];
+        }
+    }
+
     private void reserve(int more) {
         if (buffer.length - size < more) {
             buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + more));

@@ -41,6 +41,7 @@ final class Member implements StateMachine, OpenRequests.Handler {
     private final LoopHost host;
     private final OpenRequests requests;
     private final Replica replica;
+    private final Runnable whenClosed;
     /// What arrived between winning an election and being ready to lead, or was kept for a successor.
     private final List<Early> early = new ArrayList<>();
 
@@ -52,7 +53,8 @@ final class Member implements StateMachine, OpenRequests.Handler {
     private int messagesLed;
     private long revisionAtLastLook = -1;
 
-    Member(int group, LoopServices services, LoopHost host, Replica replica) {
+    Member(int group, LoopServices services, LoopHost host, Replica replica, Runnable whenClosed) {
+        this.whenClosed = whenClosed;
         this.group = group;
         post = services.post();
         routes = services.routes();
@@ -224,6 +226,7 @@ final class Member implements StateMachine, OpenRequests.Handler {
         closed = true;
         follow();
         leaderChanged(-1);
+        whenClosed.run();
         replica.close(done);
     }
 

@@ -74,8 +74,9 @@ public final class Members implements StateMachine.Factory {
         StoredRows rows = new StoredRows(group, services.loop(), store, lookups.get(loop), reads, requests);
         LoopHost host = new LoopHost(
                 group, services, rows, recentRows.get(loop), spareBuffers.get(loop), requests, settings, wallMicros);
-        Member member =
-                new Member(group, services, host, store.readNow(group, view -> load(host, StoredRows.view(view))));
+        Replica replica = store.readNow(group, view -> load(host, StoredRows.view(view)));
+        // A member that has left its group would otherwise keep its open parts for ever, and uncharged.
+        Member member = new Member(group, services, host, replica, () -> byGroup.remove(group));
         byGroup.put(group, member);
         return member;
     }

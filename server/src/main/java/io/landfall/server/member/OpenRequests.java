@@ -38,13 +38,18 @@ final class OpenRequests {
     /// A request or an answer that is smaller costs less to handle than to schedule.
     private static final long SCHEDULED_BYTES = 16 << 10;
 
+    private static final int FEW_REQUESTS = 64;
+
     private final int group;
     private final LoopServices services;
     private final MemoryBudget budget;
     private final FairScheduler scheduler;
 
     /// A gateway's request is filed under its address, and a PEND under its ticket.
-    private final Map<Object, Request> open = new HashMap<>();
+    private Map<Object, Request> open = new HashMap<>();
+
+    /// Whether the table has grown, which it would never undo by itself.
+    private boolean hasGrown;
 
     OpenRequests(int group, LoopServices services) {
         this.group = group;
@@ -158,7 +163,7 @@ final class OpenRequests {
             request.requester.leave();
             request.memory.close();
         }
-        open.clear();
+        open = new HashMap<>();
     }
 
     private @Nullable Request tryOpen(Object key, Message message, int client, long bytes) {
@@ -168,6 +173,7 @@ final class OpenRequests {
         }
         Request request = new Request(key, message, new Requester(client), memory);
         open.put(key, request);
+        hasGrown |= open.size() > FEW_REQUESTS;
         return request;
     }
 
@@ -180,6 +186,10 @@ final class OpenRequests {
 
     private void close(Request request) {
         open.remove(request.key, request);
+        if (hasGrown && open.isEmpty()) {
+            open = new HashMap<>();
+            hasGrown = false;
+        }
         request.memory.close();
     }
 
