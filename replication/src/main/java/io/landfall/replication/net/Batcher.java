@@ -2,7 +2,6 @@ package io.landfall.replication.net;
 
 import io.landfall.replication.loop.NettyLoop;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +43,7 @@ final class Batcher {
             if (!route.hasRoom()) {
                 return;
             }
-            frame = Frames.begin(ByteBufAllocator.DEFAULT.directBuffer(expectedBytes));
+            frame = Frames.begin(PeerBuffers.ALLOCATOR.directBuffer(expectedBytes));
             messages = 0;
             loop.atTurnEnd(flush);
         }

@@ -33,7 +33,7 @@ public final class PeerTls {
     }
 
     ChannelHandler accept(ByteBufAllocator allocator) {
-        return accepting.newHandler(allocator);
+        return PeerBuffers.keptSmall(accepting.newHandler(allocator));
     }
 
     /// The peer's certificate must name the host.
