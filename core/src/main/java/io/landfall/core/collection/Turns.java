@@ -14,10 +14,12 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Part;
 import io.landfall.core.wire.Bytes;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// The turns that readers hold or wait for, one for each transaction name.
@@ -54,29 +56,29 @@ final class Turns {
         usualTurn = new RunningMedian(turnNanos / USUAL_TURNS_AGAINST_YOUNGER);
     }
 
-    /// Why the read may not join the lines of these slots, or null if it may.
+    /// Why the read may not join the lines of these slots, or null if it may. A transaction that holds a key's turn, or
+    /// already stands in its line, is never refused by that key.
     @Nullable
     ToGateway refusal(ToCollection.TakeTurn request, List<Slot> slots) {
-        ToGateway refusal = request.whole() ? refusal(request, whole) : null;
-        for (int i = 0; i < slots.size() && refusal == null; i++) {
-            refusal = refusal(request, slots.get(i));
+        Set<Slot> own = null;
+        for (int i = request.whole() ? -1 : 0; i < slots.size(); i++) {
+            Slot slot = i < 0 ? whole : slots.get(i);
+            long waitMillis =
+                    slot.line == null ? 0 : NANOSECONDS.toMillis(slot.line.expectedWaitNanos(request.sinceMicros()));
+            if (waitMillis > request.patienceMillis()) {
+                own = own == null ? slotsOf(request.name()) : own;
+                if (!own.contains(slot)) {
+                    host.conflict(Mark.KEY_SATURATED, slot.key);
+                    return new ToGateway.Saturated(slot.key, waitMillis);
+                }
+            }
         }
-        return refusal;
+        return null;
     }
 
-    /// A transaction that holds the key's turn, or already stands in its line, is never refused by that key.
-    private @Nullable ToGateway refusal(ToCollection.TakeTurn request, Slot slot) {
-        long waitMillis =
-                slot.line == null ? 0 : NANOSECONDS.toMillis(slot.line.expectedWaitNanos(request.sinceMicros()));
-        if (waitMillis <= request.patienceMillis()) {
-            return null;
-        }
-        Turn own = byName.get(request.name());
-        if (own != null && own.slots.contains(slot)) {
-            return null;
-        }
-        host.conflict(Mark.KEY_SATURATED, slot.key);
-        return new ToGateway.Saturated(slot.key, waitMillis);
+    private Set<Slot> slotsOf(Bytes name) {
+        Turn turn = byName.get(name);
+        return turn == null ? Set.of() : new HashSet<>(turn.slots);
     }
 
     /// Adds a read, whose slots are loaded, to its transaction's turn. Null if its client has no room for that.
