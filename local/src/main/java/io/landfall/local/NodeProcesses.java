@@ -74,7 +74,7 @@ final class NodeProcesses {
         command.addAll(jvm.flagsWith(jvmOptions));
         command.addAll(List.of("io.landfall.cli.Main", "node", "--data", node.data()));
         command.addAll(List.of("--api", node.api(), "--peer", node.peer()));
-        if (!nodeOptions.contains("--loops")) {
+        if (nodeOptions.stream().noneMatch(option -> option.equals("--loops") || option.startsWith("--loops="))) {
             command.addAll(List.of("--loops", Integer.toString(jvm.loops())));
         }
         command.addAll(nodeOptions);

@@ -67,7 +67,8 @@ class CommandsTest {
 
     @Test
     void aLocalClusterOutlivesItsCommandAndKeepsItsFileAndItsData() throws IOException {
-        landfall("cluster", "up", "--dir", dir, "--base-port", port).succeeded();
+        landfall("cluster", "up", "--dir", dir, "--base-port", port, "--", "--loops=2")
+                .succeeded();
         JsonNode nodes = nodesInFile();
         assertThat(nodes).hasSize(5);
         assertThat(nodes.at("/2/index").asInt()).isEqualTo(2);
