@@ -172,4 +172,4 @@ has about one chance in eight of failing it. 435 ms could not be restored: the t
 - `proceed-without` where the manual says that it can lose data. `ProceedWithoutFaultsTest` covers that.
 - Races within a task. Threads take turns only between tasks, so a missing lock goes unseen.
 - RocksDB's files, `Salvage`, the lock on the folder, TLS and tokens. `Connection` imitates `Link`, with no contract test.
-- A node that moves to another address, and a failed fsync whose pages stay readable.
+- A node that moves to another address, in a seed. `NewAddressesTest` scripts that.

@@ -160,9 +160,18 @@ def true_reasons(record):
         if tx.kind == "LOST":
             reason = tx.outcome.get("reason")
             yield expect(has_cause(record, tx, reason), f"{tx.id} had no cause to be lost as {reason}", tx.finals[0][0])
+            if reason in ABOUT_DATA - RETRYABLE:
+                yield expect(all(checks_passed(record, tx, sent) for sent, _ in tx.parts()),
+                             f"{tx.id} was lost for good, on a check that never held", tx.finals[0][0])
             for line, loss in tx.finals:
                 helps = latest_reason(loss) in RETRYABLE and loss.get("fate", {}).get("state") == "LOST"
                 yield expect(loss.get("retryable", False) == helps, f"{tx.id} got wrong advice about a retry", line)
+
+
+def checks_passed(record, tx, part):
+    """Whatever became of its adds. Their amounts may have come from what it checks."""
+    collection, checks = record.collections[part["collection"]], {**part, "actions": []}
+    return any(not collection.obstacles(checks, at) for at in collection.turning_points(checks, tx.sent, tx.known))
 
 
 def checks_provisionally(part, key):

@@ -52,6 +52,12 @@ def goes_on(record):
         yield expect(not note["stood_still"], f"collections stood still, with {note['despite']}", note)
 
 
+def asked_with_cause(record):
+    """The one help that a cluster gets is `proceed-without --unlisted`, which only a group with a lost disk may need."""
+    for note in record.notes("asks_about_others"):
+        yield expect(set(note["lost"]) & set(note["spoiled"]), "a group that had lost no disk asked for an order", note)
+
+
 @promise
 def finishes(record):
     """When the faults end, with no operator's or client's help, all serve, nothing is open and replicas are level."""
@@ -61,6 +67,7 @@ def finishes(record):
         yield expect(not note["not_level"], "replicas were not level in time", note)
     for fault in record.notes("fault"):
         yield expect(fault.get("recovered", True), "the cluster did not recover", fault)
+    yield from asked_with_cause(record)
     for tx in record.transactions.values():
         asked = [line for line in tx.questions if line.get("final")]
         seen_staged = any(part["state"] == "STAGED" for _, shown in tx.shown for part in shown.get("parts", []))

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 
 from judging.promise import expect, promise
 from judging.record import name_of, outcomes_in, revision_of
+from judging.recovery import asked_with_cause
 from recording.census import at_rest
 from recording.retention import OUT_OF_RANGE
 
@@ -137,6 +138,7 @@ def finishes_while_pruning(record):
     yield expect(rests and all(map(at_rest, rests[0]["statuses"])), "the cluster did not come to rest", *rests)
     for fault in record.notes("fault"):
         yield expect(fault["recovered"], "the cluster did not recover", fault)
+    yield from asked_with_cause(record)
     for tx in record.transactions.values():
         last = [line for line in tx.questions if line.get("final")][-1]
         yield expect(last["status"] in (200, 400, 404) and last["answer"].get("outcome") != "PENDING",

@@ -20,6 +20,7 @@ class Faults:
         """A fault lasts for up to `longest` seconds."""
         self.cluster, self.network, self.client, self.recorder = cluster, cluster.network, client, client.recorder
         self.random, self.longest = random.Random(seed), longest
+        self.ids, self.spoiled = {}, set()  # Each node's ID, and the nodes whose disks the present fault has swapped.
 
     async def run(self, names, load):
         self.load = load
@@ -27,6 +28,7 @@ class Faults:
         await asyncio.sleep(2)
         for name in names:
             start = self.recorder.now()
+            self.spoiled = set()
             detail = await getattr(self, name)()
             recovered = await wait_until(self.all_serve, PATIENCE_SECONDS)
             self.cluster.note_exits()
@@ -41,11 +43,24 @@ class Faults:
         self.recorder.write(stopped_by_themselves=self.cluster.stopped_by_themselves)
 
     async def answer_for_unlisted_nodes(self):
-        """Only with a short --replace-after may a cold start with a lost disk ask whether there are other nodes."""
+        """Only with a short --replace-after may a cold start with a lost disk ask whether there are other nodes.
+
+        The order must hide no other wait. So the checker is told of each question, and while the directory has a
+        leader the wait must end by itself.
+        """
         while any(option.startswith("--replace-after") for option in self.cluster.node_options):
-            nodes = list(self.client.in_use)
+            nodes, spoiled = list(self.client.in_use), self.spoiled
             replies = await asyncio.gather(*(self.client.call("status", {"groups": True}, node, 2, False) for node in nodes))
-            if any(group.get("loss") == "MAY_HAVE_MOVED" for reply in replies for group in reply.body.get("groups", [])):
+            asking, directory_is_led = [], False
+            for node, reply in zip(nodes, replies):
+                for group in reply.body.get("groups", []):
+                    self.ids[node] = reply.body["self"].get("id", 0)
+                    asking += [group] if group.get("loss") == "MAY_HAVE_MOVED" else []
+                    directory_is_led |= group["name"] == "directory/0" and group.get("leader") == self.ids[node]
+            for group in asking:
+                self.recorder.write(asks_about_others=group["name"], lost=group.get("waitingFor", []), at=self.recorder.now(),
+                                    spoiled=[self.ids.get(node) for node in spoiled | self.spoiled])
+            if asking and not directory_is_led:
                 await self.cluster.command("proceed-without", "--unlisted", "--wait", "1", "--cluster",
                                            ",".join(self.cluster.addresses[node] for node in nodes))
             await asyncio.sleep(2)
@@ -187,6 +202,7 @@ class Faults:
         for node in nodes:
             old, rebooted = self.random.random() < 0.6, self.random.random() < 0.5
             self.cluster.swap_disk(node, old)
+            self.spoiled.add(node)
             if rebooted:
                 self.cluster.forget_memory(node)
             detail[node] = ("old" if old else "empty") + (", rebooted" if rebooted else "")

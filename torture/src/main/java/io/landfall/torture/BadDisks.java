@@ -4,6 +4,7 @@ import io.landfall.torture.Nemesis.Fault;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ final class BadDisks {
     private final LongLivedClients clients;
     private final Disks disks;
     private final RandomGenerator random;
+    private final Set<Integer> spoiledIds = ConcurrentHashMap.newKeySet();
 
     BadDisks(
             Run run,
@@ -40,6 +42,16 @@ final class BadDisks {
                 new Fault("empty_disk_in_a_stale_majority", () -> leaveInAStaleMajority(this::emptyDisk)),
                 new Fault("old_disk_in_a_stale_majority", () -> leaveInAStaleMajority(this::oldDisk)),
                 new Fault("first_machine_in_a_stale_majority", () -> leaveInAStaleMajority(this::moveAndReturn)));
+    }
+
+    /// The nodes whose disks the latest of these episodes has spoiled. Each begins with every disk sound.
+    Set<Integer> spoiledIds() {
+        return Set.copyOf(spoiledIds);
+    }
+
+    private void noteSpoiled(List<Integer> victims) {
+        spoiledIds.clear();
+        victims.forEach(node -> spoiledIds.add(nodes.cluster().node(node).id()));
     }
 
     // Each of these three prepares a running node, and returns what to do to it once it has been killed.
@@ -104,6 +116,7 @@ final class BadDisks {
         } else {
             nodes.kill(victims);
         }
+        noteSpoiled(victims);
         harms.forEach(Runnable::run);
         nodes.restart();
     }
@@ -124,6 +137,7 @@ final class BadDisks {
         Crowd.sleepMillis(random.nextInt(2000, 5000));
         Set<String> stopped = losses.groupsThatNeed(current);
         nodes.kill(Stream.concat(intact.stream(), Stream.of(victim)).toList());
+        noteSpoiled(List.of(victim));
         harm.run();
         losses.during(stopped, () -> {
             nodes.start(stale);

@@ -1,6 +1,5 @@
 package io.landfall.torture;
 
-import io.landfall.api.GroupStatus.Loss;
 import io.landfall.checker.Findings;
 import io.landfall.local.ClusterException;
 import io.landfall.local.Settings;
@@ -75,7 +74,8 @@ final class Lifetime {
                     new Fault("outage_at_a_birth", () -> createDuring(clients, outages::strikeAfter)));
             var over = new AtomicBoolean();
             try (var crowd = new Crowd()) {
-                crowd.start(() -> answerForUnlistedNodes(over));
+                var unlisted = new UnlistedNodes(run, nodes, badDisks);
+                crowd.start(() -> unlisted.answerUntil(over));
                 try {
                     live(Stream.of(operator.all(), outages.all(), badDisks.all(), retired.all(random), overlaps)
                             .flatMap(List::stream)
@@ -85,17 +85,6 @@ final class Lifetime {
                 }
             }
         });
-    }
-
-    /// With so short a `--replace-after`, a cold start with a lost disk can ask whether the cluster has other nodes.
-    private void answerForUnlistedNodes(AtomicBoolean over) {
-        while (!over.get()) {
-            if (run.watch().health().groups().stream().anyMatch(group -> group.loss() == Loss.MAY_HAVE_MOVED)) {
-                run.count("ruled_out_unlisted_nodes", 1);
-                var _ = new Commands(run, nodes).run("proceed-without", "--unlisted", "--wait", 1);
-            }
-            Crowd.sleepMillis(2000);
-        }
     }
 
     void playDisasters() {

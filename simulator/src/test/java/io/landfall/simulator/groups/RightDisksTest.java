@@ -9,9 +9,13 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Three nodes are started on worse copies of their own disks, and the group refuses work. When the right disks are put
 /// back it goes on with no order, although its peers have seen later runs of those nodes.
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class RightDisksTest {
     private static final Duration A_WHILE = Duration.ofSeconds(10);
     private static final List<Integer> STRUCK = List.of(0, 1, 2);
@@ -20,14 +24,20 @@ class RightDisksTest {
     private List<Machine.Image> old = List.of();
     private List<Machine.Image> right = List.of();
 
+    /// After one reboot, an old copy's next run can pass for the latest. After two it has to outbid that.
+    private final int reboots;
+
+    RightDisksTest(int reboots) {
+        this.reboots = reboots;
+    }
+
     /// Only the right disks hold the latest writes.
     @BeforeEach
     void takeAnOldAndARightCopy() {
         cluster.extraEntryBytes = 1000;
         cluster.bootAll().awaitConvergence();
         old = copyDisks();
-        // After one reboot, an old copy's next run could pass for the latest without outbidding it.
-        for (int reboots = 0; reboots < 2; reboots++) {
+        for (int i = 0; i < reboots; i++) {
             Cluster.FOUNDERS.forEach(node -> cluster.machine(node).losePower());
             cluster.bootAll().awaitConvergence();
         }
