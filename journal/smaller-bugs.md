@@ -41,7 +41,7 @@ nobody had taken up are marked †.
 | Long rows of partials are bounded for each shard, and not for the node | [Fixed](bug-uncharged-pages.md) | `largePartialsAreLoadedByOnlyAFewShards…` |
 | `Turns.refusal` is quadratic in what one turn has read † | Real, and [fixed](bug-quadratic-refusal.md) | `theWorkOfAskingAgainIsLinear…` |
 | One shard without a majority hides the list of partials | By design | A list that left a shard out would be a wrong answer. The feed goes on with the other shards |
-| A key's line can take 5 s | See [its file](bug-uneven-turns.md) | |
+| A key's line can take 5 s | [Fixed](bug-uneven-turns.md). The 2 s remain a forecast, which a busy machine can miss | `aLineOfReadersDrainsInAboutTwoSeconds…` |
 | Drawn workload 4139614 falls to 1,100 bookings a second | See [bounded waits](bounded-waits.md) | |
 
 ## The API and security
@@ -65,7 +65,7 @@ nobody had taken up are marked †.
 | `Tx.read` in a callback stops the whole client | [Fixed](bug-java-calls-never-end.md) | `aFunctionThatReadsInACallbackIsRefused…` |
 | Java cannot use an IPv6 address, or a host name with `_` | [Fixed](bug-java-calls-never-end.md). Such a name is refused in words | `anIpv6AddressIsUsed…` |
 | A saturated key, or a lookup that is refused for overload, hides an earlier commit | [Fixed](bug-hidden-commit.md) | A row of `retry-cases.json`, and `aLookupThatIsRefusedForOverload…` |
-| Node.js takes a node's message with the word "certificate" for a failure of TLS | Fixed | No test. Only the errors of the transport are now searched for it |
+| Node.js takes a node's message with the word "certificate" for a failure of TLS | Fixed: only the errors of the transport are searched for it | `connections.test.ts` |
 | Node.js drops a byte order mark from a key, so `redo` takes another | [Fixed](bug-node-drops-bom.md) | `connections.test.ts` |
 | `bench` calls an expired booking wrong | [Fixed](bug-small-false-statements.md) | `aBookingThatLandedAndThenExpired…` |
 | The console says three false things: of `..`, of spaces in an ID, and of a timeout | [Fixed](bug-small-false-statements.md) | `itSaysNothingFalseOfOddIdsOrOfATimeout` |
@@ -76,7 +76,7 @@ nobody had taken up are marked †.
 | --- | --- | --- |
 | A resent `drain` arrives after its cancel, or a cancel after a `replace` | [Fixed](bug-late-orders.md) | `DrainTest`, `aDrainThatArrivesAfterItsCancelRetiresNobody` |
 | In seed 1800022389 three drains never end | [Fixed](bug-late-orders.md): it is the row above | Replayed on the build that failed. Node 3 was retired, and node 9 was still draining, after their cancels had been granted. That left four nodes that answered, so the groups had nowhere to go |
-| A retention that is held up before it reaches a node | See [late orders](bug-late-orders.md) | |
+| A retention that is held up before it reaches a node | [Fixed](bug-late-orders.md) | `norDoesOneThatWasHeldUpBeforeItReachedAnyNode` |
 | A member cannot restart once its join token is deleted | [Fixed](bug-joining-and-stopping.md) | `nodesRunInTheForegroundAndWaitForInit` |
 | A node whose join is refused exits with 0 | [Fixed](bug-joining-and-stopping.md) | The same |
 | After an `init` that could not finish, and a reboot, the advice is wrong | [Fixed](bug-joining-and-stopping.md) | `foundersThatAreRebootedBeforeTheyFirstMeet…` |
@@ -84,7 +84,7 @@ nobody had taken up are marked †.
 | `drain` does not return for a retired node that is cut off | [Fixed](bug-drain-waits-in-silence.md) | `aDrainEndsThoughTheRetiredNodeIsCutOff…` |
 | `cluster up -- --loops=2` gives the node `--loops` twice † | Real, and [fixed](bug-joining-and-stopping.md#loops-given-twice) | `aLocalClusterOutlivesItsCommand…` |
 | The return of a tenth node freezes the directory's leader, as a join did | [Fixed](bug-long-look.md) | `BoundedLookTest`. Both take the same bounded look |
-| The catalog's history is never compacted | See [its file](bug-catalog-history-too-large.md) | |
+| The catalog's history is never compacted | Its harm is [fixed](bug-catalog-history-too-large.md). Every node still keeps it in memory | `CatalogHistoryPagesTest` |
 | `status` says nothing of a node that stays backlogged | See [stalled stores](bug-stalled-store.md) | |
 | Losing a zone stops a group that has three of six voters there during a move | By design | [The manual](../docs/operating/resizing.md) says so. Nothing is lost |
 | Three restored disks; retired machines with their data; two disks that draw one number; a retired node that never hears so; a value too large to import; a retired node's certificate | By design, or [a known issue](../README.md#known-issues) | Each takes three bad replicas, or is documented |
