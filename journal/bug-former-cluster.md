@@ -10,23 +10,29 @@ and all three had forgotten it. Two of those had left the group, so they were no
 **The fix.**
 
 1. A probe that finds a voter with lost data first looks for a later configuration (`SuccessorSearch`). It asks the directory, or else every known node
-   and every caller, for the catalog (`CatalogSearch`). It then waits for the nodes of the latest placement, and for the one that was dropped last (`Departures`).
+   and every caller, for the catalog (`CatalogSearch`). It then waits for the nodes of the latest placement, and for those that were dropped since the group last settled (`Departures`).
 2. Each node saves when the directory last answered it (`DirectoryContact`). If the directory cannot be asked, and a voter with an intact disk has been away for
    ten minutes, or for `--replace-after` if that is shorter, the group waits for other nodes or for `proceed-without --unlisted`. An `ABSENT` node has always been away for that long.
 3. When two histories of the directory meet, the nodes that follow the one with fewer nodes, or else fewer changes, record that and stop. The others go on (`RivalHistories`).
+4. The ten minutes of step 2 are a lease, which a group's moves respect (`Witnesses`, `Mover.mayLeave`). Three bad disks hide a change only if the other two voters missed it. A leader that
+   sees that has the directory record it, and then removes only those two. The others stay until one of the two has caught up, has saved a later catalog, or has outlived its lease.
 
-**The tests.** `FormerClusterTest`, and [former-members.pml](../spec/former-members.pml).
+**The tests.** `FormerClusterTest`, [former-members.pml](../spec/former-members.pml) and [witnesses.pml](../spec/witnesses.pml).
 
 **What it cost.**
 
 - *Availability.* A long power cut that also costs the directory a disk now needs one command, where it needed none. Other groups with a lost disk wait for the directory then.
   Any cold start with a lost disk takes up to 2 s longer, and waits for the target of an unfinished move.
+- *Moves.* After two members of a group were down during a move, and stay down, no other member leaves for up to eleven minutes, or longer if the directory changes its leader. The group
+  has six voters meanwhile, so a third death leaves it one spare and not two. A fourth leaves it none, and no second new member is added. A leader now also needs one answer from the directory before it removes a voter.
 - *Work.* An idle node flushes its store once a minute. A node that finds a lost disk and no directory asks all nodes for their catalogs.
-- *Formats.* A probe's answer has one more flag, there is one new message, and the cached catalog has two more rows.
+- *Formats.* A probe's answer has one more flag, there is one new message, and the cached catalog has two more rows. The directory logs one more event for each move, and two for one that two voters miss. A report has two more fields.
 
 **What is left.** With no disk known to be lost, three restored disks still start a former configuration. They hold just what they would after a plain
-power cut, which must need no command. `FormerClusterTest` has both scenes. Step 2 also misses a group that moved, lost power and had a disk restored within the ten
-minutes, if every node that knows of the move stays off, and a clock that stood still during the outage stretches those. Step 3 is a guess once the false side has added more nodes or
+power cut, which must need no command. `FormerClusterTest` has both scenes. With four bad disks, two restored and two empty, one unaware voter is enough, and step 4 lets that
+pass within its ten minutes. Covering it would hold up the second departure from every group after each single death. And a lease is only as good as the clocks: if those of all the intact
+nodes stood still during the outage, nothing that the five hold differs from a short power cut.
+Step 3 is a guess once the false side has added more nodes or
 made more changes than it lost. Each has a test there that is expected to fail.
 
 **Rejected.** A rule among the five alone: they see exactly a power cut with two empty disks. And an order for every cold start with a lost disk, which would
@@ -37,6 +43,8 @@ said to empty it. `--keep-history` now clears its mark, and the manual says to c
 nobody: its history is a prefix, or it is refused at the handshake. Also by reading, an old order helps a former configuration only together with three restored disks.
 
 **A wait that the fix brought, and that is open.** In seed 44020759 at `d18f36b`, node 13 died and was replaced. Two stores of `ledger/1` then rotted, and its members restarted. They waited for node 13 for good.
-It was the node that the placement had dropped last, and `SuccessorSearch.suspects` waits for that one unless the member has seen it take part. `ReplacedMemberTest` replays the seed, and is expected to fail.
-With `proceed-without 13` the seed keeps every promise.
-An untried fix: the dropped node cannot vote if the known configuration has a member that was first placed with that drop or after it. `Departures` has the order for that.
+It was the node that the placement had dropped last, and it had been a member twice, so no disk could show that it had left. A first attempt did not wait for a dropped node if the known
+configuration has a member that was first placed with that drop or after it. That is kept, but the seed still failed: node 13 had been replaced by a former member. Now the directory records
+when a group has settled, and nobody waits for a node that was dropped before that. The seed passes, but the new event makes it play differently, so `ReplacedMemberTest` scripts both scenes. A group that loses a disk and its leader in the second before that record still waits.
+
+Reading that code showed a hole too. Two `replace` commands drop two nodes at once, and both keep their votes for a while, but only the last was awaited. `DeparturesTest` and the model have that case.

@@ -2,7 +2,8 @@
  * members comes back with a bad disk, but any number of the others do, and any nodes may stay off. No cold start may go
  * on in a former configuration, unless a whole majority of that one has old disks, which nothing shows.
  *
- * Only configurations are modelled. recovery.pml shows that a cold start in the present one loses nothing.
+ * Only configurations are modelled. recovery.pml shows that a cold start in the present one loses nothing, and
+ * witnesses.pml covers the time before the nodes that missed a change have been away for long.
  *
  * Deep: -DSWAPS=3
  */
@@ -21,7 +22,7 @@
 
 byte voters[SWAPS + 1], present;
 byte knows[5];              /* the latest configuration on each disk */
-byte placed, newcomer, lastDropped, droppedBefore, dropped;   /* what the directory has on record */
+byte placed, placements, dropped, unsettled, repeated, newcomers[5];   /* what the directory has on record */
 byte wiped, old, seen, awaited, tookPart, n, m, holders;
 
 inline anyOf(set, node) {
@@ -37,21 +38,28 @@ inline anyOf(set, node) {
 inline place() {
   anyOf(placed, n); anyOf(~placed, m);
   placed = (placed & ~bit(n)) | bit(m);
-  newcomer = bit(m) & ~dropped;
-  droppedBefore = dropped; lastDropped = bit(n); dropped = dropped | bit(n);
-  n = 0; m = 0
+  repeated = repeated | (dropped & bit(n));
+  unsettled = (unsettled & ~bit(m)) | bit(n);
+#ifdef BUG_ONLY_THE_LAST_DROPPED_IS_AWAITED
+  unsettled = bit(n);
+#endif
+  newcomers[n] = 0; holders = bit(m) & ~dropped; dropped = dropped | bit(n);
+  for (n : 0 .. 4) { newcomers[n] = (has(unsettled, n) -> newcomers[n] | holders : 0) }
+  placements++; n = 0; m = 0; holders = 0
 }
 
-/* A majority of the old voters records the change, and so does the node that it adds. */
+/* One swap towards the placement. A majority of the old voters records it, and so does the node that it adds. */
 inline move() {
+  anyOf(voters[present] & ~placed, n); anyOf(placed & ~voters[present], m);
+  voters[present + 1] = (voters[present] & ~bit(n)) | bit(m);
   anyOf(voters[present], n);
   if
-  :: holders = (voters[present] | placed) & ~bit(n)
-  :: holders = voters[present] | placed
+  :: holders = (voters[present] | bit(m)) & ~bit(n)
+  :: holders = voters[present] | bit(m)
   fi;
-  present++; voters[present] = placed;
+  present++;
   for (n : 0 .. 4) { knows[n] = (has(holders, n) -> present : knows[n]) }
-  n = 0; holders = 0
+  n = 0; m = 0; holders = 0
 }
 
 inline learnFrom(nodes) {
@@ -68,8 +76,14 @@ init {
   bool byDirectory;
   atomic { voters[0] = 7; placed = 7 }
   do
-  :: atomic { present < SWAPS -> place(); move() }
-  :: atomic { place(); break }
+  :: atomic { placements <= SWAPS -> place() }
+  :: atomic { present < SWAPS && voters[present] != placed -> move() }
+#ifdef BUG_SETTLED_TOO_SOON
+  :: atomic { unsettled ->
+#else
+  :: atomic { unsettled && voters[present] == placed ->
+#endif
+       unsettled = 0; for (n : 0 .. 4) { newcomers[n] = 0 }; n = 0 }
   :: break
   od;
 
@@ -98,12 +112,13 @@ init {
           tookPart = 0;
           for (n : 0 .. seen) { tookPart = tookPart | voters[n] }
           awaited = awaited | placed;
-          holders = ((newcomer & voters[seen]) -> 0 : lastDropped);   /* it is never added after a newcomer */
-#ifndef BUG_LAST_DROPPED_NOT_AWAITED
+          holders = unsettled;   /* but none of those is added after one of its newcomers */
+          for (n : 0 .. 4) { holders = ((newcomers[n] & voters[seen]) -> holders & ~bit(n) : holders) }
+#ifndef BUG_DROPPED_NODE_NOT_AWAITED
           awaited = awaited | (holders & ~tookPart);
 #endif
 #ifndef BUG_RETURNED_NODE_NOT_AWAITED
-          awaited = awaited | (holders & droppedBefore)
+          awaited = awaited | (holders & repeated)
 #endif
        :: else
        fi;

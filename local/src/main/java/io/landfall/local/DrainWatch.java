@@ -87,7 +87,7 @@ final class DrainWatch {
             progress.groupsLeft((int) counted);
         }
         if (!retired && counted >= before) {
-            progress.stalled(obstacle(health));
+            progress.stalled(health.keptVoters().filter(_ -> health.isServing()).orElseGet(() -> obstacle(health)));
         }
     }
 

@@ -8,13 +8,14 @@ import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToDirectory.Report;
 import io.landfall.replication.Groups;
+import io.landfall.server.gateway.CatalogCache;
 import io.landfall.server.member.Members;
 import io.landfall.server.post.Post;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +26,7 @@ final class Reporter {
     private static final long GLANCE_NANOS = MILLISECONDS.toNanos(500);
 
     private final Post post;
-    private final Supplier<Catalog> catalog;
+    private final CatalogCache catalog;
     private final Groups groups;
     private final Members members;
     private final long periodNanos;
@@ -37,7 +38,7 @@ final class Reporter {
     private boolean moving;
     private boolean wasFull;
 
-    Reporter(Post post, Supplier<Catalog> catalog, Groups groups, Members members, Balancing settings) {
+    Reporter(Post post, CatalogCache catalog, Groups groups, Members members, Balancing settings) {
         this.post = post;
         this.catalog = catalog;
         this.groups = groups;
@@ -84,14 +85,21 @@ final class Reporter {
     private void report(Catalog known, List<Groups.Status> held) {
         List<Groups.Status> led =
                 held.stream().filter(group -> group.leader() == post.self()).toList();
-        List<List<Integer>> voters = led.stream().map(Groups.Status::voters).toList();
+        List<List<Integer>> voters = led.stream()
+                .flatMap(group -> Stream.of(group.voters(), group.unaware()))
+                .toList();
         if (isDue() || !voters.equals(reportedVoters) || (seenVersion <= 0 && known.version() > 0)) {
             long now = post.loop().nanoTime();
             int millis = Math.clamp(NANOSECONDS.toMillis(now - reportedNanos), 0, Integer.MAX_VALUE);
             post.send(
                     Catalog.DIRECTORY,
                     new Address(post.self(), -1, 0),
-                    new Report(known.version(), millis, describe(led), mostGroups));
+                    new Report(
+                            known.version(),
+                            Math.min(known.version(), catalog.savedVersion()),
+                            millis,
+                            describe(led),
+                            mostGroups));
             reportedNanos = now;
             reportedVoters = voters;
         }
@@ -106,7 +114,8 @@ final class Reporter {
             int messages = members.messagesLed(group.group());
             int since = messages - messagesBefore.getOrDefault(group.group(), 0);
             messagesBefore.put(group.group(), messages);
-            described.add(new Report.Led(group.group(), group.term(), group.voters(), Math.max(0, since)));
+            described.add(
+                    new Report.Led(group.group(), group.term(), group.voters(), group.unaware(), Math.max(0, since)));
         }
         return described;
     }

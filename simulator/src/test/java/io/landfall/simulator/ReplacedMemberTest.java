@@ -2,6 +2,7 @@ package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.landfall.api.DrainRequest;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.core.directory.Balancing;
 import io.landfall.server.NodeSettings;
@@ -26,6 +27,19 @@ class ReplacedMemberTest {
         scene.operator.join();
         scene.world.runFor(REPLACE_AFTER.multipliedBy(3));
         assertThatEveryGroupStartsWithTwoEmptyDisks(0, 1, 2, 3, 6);
+    }
+
+    /// The group's disks look the same as if it had moved to node 5 and back, so only the directory can tell.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void norDoesItIfTheMemberThatWasToLeaveHasStayed(int seed) {
+        placeEveryGroupOnADeadNode(seed);
+        var _ = scene.cluster
+                .host(0)
+                .front()
+                .drain(DrainRequest.newBuilder().setNode(4).setCancel(true).build());
+        scene.world.runFor(REPLACE_AFTER.multipliedBy(3));
+        assertThatEveryGroupStartsWithTwoEmptyDisks(0, 1, 2, 3, 4);
     }
 
     /// Node 5 dies before it has taken part, so no member's disk shows that it came and went.

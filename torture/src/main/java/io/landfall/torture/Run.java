@@ -8,6 +8,7 @@ import io.landfall.checker.Findings;
 import io.landfall.checker.Report;
 import io.landfall.local.ClusterException;
 import io.landfall.local.Poll;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ import java.util.stream.IntStream;
 
 /// One torture: its history, and what it finds beside the history.
 final class Run implements AutoCloseable {
+    private static final Duration LONGEST_LEASE_AND_A_TENTH = Duration.ofMinutes(11);
+
     private final String name = "t" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
     private final Plan plan;
     private final Consumer<String> progress;
@@ -90,7 +93,16 @@ final class Run implements AutoCloseable {
 
     /// Whether something that must happen did so within the plan's patience.
     boolean await(BooleanSupplier condition) {
-        return Poll.until(plan.patience(), condition);
+        return Poll.until(plan.patience(), condition) || (outwaitsALease() && Poll.until(plan.patience(), condition));
+    }
+
+    /// A group may keep a sixth voter for one lease, but only on account of two nodes that do not answer.
+    private boolean outwaitsALease() {
+        if (!watch.keepsAVoterForTheDead()) {
+            return false;
+        }
+        note("a group keeps a voter until the lease of two dead nodes has run out");
+        return Poll.until(LONGEST_LEASE_AND_A_TENTH, () -> !watch.keepsAVoterForTheDead());
     }
 
     /// Waits until a node other than `except` leads the group.

@@ -8,26 +8,32 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/// The nodes that each group's placements have dropped. A group swaps one member at a time, so besides those of its
-/// latest placement only the one that was dropped last can still have a vote.
+/// The nodes that each group's placements have dropped since it last settled. Besides those of its latest placement,
+/// only they can still have a vote.
 final class Departures {
-    private static final class Moves {
+    private static final class Swaps {
         final Set<Integer> everDropped = new HashSet<>();
-        final List<Groups.Departure> latest = new ArrayList<>();
+        final List<Groups.Departure> unsettled = new ArrayList<>();
 
-        void swap(List<Integer> before, List<Integer> after) {
+        void add(List<Integer> before, List<Integer> after) {
             List<Integer> newcomers = after.stream()
                     .filter(node -> !before.contains(node) && !everDropped.contains(node))
                     .toList();
-            latest.clear();
+            unsettled.removeIf(departure -> after.contains(departure.node()));
             before.stream()
                     .filter(node -> !after.contains(node))
-                    .forEach(node -> latest.add(new Groups.Departure(node, everDropped.add(node), newcomers)));
+                    .forEach(node -> unsettled.add(new Groups.Departure(node, everDropped.add(node), List.of())));
+            unsettled.replaceAll(departure -> new Groups.Departure(
+                    departure.node(),
+                    departure.isFirst(),
+                    Stream.concat(departure.newcomers().stream(), newcomers.stream())
+                            .toList()));
         }
     }
 
-    private final Map<Integer, Moves> byGroup = new HashMap<>();
+    private final Map<Integer, Swaps> byGroup = new HashMap<>();
 
     void note(List<Catalog.Event> events, Catalog before) {
         Map<Integer, Catalog.Group> latest = new HashMap<>();
@@ -36,8 +42,10 @@ final class Departures {
                 Catalog.Group old = latest.getOrDefault(group.id(), before.group(group.id()));
                 latest.put(group.id(), group);
                 if (old != null && !group.members().containsAll(old.members())) {
-                    byGroup.computeIfAbsent(group.id(), _ -> new Moves()).swap(old.members(), group.members());
+                    byGroup.computeIfAbsent(group.id(), _ -> new Swaps()).add(old.members(), group.members());
                 }
+            } else if (event instanceof Catalog.Settled(int group) && byGroup.get(group) instanceof Swaps swaps) {
+                swaps.unsettled.clear();
             }
         }
     }
@@ -45,7 +53,7 @@ final class Departures {
     /// No group counts on a retired node.
     Groups.Whereabouts whereabouts(int group, Catalog catalog, boolean byDirectory) {
         Catalog.Group placed = catalog.group(group);
-        List<Groups.Departure> dropped = byGroup.getOrDefault(group, new Moves()).latest.stream()
+        List<Groups.Departure> dropped = byGroup.getOrDefault(group, new Swaps()).unsettled.stream()
                 .filter(departure -> !catalog.nodes().get(departure.node()).retired())
                 .toList();
         return new Groups.Whereabouts(placed == null ? List.of() : placed.members(), dropped, byDirectory);

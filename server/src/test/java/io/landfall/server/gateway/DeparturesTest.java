@@ -30,13 +30,26 @@ class DeparturesTest {
         place(1, 2, 3, 4, 5);
         place(0, 1, 2, 3, 4);
         place(1, 2, 3, 4, 5);
-        assertThat(whereabouts().dropped()).containsExactly(new Departure(0, false, List.of()));
+        assertThat(whereabouts().dropped()).contains(new Departure(0, false, List.of()));
     }
 
     @Test
     void aNodeThatIsPlacedForTheFirstTimeIsANewcomer() {
         place(1, 2, 3, 4, 5);
         assertThat(whereabouts().dropped()).containsExactly(new Departure(0, true, List.of(5)));
+    }
+
+    /// As after two replacements at once.
+    @Test
+    void everyNodeThatWasDroppedMayVoteUntilTheGroupHasSettled() {
+        log(node(6));
+        place(1, 2, 3, 4, 5);
+        place(2, 3, 4, 5, 6);
+        assertThat(whereabouts().dropped())
+                .containsExactly(new Departure(0, true, List.of(5, 6)), new Departure(1, true, List.of(6)));
+
+        log(new Catalog.Settled(Catalog.DIRECTORY));
+        assertThat(whereabouts().dropped()).isEmpty();
     }
 
     @Test

@@ -1,0 +1,64 @@
+package io.landfall.core.directory;
+
+import io.landfall.core.directory.Catalog.Missed;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/// What a [Catalog] knows of the moves that have yet to end. It changes only while that catalog is being made.
+public final class Moves {
+    /// @param version the one that the event made
+    /// @param isCurrent whether the group's members are still those that were wanted then
+    private record Recorded(Missed missed, int version, boolean isCurrent) {}
+
+    private final Set<Integer> unsettled = new TreeSet<>();
+    private final Map<Integer, Recorded> recorded = new TreeMap<>();
+
+    Moves() {}
+
+    void copy(Moves earlier) {
+        unsettled.addAll(earlier.unsettled);
+        recorded.putAll(earlier.recorded);
+    }
+
+    void begin(int group) {
+        unsettled.add(group);
+        recorded.computeIfPresent(
+                group, (_, old) -> old.missed.kept().isEmpty() ? null : new Recorded(old.missed, old.version, false));
+    }
+
+    void settle(int group) {
+        unsettled.remove(group);
+    }
+
+    void record(Missed missed, int version) {
+        recorded.put(missed.group(), new Recorded(missed, version, true));
+    }
+
+    /// The groups whose members have changed since they last settled.
+    List<Integer> unsettled() {
+        return List.copyOf(unsettled);
+    }
+
+    /// The latest record for that group, or an empty one.
+    public Missed missed(int group) {
+        Recorded latest = recorded.get(group);
+        return latest == null ? new Missed(group, List.of(), List.of()) : latest.missed;
+    }
+
+    /// Whether these nodes are on record as having missed the group's present move.
+    public boolean hasRecorded(int group, List<Integer> unaware) {
+        Recorded latest = recorded.get(group);
+        return latest != null && latest.isCurrent && latest.missed.unaware().containsAll(unaware);
+    }
+
+    Map<Integer, Missed> keepingByVersion() {
+        Map<Integer, Missed> keeping = new TreeMap<>();
+        recorded.values().stream()
+                .filter(latest -> !latest.missed.kept().isEmpty())
+                .forEach(latest -> keeping.put(latest.version, latest.missed));
+        return keeping;
+    }
+}
