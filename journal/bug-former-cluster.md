@@ -13,7 +13,8 @@ and all three had forgotten it. Two of those had left the group, so they were no
    and every caller, for the catalog (`CatalogSearch`). It then waits for the nodes of the latest placement, and for those that were dropped since the group last settled (`Departures`).
 2. Each node saves when the directory last answered it (`DirectoryContact`). If the directory cannot be asked, and a voter with an intact disk has been away for
    ten minutes, or for `--replace-after` if that is shorter, the group waits for other nodes or for `proceed-without --unlisted`. An `ABSENT` node has always been away for that long.
-3. When two histories of the directory meet, the nodes that follow the one with fewer nodes, or else fewer changes, record that and stop. The others go on (`RivalHistories`).
+3. When two histories of the directory meet, the nodes that follow the one which forgot events record that and stop. The others go on (`RivalHistories`). That is decided at the fork: each leader of the
+   directory logs a `Term` before its first event, and the true history goes on within its term, or with the term that began earlier (`CatalogHistory.Lineage`).
 4. The ten minutes of step 2 are a lease, which a group's moves respect (`Witnesses`, `Mover.mayLeave`). Three bad disks hide a change only if the other two voters missed it. A leader that
    sees that has the directory record it, and then removes only those two. The others stay until one of the two has caught up, has saved a later catalog, or has outlived its lease.
 
@@ -26,20 +27,24 @@ and all three had forgotten it. Two of those had left the group, so they were no
 - *Moves.* After two members of a group were down during a move, and stay down, no other member leaves for up to eleven minutes, or longer if the directory changes its leader. The group
   has six voters meanwhile, so a third death leaves it one spare and not two. A fourth leaves it none, and no second new member is added. A leader now also needs one answer from the directory before it removes a voter.
 - *Work.* An idle node flushes its store once a minute. A node that finds a lost disk and no directory asks all nodes for their catalogs.
-- *Formats.* A probe's answer has one more flag, there is one new message, and the cached catalog has two more rows. The directory logs one more event for each move, and two for one that two voters miss. A report has two more fields.
+- *Formats.* A probe's answer has one more flag, there is one new message, and the cached catalog has two more rows. The directory logs one more event for each move, and two for one that two voters miss. It logs one for each term in which anything changes. A report has two more fields.
+- *A restore that was meant.* One node of the abandoned history stops the restored cluster, however old that is. `--keep-history` starts it again.
 
 **What is left.** With no disk known to be lost, three restored disks still start a former configuration. They hold just what they would after a plain
 power cut, which must need no command. `FormerClusterTest` has both scenes. With four bad disks, two restored and two empty, one unaware voter is enough, and step 4 lets that
 pass within its ten minutes. Covering it would hold up the second departure from every group after each single death. And a lease is only as good as the clocks: if those of all the intact
 nodes stood still during the outage, nothing that the five hold differs from a short power cut.
-Step 3 is a guess once the false side has added more nodes or
-made more changes than it lost. Each has a test there that is expected to fail.
+Step 3 trusts two clocks if the fork is at an election, and `--keep-history` overrules it.
+`FormerClusterTest` has an expected failure for three restored disks, and one for four bad ones.
+
+Five disks that are restored to just after `init` start empty, where `630ad18` refused. They hold what founders do that lost power before they first met, and those must start with nobody's help.
+Only a node that knows of a collection can tell the two apart, and it is asked. A limit on the disks' age would bring back the hang of founders that were off for long, which is inside the promise, to guard against five bad disks, which are not.
 
 **Rejected.** A rule among the five alone: they see exactly a power cut with two empty disks. And an order for every cold start with a lost disk, which would
 close the ten minutes too, but would end the promise that such a start needs nobody's help also after the shortest outage.
 
-**A second reading.** In the simulator, a restored directory that made two collections outweighed the sound node. That node could then never start again, and the manual
-said to empty it. `--keep-history` now clears its mark, and the manual says to choose a side first. By reading, a node that is merely stale or is from another cluster stops
+**A second reading.** Step 3 first stopped the side with fewer nodes, or else fewer changes. In the simulator, a restored directory that made two collections outweighed the sound node. That node could then never start again, and the manual
+said to empty it. `--keep-history` now clears its mark, and the fork decides. By reading, a node that is merely stale or is from another cluster stops
 nobody: its history is a prefix, or it is refused at the handshake. Also by reading, an old order helps a former configuration only together with three restored disks.
 
 **A wait that the fix brought, and that is open.** In seed 44020759 at `d18f36b`, node 13 died and was replaced. Two stores of `ledger/1` then rotted, and its members restarted. They waited for node 13 for good.

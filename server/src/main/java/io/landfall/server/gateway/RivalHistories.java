@@ -1,6 +1,5 @@
 package io.landfall.server.gateway;
 
-import io.landfall.core.directory.Catalog;
 import io.landfall.core.directory.CatalogHistory;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToGateway;
@@ -13,13 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Decides what happens when two copies of the catalog follow different histories of the directory. The node with
-/// the lighter one stops for good, and the other tells every node that it knows of.
+/// Decides what happens when two copies of the catalog follow different histories of the directory. The node whose
+/// history has forgotten events stops for good, and the other tells every node that it knows of.
 ///
 /// Call with the lock of the [CatalogCache], which guards the history.
 final class RivalHistories {
     private static final Logger LOG = LoggerFactory.getLogger(RivalHistories.class);
-    private static final byte[] OUTWEIGHED_ROW = {'x'};
+    private static final byte[] STOPPED_ROW = {'x'};
     /// One with each poll of the directory, for nodes that were slow to start.
     private static final int WARNINGS = 12;
 
@@ -29,25 +28,25 @@ final class RivalHistories {
     private int warningsLeft;
     private boolean stopping;
 
-    /// Stops the node if it has been outweighed before.
+    /// Stops the node if it has stopped for a rival history before.
     RivalHistories(CatalogCache cache, CatalogHistory history, Platform platform) {
         this.cache = cache;
         this.history = history;
         this.platform = platform;
-        if (platform.store().readNow(CatalogCache.ROWS, rows -> rows.get(Store.Table.STATE, OUTWEIGHED_ROW)) != null) {
-            throw outweighed();
+        if (platform.store().readNow(CatalogCache.ROWS, rows -> rows.get(Store.Table.STATE, STOPPED_ROW)) != null) {
+            throw hasLostEvents();
         }
     }
 
-    /// The weights are only a guess at which history is the true one, so the operator has the last word.
+    /// The operator may have restored the disks on purpose, or a clock was wrong, so the operator has the last word.
     static CompletableFuture<Void> forgetDefeat(Store store) {
-        return store.write(CatalogCache.ROWS, rows -> rows.delete(Store.Table.STATE, OUTWEIGHED_ROW))
+        return store.write(CatalogCache.ROWS, rows -> rows.delete(Store.Table.STATE, STOPPED_ROW))
                 .thenCompose(_ -> store.flush());
     }
 
-    /// The directory cannot be behind a copy. If it follows the lighter history, so may any node.
+    /// The directory cannot be behind a copy. If it follows the false history, so may any node.
     void compareWithDirectory(Post post, ToGateway.OtherHistory other) {
-        if (history.leadsThrough(other.end()) || other.weight().isBelow(weight())) {
+        if (history.leadsThrough(other.end()) || other.lineage().hasForgotten(history.lineage())) {
             warnEveryNode(post);
         } else {
             stopForGood(post, other);
@@ -59,9 +58,9 @@ final class RivalHistories {
         if (other.asked().version() == 0 || !history.leadsThrough(other.asked()) || history.leadsThrough(other.end())) {
             return;
         }
-        if (weight().isBelow(other.weight())) {
+        if (history.lineage().hasForgotten(other.lineage())) {
             stopForGood(post, other);
-        } else if (other.weight().isBelow(weight())) {
+        } else if (other.lineage().hasForgotten(history.lineage())) {
             post.sendTo(peer, -1, new Address(post.self(), -1, 0), lacks(other.end()));
             warnEveryNode(post);
         }
@@ -84,35 +83,29 @@ final class RivalHistories {
     }
 
     ToGateway lacks(CatalogHistory.Position asked) {
-        return new ToGateway.OtherCatalog(new ToGateway.OtherHistory(asked, history.end(), weight()));
-    }
-
-    private CatalogHistory.Weight weight() {
-        Catalog applied = cache.get();
-        return history.weight(
-                applied.with(history.from(applied.version())).nodes().size());
+        return new ToGateway.OtherCatalog(new ToGateway.OtherHistory(asked, history.end(), history.lineage()));
     }
 
     /// Passes the evidence on, to those that follow either history. The reason is saved before the node stops, or a
     /// supervisor's restart would have it answer again.
-    private void stopForGood(Post post, ToGateway.OtherHistory heavier) {
+    private void stopForGood(Post post, ToGateway.OtherHistory sound) {
         if (stopping) {
             return;
         }
         stopping = true;
-        cache.sendToEveryNode(post, new ToGateway.OtherCatalog(heavier));
-        cache.sendToEveryNode(post, lacks(heavier.end()));
+        cache.sendToEveryNode(post, new ToGateway.OtherCatalog(sound));
+        cache.sendToEveryNode(post, lacks(sound.end()));
         StoredRows.then(
                 platform.store()
-                        .write(CatalogCache.ROWS, rows -> rows.put(Store.Table.STATE, OUTWEIGHED_ROW, new byte[] {1}))
+                        .write(CatalogCache.ROWS, rows -> rows.put(Store.Table.STATE, STOPPED_ROW, new byte[] {1}))
                         .thenCompose(_ -> platform.store().flush()),
                 post.loop(),
                 _ -> {
-                    throw outweighed();
+                    throw hasLostEvents();
                 });
     }
 
-    private static Error outweighed() {
+    private static Error hasLostEvents() {
         return Halt.because(
                 "it follows a directory that has lost events which other nodes know, so its answers may have lacked confirmed writes. Keep this data folder, and see \"More than two bad disks\" in docs/operating/failures.md",
                 null);
