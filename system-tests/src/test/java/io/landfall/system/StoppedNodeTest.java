@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.landfall.client.Draft;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
+import io.landfall.core.directory.Catalog;
 import io.landfall.local.LocalCluster;
+import io.landfall.server.gateway.CatalogCache;
 import io.landfall.storage.RocksStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,6 +70,47 @@ class StoppedNodeTest {
         assertThat(landfall("export", data, "unheard-of").error()).contains("knows no collection");
         assertThat(landfall("export", to.resolve("typo"), orders).error()).contains("not the data folder of a node");
         assertThat(contents(data).equals(before)).as("the folder is as it was").isTrue();
+    }
+
+    /// A node flushes its catalog after it changes, so a crash can leave the writes of a collection without its name.
+    @Test
+    void aCollectionIsExportedAlthoughTheSavedCatalogLacksIt(@TempDir Path copy, @TempDir Path to) throws IOException {
+        put(orders, "k", "confirmed");
+        Path data = flushedCopy(orders, copy);
+        forget(data, CatalogCache.ROWS);
+
+        var _ = landfall("export", data, "--to", to.resolve("named")).succeeded();
+        assertThat(to.resolve("named/" + orders + ".jsonl")).content().contains("confirmed");
+
+        // Now it is like a node that is no member of the directory.
+        forget(data, Catalog.DIRECTORY);
+        Command.Result unnamed = landfall("export", data, "--to", to.resolve("unnamed"));
+        assertThat(unnamed.exit()).isEqualTo(1);
+        assertThat(unnamed.err()).contains("lacks the real names of unnamed-group-");
+        assertThat(contents(to.resolve("unnamed")).values()).anyMatch(file -> file.contains(orders + "-mid"));
+    }
+
+    @Test
+    void aCollectionThatWasCreatedJustBeforeACrashIsExported(@TempDir Path to) {
+        String young = cluster.newCollection("young");
+        put(young, "k", "confirmed");
+        nodes.members().forEach(nodes::kill);
+
+        for (int node : nodes.members()) {
+            var _ = landfall("export", nodes.data(node), "--to", to.resolve("node-" + node));
+        }
+
+        assertThat(contents(to)).anySatisfy((file, text) -> {
+            assertThat(file).hasFileName(young + ".jsonl");
+            assertThat(text).contains("confirmed");
+        });
+    }
+
+    private static void forget(Path data, int group) throws IOException {
+        try (RocksStore store = RocksStore.open(data.resolve("state"), _ -> {})) {
+            store.startImport(group).finish().join();
+            store.flush().join();
+        }
     }
 
     @Test

@@ -161,6 +161,10 @@ public final class Replay implements SharedLog.BlockReader {
         return groups.getOrDefault(group, new Found()).index.last();
     }
 
+    public List<Integer> groupIds() {
+        return List.copyOf(groups.keySet());
+    }
+
     public NodeRun.Saved lastRun() {
         return lastRun;
     }

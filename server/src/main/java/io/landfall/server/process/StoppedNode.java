@@ -3,6 +3,7 @@ package io.landfall.server.process;
 import io.landfall.api.Entry;
 import io.landfall.core.collection.CollectionCopy;
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.DirectoryCopy;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.member.Replay;
@@ -16,8 +17,11 @@ import io.landfall.storage.Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /// Reads collections from the folder of a stopped node, for a new cluster.
 ///
@@ -73,7 +77,10 @@ public final class StoppedNode implements AutoCloseable {
     private final Replay replay = new Replay();
     private final boolean isLogDamaged;
     private final Store store;
-    private final Catalog catalog;
+    /// The names of the collections, by group.
+    private final Map<Integer, String> names = new TreeMap<>();
+
+    private final Map<String, Copy> unnamed = new TreeMap<>();
 
     private StoppedNode(DataFolder folder, Path scratch) throws IOException {
         this.folder = folder;
@@ -82,8 +89,29 @@ public final class StoppedNode implements AutoCloseable {
                         + " is damaged: copy that file from any other node of the cluster"));
         isLogDamaged = FileSharedLog.inspect(folder.log(), replay) == SharedLog.Condition.DAMAGED;
         store = RocksStore.open(scratch, _ -> {});
-        var _ = Salvage.copy(folder.fullestState(), store, group -> group == CatalogCache.ROWS);
-        catalog = CatalogCache.saved(identity, store);
+        var _ = Salvage.copy(
+                folder.fullestState(), store, group -> group == CatalogCache.ROWS || group == Catalog.DIRECTORY);
+        findNames(CatalogCache.saved(identity, store));
+    }
+
+    /// The node's catalog is flushed some time after it changes, so the log can hold confirmed writes of collections
+    /// that it does not name. Those are named by the directory's log if that is here, and else after their group.
+    private void findNames(Catalog catalog) {
+        catalog.collections().forEach(group -> names.put(group.id(), group.name()));
+        DirectoryCopy directory = store.readNow(Catalog.DIRECTORY, rows -> new DirectoryCopy(StoredRows.view(rows)));
+        replay.forEachEntry(Catalog.DIRECTORY, (index, _, entry) -> directory.apply(index, entry));
+        for (Catalog.Group group : directory.bornGroups()) {
+            if (catalog.isCollection(group.id())) {
+                names.putIfAbsent(group.id(), group.name());
+            }
+        }
+        for (int group : replay.groupIds()) {
+            if (catalog.isCollection(group) && !names.containsKey(group)) {
+                load(group)
+                        .filter(copy -> copy.revision() > 0)
+                        .ifPresent(copy -> unnamed.put("unnamed-group-" + group, copy));
+            }
+        }
     }
 
     /// @param scratch an empty folder, with room for the rows of the collections that will be read
@@ -103,16 +131,30 @@ public final class StoppedNode implements AutoCloseable {
 
     /// All that this node knows of, whether or not it holds them.
     public List<String> collections() {
-        return catalog.collections().stream().map(Catalog.Group::name).toList();
+        return Stream.concat(names.values().stream(), unnamed.keySet().stream()).toList();
+    }
+
+    /// Those of them whose real name this folder lacks.
+    public List<String> unnamed() {
+        return List.copyOf(unnamed.keySet());
     }
 
     /// Empty if the node is no member of it, has yet to catch up, or has damaged rows that its log cannot rebuild.
     public Optional<Copy> read(String collection) throws IOException {
-        Catalog.Group group = catalog.collection(collection);
-        if (group == null) {
-            throw new IOException("this node knows no collection '" + collection + "'");
+        for (Map.Entry<Integer, String> known : names.entrySet()) {
+            if (known.getValue().equals(collection)) {
+                return load(known.getKey());
+            }
         }
-        int id = group.id();
+        if (unnamed.containsKey(collection)) {
+            return Optional.of(unnamed.get(collection));
+        }
+        throw new IOException("this node knows no collection '" + collection + "'"
+                + (unnamed.isEmpty() ? "" : ". It holds some whose names it lacks: " + String.join(", ", unnamed())));
+    }
+
+    /// Only once for each group, since it leaves the log applied to the scratch store.
+    private Optional<Copy> load(int id) {
         var _ = Salvage.copy(folder.fullestState(), store, other -> other == id);
         CollectionCopy copy = store.readNow(id, rows -> new CollectionCopy(id, StoredRows.view(rows)));
         replay.forEachEntry(id, copy::apply);

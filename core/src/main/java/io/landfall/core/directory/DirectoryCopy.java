@@ -1,0 +1,38 @@
+package io.landfall.core.directory;
+
+import io.landfall.core.group.Replica;
+import io.landfall.core.group.Rows;
+import io.landfall.core.wire.Decoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/// The rows of a member of the directory and the entries after them, outside any cluster.
+public final class DirectoryCopy {
+    private final List<Catalog.Event> events;
+    private long index;
+
+    public DirectoryCopy(Rows.View saved) {
+        events = new ArrayList<>(EventRows.load(saved));
+        index = Replica.appliedIndex(saved.get(Rows.Table.STATE, Replica.APPLIED_ROW.array()));
+    }
+
+    /// Skips an entry that the rows hold, and any after a gap.
+    public void apply(long entryIndex, byte[] entry) {
+        if (entryIndex == index + 1) {
+            for (Decoder decisions = new Decoder(entry); decisions.hasMore(); ) {
+                events.addAll(decisions.list(Catalog.Event::read));
+            }
+            index = entryIndex;
+        }
+    }
+
+    /// The last entries may never have committed, and a later leader may have given their IDs to other names. But a
+    /// birth is recorded only after the group has had a leader, so its creation has committed.
+    public List<Catalog.Group> bornGroups() {
+        return events.stream()
+                .filter(Catalog.Group.class::isInstance)
+                .map(Catalog.Group.class::cast)
+                .filter(group -> group.birth().recorded())
+                .toList();
+    }
+}
