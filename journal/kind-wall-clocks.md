@@ -34,4 +34,7 @@ The libraries' rows come from their documented behaviour and from the torture. O
 Under the usual load, two nodes and the applications are stepped three days ahead and behind, while a third node is killed and started. Then all nodes leap a year.
 Beside the usual promises, the applications must share a hot key (`nobody-starves`), and no fresh name may expire (`nothing-expires`).
 
+With the limit on the horizon's speed taken out, `nothing-expires` was broken. With the Java client dating calls by its own clock, the shares were 434 to 51 and 51 to 786,
+against 71 to 55 and 56 to 62. That is within this check's margin for a busy machine, so only `WrongClockTest` and the clients' own tests guard that fix.
+
 It is unlikely to catch the rate limiter's bug, which needs a step in the middle of a large flush. `WallClockTest` makes that happen.
