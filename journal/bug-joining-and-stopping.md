@@ -14,7 +14,7 @@ between `init` and the first election now start empty if no other node shows a c
 a running cluster, and a restored directory began a second history. Both used to refuse. Such a start now searches for a later catalog and waits 2.5 s, and refuses again if
 it finds a collection (`aGroupThatIsRestoredToBeforeItsFirstElection…` failed in both cases without that). The other three fixes were only read, and nothing was found.
 
-## `--loops` given twice
+## An option given twice
 
 `cluster up -- --loops=2` failed, because the launcher looked only for the form with a space before it added a `--loops` of its own. It now knows both.
 `CommandsTest.aLocalClusterOutlivesItsCommand…` uses that form.

@@ -82,7 +82,7 @@ nobody had taken up are marked †.
 | After an `init` that could not finish, and a reboot, the advice is wrong | [Fixed](bug-joining-and-stopping.md) | `foundersThatAreRebootedBeforeTheyFirstMeet…` |
 | `host down` leaves nodes running | [Fixed](bug-joining-and-stopping.md) | `HostNodesTest` |
 | `drain` does not return for a retired node that is cut off | [Fixed](bug-drain-waits-in-silence.md) | `aDrainEndsThoughTheRetiredNodeIsCutOff…` |
-| `cluster up -- --loops=2` gives the node `--loops` twice † | Real, and [fixed](bug-joining-and-stopping.md#loops-given-twice) | `aLocalClusterOutlivesItsCommand…` |
+| `cluster up -- --loops=2` gives the node `--loops` twice † | Real, and [fixed](bug-joining-and-stopping.md#an-option-given-twice) | `aLocalClusterOutlivesItsCommand…` |
 | The return of a tenth node freezes the directory's leader, as a join did | [Fixed](bug-long-look.md) | `BoundedLookTest`. Both take the same bounded look |
 | The catalog's history is never compacted | Its harm is [fixed](bug-catalog-history-too-large.md). Every node still keeps it in memory | `CatalogHistoryPagesTest` |
 | `status` says nothing of a node that stays backlogged | See [stalled stores](bug-stalled-store.md) | |
