@@ -20,7 +20,7 @@ It counts as stalled for 10 s longer. If all five have stalled, no voter is fit 
 **The cost.** One new message between members. A loop may run eight feeds of a megabyte for each follower, and not eight in all. A node whose store pauses for 5 s under load loses its
 leaderships for at least 13 s. Each task of the store reads the clock once; that was not measured.
 
-**Not covered.** A store that is very slow and keeps moving keeps its groups. A node with no work for its disk cannot know that it hangs. The README lists both, and `StalledNodeTest` has a test of each that is expected to fail.
+**Fixed later.** [A store that is very slow and keeps moving](bug-slow-store.md) kept its groups, and [a node with no work for its disk](bug-idle-hung-disk.md) could not know that it hung.
 
 **A second reading.** Stalling the leaving node, the joining one or a bystander, before and during a move, stopped no simulated group in 27 scenes. Two faults were found and fixed:
 

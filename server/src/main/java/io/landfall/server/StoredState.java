@@ -39,6 +39,11 @@ final class StoredState implements StateStore {
     }
 
     @Override
+    public long oldestTaskNanos() {
+        return store.oldestTaskNanos();
+    }
+
+    @Override
     public long oldestFlush() {
         return store.oldestFlush();
     }

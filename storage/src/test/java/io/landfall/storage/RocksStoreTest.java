@@ -144,8 +144,11 @@ class RocksStoreTest {
         try {
             began.join();
             long oldest = store.oldestTask();
+            long sinceNanos = System.nanoTime();
             store.write(2, _ -> {}).join();
             store.read(2, _ -> true).join();
+            long elapsedNanos = System.nanoTime() - sinceNanos;
+            assertThat(store.oldestTaskNanos()).isGreaterThanOrEqualTo(elapsedNanos);
             assertThat(store.oldestTask()).isNotZero().isEqualTo(oldest);
         } finally {
             released.complete(true);

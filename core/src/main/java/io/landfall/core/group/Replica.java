@@ -209,6 +209,10 @@ public abstract class Replica {
             saveFinished();
             savesInFlight.remove().forEach(Runnable::run);
             startAwaitedSave();
+            // A backlogged member applies nothing more, so what it holds would otherwise wait for the timer.
+            if (isBacklogged() && unsaved.isSaveDue() && !closed) {
+                startSave();
+            }
         });
         prune();
     }

@@ -26,7 +26,7 @@ public final class DiskWatch {
         final LongSupplier oldest;
         final int limitTicks;
         long seen;
-        long seenSince;
+        long ticks;
 
         Work(String name, LongSupplier oldest, int limitTicks) {
             this.name = name;
@@ -34,27 +34,30 @@ public final class DiskWatch {
             this.limitTicks = limitTicks;
         }
 
-        boolean isOverdue(long now) {
+        /// Call at each tick.
+        void look() {
             long piece = oldest.getAsLong();
-            if (piece != seen) {
-                seen = piece;
-                seenSince = now;
-            }
-            return piece != 0 && now - seenSince >= limitTicks;
+            ticks = piece == 0 ? 0 : piece == seen ? ticks + 1 : 1;
+            seen = piece;
         }
     }
 
     private final AtomicLong logCalls = new AtomicLong();
     private final ConcurrentSkipListSet<Long> openLogCalls = new ConcurrentSkipListSet<>();
+    private final Work logWork = new Work("a read or write of the log", this::oldestLogCall, Ticks.DISK_TIMEOUT);
+    private final StateStore store;
+    private final Work storeWork;
     private final List<Work> kinds;
+    private final StorePace pace = new StorePace();
+    private long logEnd;
+    private int idleTicks;
     private long overdueAt;
     private volatile boolean stalled;
 
     public DiskWatch(StateStore store) {
-        kinds = List.of(
-                new Work("a read or write of the log", this::oldestLogCall, Ticks.DISK_TIMEOUT),
-                new Work("a read or write of the state", store::oldestTask, Ticks.DISK_TIMEOUT),
-                new Work("a flush of the state", store::oldestFlush, Ticks.FLUSH_TIMEOUT));
+        this.store = store;
+        storeWork = new Work("a read or write of the state", store::oldestTask, Ticks.DISK_TIMEOUT);
+        kinds = List.of(logWork, storeWork, new Work("a flush of the state", store::oldestFlush, Ticks.FLUSH_TIMEOUT));
     }
 
     /// Any thread may call, and may run the result when the log has answered.
@@ -69,10 +72,11 @@ public final class DiskWatch {
         return oldest == null ? 0 : oldest;
     }
 
-    /// Call at each heartbeat, on one loop.
+    /// Call at each tick of the first loop.
     void review(Host host) {
         for (Work work : kinds) {
-            if (work.isOverdue(host.now())) {
+            work.look();
+            if (work.ticks > work.limitTicks) {
                 overdueAt = host.now();
                 if (!stalled) {
                     stalled = true;
@@ -88,6 +92,26 @@ public final class DiskWatch {
             stalled = false;
             LOG.info("This node is no longer stalled.");
         }
+        // Long tasks that overlap are each the oldest only briefly.
+        // The limit keeps a pause of the process from weighing much.
+        long storeTicks = Math.min(store.oldestTaskNanos() / host.tickNanos() + 1, Ticks.DISK_TIMEOUT);
+        pace.sample(host, storeWork.ticks == 0 ? 0 : storeTicks, logWork.ticks);
+        probeIfIdle(host);
+    }
+
+    /// The run's record says nothing new, as at a checkpoint. It is the smallest write that must reach the disk.
+    private void probeIfIdle(Host host) {
+        long end = host.sharedLog().end();
+        idleTicks = end == logEnd && logWork.ticks == 0 ? idleTicks + 1 : 0;
+        logEnd = end;
+        if (idleTicks >= Ticks.DISK_PROBE) {
+            idleTicks = 0;
+            host.nodeRun().write(host.writer());
+        }
+    }
+
+    StorePace pace() {
+        return pace;
     }
 
     /// Any thread may call.

@@ -9,6 +9,8 @@ enum Event {
     DISKS_STALLED,
     /// The [DiskWatch] found this node stalled.
     STALLS,
+    /// The [StorePace] found this node backlogged.
+    BACKLOGS,
     HANDOVERS,
     /// A leader stopped streaming to a follower, and let MicroRaft repair its log.
     STREAMS_HANDED_BACK,

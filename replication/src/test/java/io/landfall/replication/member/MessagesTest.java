@@ -84,6 +84,8 @@ class MessagesTest {
                                 new LogEnd(2, 9))::write,
                         new Note.FenceExchange(true)::write,
                         new Note.Stalled()::write,
+                        new Note.Slow(1500)::write,
+                        new Note.Faster()::write,
                         new Note.Answer(
                                 -5,
                                 1,

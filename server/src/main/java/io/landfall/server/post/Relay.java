@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A stop that does not answer, or cannot send, is passed over, and each hop leaves a message fewer stops. So nodes
 /// need not agree on the grid, and a failure on the way only loses messages, which their senders repeat.
+///
+/// A stop that reaches none of the later ones cannot tell whether they are dead or its own links are broken. So it also
+/// returns the message to the node before it, which sends it straight to the destination.
 public final class Relay implements Network {
     private static final Stop[] STOPS = Stop.values();
+
+    /// In place of a next stop: the message has come back, and may go only to its destination.
+    private static final int RETURNED = STOPS.length + 1;
 
     private static final List<Channel> CARRIED = List.of(Channel.APPLICATION, Channel.DETOUR);
 
@@ -53,7 +59,7 @@ public final class Relay implements Network {
         if (grid() == null || toNode == self || !CARRIED.contains(channel)) {
             network.send(loop, toNode, channel, key, writer);
         } else {
-            passOn(loop, new Journey(self, toNode, channel), Stop.FIRST_PORTER.ordinal(), key, writer);
+            var _ = passOn(loop, new Journey(self, toNode, channel), Stop.FIRST_PORTER.ordinal(), key, writer);
         }
     }
 
@@ -73,19 +79,23 @@ public final class Relay implements Network {
             return;
         }
         Receiver own = receivers.get(CARRIED.get(channel));
-        if (to != self) {
-            passOn(
-                    loop,
-                    new Journey(from, to, CARRIED.get(channel)),
-                    nextStop,
-                    key,
-                    frame -> frame.writeBytes(message));
-        } else if (own != null) {
-            own.receive(loop, from, key, message);
+        if (to == self) {
+            if (own != null) {
+                own.receive(loop, from, key, message);
+            }
+            return;
+        }
+        Journey journey = new Journey(from, to, CARRIED.get(channel));
+        Consumer<ByteBuf> writer = frame -> frame.writeBytes(message, message.readerIndex(), message.readableBytes());
+        if (nextStop == RETURNED) {
+            carry(loop, to, journey, STOPS.length, key, writer);
+        } else if (nextStop < STOPS.length && !passOn(loop, journey, nextStop, key, writer)) {
+            carry(loop, neighbour, journey, RETURNED, key, writer);
         }
     }
 
-    private void passOn(Loop loop, Journey journey, int firstStop, int key, Consumer<ByteBuf> writer) {
+    /// Returns false if no later stop answers. The message is then sent to its destination all the same.
+    private boolean passOn(Loop loop, Journey journey, int firstStop, int key, Consumer<ByteBuf> writer) {
         int from = journey.from;
         int to = journey.to;
         Grid grid = grid();
@@ -96,7 +106,7 @@ public final class Relay implements Network {
             }
             if (node == to ? network.isAnswering(loop, node) : neighbours.passesOn(loop, node, key)) {
                 carry(loop, node, journey, stop + 1, key, writer);
-                return;
+                return true;
             }
             int first = grid == null ? self : grid.nodeAt(Stop.FIRST_PORTER, from, to);
             if (STOPS[stop] == Stop.LAST_PORTER
@@ -105,12 +115,11 @@ public final class Relay implements Network {
                     && neighbours.passesOn(loop, first, key)) {
                 // The fault may lie only between this corner and that machine, so the first porter tries from there.
                 carry(loop, first, journey, Stop.DESTINATION.ordinal(), key, writer);
-                return;
+                return true;
             }
         }
-        if (firstStop < STOPS.length) {
-            carry(loop, to, journey, STOPS.length, key, writer);
-        }
+        carry(loop, to, journey, STOPS.length, key, writer);
+        return false;
     }
 
     private void carry(Loop loop, int via, Journey journey, int nextStop, int key, Consumer<ByteBuf> writer) {

@@ -111,7 +111,7 @@ public final class Sampler {
     private Survey.Node.Builder describeNode(List<Groups.Status> held, int led, boolean knewItsGroups) {
         // A member that knows of no leader may be cut off, or be an older run that has yet to meet a peer.
         List<Integer> counted = held.stream()
-                .filter(group -> !group.catchingUp() && group.leader() >= 0)
+                .filter(group -> !group.catchingUp() && !group.lacksALeader())
                 .map(Groups.Status::group)
                 .toList();
         boolean counts = knewItsGroups && held.stream().noneMatch(Groups.Status::catchingUp) && !groups.isFenced();

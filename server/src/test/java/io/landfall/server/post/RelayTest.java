@@ -2,7 +2,6 @@ package io.landfall.server.post;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.directory.Catalog;
 import io.landfall.replication.loop.Loop;
@@ -92,7 +91,6 @@ class RelayTest {
         assertAllArrive(relays, loop, node -> node != mute);
     }
 
-    /// Expected to fail: see "A porter that reaches only its own machine" among the README's known issues.
     @Test
     void aPorterThatReachesNoOtherMachineIsPassedOverByItsOwn() {
         int porter = 7 * PER_MACHINE + PER_MACHINE - 1;
@@ -103,8 +101,32 @@ class RelayTest {
         isCut = (from, to) -> from == porter && machine(to) != machine(porter);
         sendForTwoSeconds(relays, loop);
 
-        assertThatThrownBy(() -> assertAllArrive(relays, loop, node -> node != porter))
-                .isInstanceOf(AssertionError.class);
+        assertAllArrive(relays, loop, node -> node != porter);
+    }
+
+    @Test
+    void soIsOneThatReachesEveryMachineButItsOwn() {
+        int porter = 7 * PER_MACHINE + PER_MACHINE - 1;
+        ManualLoop loop = new ManualLoop();
+        List<Relay> relays = relays(0);
+        assertAllArrive(relays, loop, _ -> true);
+
+        isCut = (from, to) -> from == porter && machine(to) == machine(porter);
+        sendForTwoSeconds(relays, loop);
+
+        assertAllArrive(relays, loop, node -> node != porter);
+    }
+
+    /// Each sender would otherwise open a connection of its own.
+    @Test
+    void aMessageForADeadNodeComesBackOneStopAndEndsThere() {
+        int dead = 7 * PER_MACHINE;
+        isCut = (_, to) -> to == dead;
+        List<Relay> relays = relays(0);
+
+        relays.forEach(relay -> relay.send(loops.get(0), dead, Network.Channel.APPLICATION, 0, _ -> {}));
+
+        assertThat(wires).filteredOn(wire -> wire.peers.contains(dead)).hasSizeLessThanOrEqualTo(2 * 6 + PER_MACHINE);
     }
 
     private static void sendForTwoSeconds(List<Relay> relays, ManualLoop loop) {

@@ -1,7 +1,6 @@
 package io.landfall.simulator.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.RaftSettings;
 import io.landfall.storage.Store;
@@ -160,7 +159,6 @@ class StalledNodeTest {
         assertThat(cluster.count("quorums_lost")).isZero();
     }
 
-    /// Expected to fail: see "A hung disk is noticed only once it has work" among the README's known issues.
     @Test
     void anIdleNodeWhoseLogHangsIsNotCounted() {
         Cluster cluster = settled(1, RaftSettings.defaults());
@@ -170,10 +168,9 @@ class StalledNodeTest {
         cluster.world.runFor(A_MINUTE);
         List<Integer> silent = cluster.status(4).getFirst().silent();
 
-        assertThatThrownBy(() -> assertThat(silent).contains(4)).isInstanceOf(AssertionError.class);
+        assertThat(silent).contains(4);
     }
 
-    /// Expected to fail: see "A very slow store keeps its groups" among the README's known issues.
     @Test
     void aNodeWhoseStoreMovesButNeverKeepsUpGivesUpItsGroups() {
         Cluster cluster = settled(1, RaftSettings.defaults());
@@ -181,7 +178,54 @@ class StalledNodeTest {
         cluster.world.runFor(A_MINUTE);
         int leader = cluster.status(2).getFirst().leader();
 
-        assertThatThrownBy(() -> assertThat(leader).isPositive()).isInstanceOf(AssertionError.class);
+        assertThat(leader).isPositive();
+    }
+
+    @Test
+    void aFollowerThatStaysBackloggedIsNotCountedUntilItKeepsUp() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.slowStores.add(storeOf(cluster, 4));
+        cluster.await(
+                "it says so",
+                A_WHILE,
+                () -> cluster.all(4, member -> member.silent().contains(4)));
+
+        cluster.slowStores.clear();
+
+        cluster.await(
+                "it counts",
+                A_WHILE,
+                () -> cluster.all(4, member -> member.silent().isEmpty()));
+    }
+
+    @Test
+    void leadersStayIfEveryStoreIsBacklogged() {
+        Cluster cluster = settled(10, RaftSettings.defaults());
+        long elections = cluster.count("elections_won");
+        Cluster.FOUNDERS.forEach(node -> cluster.slowStores.add(storeOf(cluster, node)));
+
+        cluster.world.runFor(A_MINUTE);
+
+        assertThat(cluster.count("elections_won")).isEqualTo(elections);
+    }
+
+    /// With four votes of six needed, and two nodes dead, its vote would be one of them.
+    @Test
+    void aStalledNewcomerGetsNoVoteThatThreeSoundMembersWouldHaveToWaitFor() {
+        Cluster cluster = settled(1, RaftSettings.defaults());
+        cluster.loaded = false;
+        cluster.boot(5);
+        cluster.hangingReads.add(storeOf(cluster, 5));
+        List.of(3, 4).forEach(node -> cluster.machine(node).crash());
+        cluster.world.runFor(A_WHILE);
+        cluster.replace(2, 5);
+        cluster.world.runFor(A_WHILE);
+
+        cluster.stalledStores.add(storeOf(cluster, 5));
+        cluster.loaded = true;
+        cluster.world.runFor(A_WHILE);
+
+        cluster.awaitWrites(A_WHILE);
     }
 
     private static Store storeOf(Cluster cluster, int node) {
