@@ -21,6 +21,8 @@ enum Fault {
     /// A row of some group rots in a node's store.
     STORE_ROT,
     SLOW_DISK,
+    /// The log, the store or both finish nothing for a while, and the node goes on answering.
+    HUNG_DISK,
     /// Other work has taken nearly all of the memory budget, so requests and parts find no room.
     NO_MEMORY,
     /// A node's folder moves to another machine, or the node moves back to the one that it left.

@@ -175,6 +175,7 @@ final class Nemesis {
                 machine.slowDisk(world.pick(List.of(20, 200, 1000)));
                 later("fast disk on node " + host.id(), () -> machine.slowDisk(1));
             }
+            case HUNG_DISK -> hangDisk(host.machine);
             case NO_MEMORY -> {
                 long freeBytes = world.pick(List.of(0, 4 << 10, 16 << 10));
                 List<SimulatedNode> nodes = (world.chance(0.5) ? List.of(host) : cluster.members())
@@ -212,6 +213,18 @@ final class Nemesis {
                         .forEach(told -> world.wires().hintDisconnected(told.site(), host.site()));
         }
         return true;
+    }
+
+    /// Mostly for long enough that the node is found stalled. It ends by itself, also after the healing.
+    private void hangDisk(Machine machine) {
+        Duration length = Duration.ofSeconds(world.pick(List.of(3, 7, 12)));
+        boolean log = world.chance(0.6);
+        if (log) {
+            machine.hangLog(length);
+        }
+        if (!log || world.chance(0.4)) {
+            machine.hangStore(length);
+        }
     }
 
     private void stall(List<Host> hosts) {

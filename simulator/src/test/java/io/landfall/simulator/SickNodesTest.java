@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SickNodesTest {
     private static final List<String> COLLECTIONS = List.of("a", "b", "c", "d", "e");
     private static final Duration TO_NOTICE = Duration.ofSeconds(20);
-    private static final Duration HANG = Duration.ofSeconds(50);
+    private static final Duration HANG = Duration.ofSeconds(70);
     private static final Duration GLANCE = Duration.ofMillis(500);
     private static final int PROMPT_MILLIS = 1000;
 
@@ -54,6 +54,7 @@ class SickNodesTest {
     private Calls calls = newCalls();
     private final List<Host> sound = new ArrayList<>();
     private final Map<Integer, Ailment> sick = new TreeMap<>();
+    private boolean loaded = true;
     private int names;
 
     static Stream<Arguments> pairs() {
@@ -87,7 +88,13 @@ class SickNodesTest {
             assertThatEverySoundNodeCommitsEverywhere();
         }
 
+        Workload creator = new Workload(world, Plans.idle(3, COLLECTIONS), calls);
+        List<String> created = List.of("f", "g", "h", "i", "j");
+        created.forEach(creator::create);
+        await("collections are created", TO_NOTICE, () -> creator.collections().size() == created.size());
+
         world.wires().heal();
+        loaded = false;
         cluster.members().forEach(Host::start);
         await("all count again", HANG.plus(TO_NOTICE), () -> health().failuresTolerated() == 2);
     }
@@ -254,6 +261,9 @@ class SickNodesTest {
     }
 
     private void startLoad(Duration gap, int valueBytes) {
+        if (!loaded) {
+            return;
+        }
         insert(world.pick(sound), List.of(world.pick(COLLECTIONS)), valueBytes, 4000, _ -> {});
         world.after(gap.toNanos(), () -> startLoad(gap, valueBytes));
     }

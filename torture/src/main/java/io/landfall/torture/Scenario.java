@@ -21,6 +21,8 @@ public enum Scenario {
     REPLACEMENTS,
     /// Nodes join, are drained and die unreported, together with the network's faults.
     RESIZING,
+    /// Nodes that answer and make no progress: mute ones, and ones whose log or store hangs.
+    SICK_NODES,
     /// An operator runs 5 to 30 nodes by the manual, through every promised fault, until no founder is left.
     LIFETIME,
     /// Faults beyond the promised ones on 5 to 30 nodes, where the only right answers are the truth or a refusal.
@@ -77,6 +79,7 @@ public enum Scenario {
             case DAMAGED_DISKS -> deal(run, random -> new DiskDamage(run, nodes, random).all(), network);
             case REPLACEMENTS -> deal(run, random -> new Replacements(run, nodes, random).all(), network);
             case RESIZING -> deal(run, random -> new Resizings(run, nodes, random).all(), network);
+            case SICK_NODES -> new SickNodes(run, nodes).play();
             case LIFETIME -> new Lifetime(run, nodes).playByTheManual();
             case DISASTERS -> new Lifetime(run, nodes).playDisasters();
             case HOSTILE_CLIENTS -> new HostileClients(run, nodes).play();

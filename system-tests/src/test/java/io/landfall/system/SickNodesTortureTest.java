@@ -1,0 +1,16 @@
+package io.landfall.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.checker.Report;
+import io.landfall.torture.Scenario;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class SickNodesTortureTest {
+    @Test
+    void threeSoundNodesServeAndStatusCountsNoOthers() throws IOException {
+        Report report = Tortures.survive(Scenario.SICK_NODES);
+        assertThat(report.figures()).containsKeys("fault_hung_log", "fault_hung_store", "fault_mute", "fault_dead");
+    }
+}
