@@ -1,6 +1,6 @@
 # An idle node was counted although its disk hung
 
-**How it showed.** A node's fsyncs hung in an idle cluster, and `status` said for as long as that lasted that it could take two failures.
+**How it showed.** A node's fsyncs hung in an idle cluster, and `status` said for as long as that lasted that it could take two failures. A review of [the watch on the disk](bug-stalled-store.md) found it.
 
 **The cause.** `DiskWatch` times the work that the disk is given, and it was given none.
 

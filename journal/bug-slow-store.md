@@ -1,7 +1,7 @@
 # A very slow store kept its groups, and was counted
 
 **How it showed.** If no single read or write took 5 s, a node was not [stalled](bug-stalled-store.md). The groups that it led went as slowly as its disk, though four sound members stood by.
-And `status` counted a member that took no entries, and said nothing of it.
+And `status` counted a member that took no entries, and said nothing of it. A review of that fix found both.
 
 **The cause.** Only a task that hung was looked for.
 

@@ -95,12 +95,14 @@ final class DrainWatch {
         if (!health.isServing()) {
             return "Waiting for every group to have a leader with a majority. `landfall status` names those without.";
         }
+        List<Integer> stalled = health.stalled();
         List<NodeInfo> silent = health.nodes().stream()
                 .filter(known ->
                         known.getId() != node && !known.getRetired() && !known.getDraining() && !known.getAbsent())
-                .filter(known -> health.statusOf(known)
-                        .filter(status -> status.getState() == NodeStatus.State.SERVING)
-                        .isEmpty())
+                .filter(known -> stalled.contains(known.getId())
+                        || health.statusOf(known)
+                                .filter(status -> status.getState() == NodeStatus.State.SERVING)
+                                .isEmpty())
                 .toList();
         if (silent.isEmpty()) {
             return "Waiting for groups to be copied to their new members. `landfall status` shows them as CATCHING UP.";

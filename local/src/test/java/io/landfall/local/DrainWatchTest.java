@@ -14,8 +14,9 @@ import org.junit.jupiter.api.Test;
 /// Node 0 of six is drained. Node 5 is dead, and is the only one that could take its place.
 class DrainWatchTest implements Resizing.Progress {
     private final List<String> said = new ArrayList<>();
+    private List<Integer> stalled = List.of();
     private int seconds;
-    private final DrainWatch watch = new DrainWatch(0, () -> SECONDS.toNanos(seconds), DrainWatchTest::health, this);
+    private final DrainWatch watch = new DrainWatch(0, () -> SECONDS.toNanos(seconds), this::health, this);
 
     @Test
     void theDrainOfADeadNodeSaysWhatIsLeftAndWhomItWaitsFor() {
@@ -24,6 +25,15 @@ class DrainWatchTest implements Resizing.Progress {
         }
         assertThat(said).hasSize(2).startsWith("1 left");
         assertThat(said.getLast()).contains("not serving: node 5.", "--force");
+    }
+
+    @Test
+    void itAlsoNamesANodeWhoseDiskHasStalled() {
+        stalled = List.of(4);
+        for (; seconds <= 10; seconds++) {
+            watch.stillDraining(Optional.empty());
+        }
+        assertThat(said.getLast()).contains("not serving: node 4, node 5.");
     }
 
     @Test
@@ -54,7 +64,7 @@ class DrainWatchTest implements Resizing.Progress {
         said.add(reason);
     }
 
-    private static Health health() {
+    private Health health() {
         Map<String, NodeStatus> answers = new HashMap<>();
         for (int self = 1; self < 5; self++) {
             NodeStatus.Builder status = NodeStatus.newBuilder().setState(NodeStatus.State.SERVING);
@@ -62,7 +72,11 @@ class DrainWatchTest implements Resizing.Progress {
             for (int id = 0; id < 6; id++) {
                 status.addNodesBuilder().setId(id).setDraining(id == 0);
             }
-            status.addGroupsBuilder().setName("directory/0").setLeader(1).addAllVoters(List.of(0, 1, 2, 3, 4));
+            status.addGroupsBuilder()
+                    .setName("directory/0")
+                    .setLeader(1)
+                    .addAllVoters(List.of(0, 1, 2, 3, 4))
+                    .addAllSilent(stalled);
             answers.put("node" + self, status.build());
         }
         return new Health(answers);

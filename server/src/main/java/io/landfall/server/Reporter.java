@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /// Tells the directory that this node is alive, and the voters and load of each group that it leads. That is one
 /// message a period, and one more whenever a move has made a step. A lost report is made up for by the next.
+///
+/// A node whose disk has stalled does not report. The directory then moves no group to it, and in time replaces it.
 final class Reporter {
     private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
     private static final long GLANCE_NANOS = MILLISECONDS.toNanos(500);
@@ -63,7 +65,7 @@ final class Reporter {
         if (known.version() != seenVersion) {
             sayIfFull(known);
         }
-        if (moving || known.version() != seenVersion || isDue()) {
+        if (!groups.isStalled() && (moving || known.version() != seenVersion || isDue())) {
             var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, held)));
         } else {
             glanceLater();

@@ -115,7 +115,7 @@ public final class DiskWatch {
     }
 
     /// Any thread may call.
-    boolean isStalled() {
+    public boolean isStalled() {
         return stalled;
     }
 }
