@@ -30,7 +30,7 @@ class DeparturesTest {
         place(1, 2, 3, 4, 5);
         place(0, 1, 2, 3, 4);
         place(1, 2, 3, 4, 5);
-        assertThat(whereabouts().dropped()).contains(new Departure(0, false, List.of()));
+        assertThat(whereabouts().dropped()).containsExactly(new Departure(0, false, List.of()));
     }
 
     @Test
