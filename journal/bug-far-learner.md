@@ -12,3 +12,12 @@
 
 **A second reading.** In the simulator a member gets its vote at round trips of up to 450 ms, and never from 500 ms on, which is two heartbeats.
 A wider allowance would only move that limit, and give votes to members that lag by seconds. So it is among the README's known issues, and `FarMemberTest` shows it and that a longer heartbeat cures it.
+
+**The rest of it.** A learner is now also promoted once it has been sent all that is committed, and has acknowledged that, three times in a row. That does not depend on its distance, as long as
+a round trip takes under 5 s. Two siblings would have kept it, or a far voter, behind for good:
+
+- Old entries went one message of 512 at a time, so 850 entries a second outran a round trip of 600 ms. Up to eight messages may now be on their way, a tick apart. That window grows with each acknowledgement, and closes after a second without one.
+- A far follower's feed never ended, and kept one of its loop's eight slots, so the ninth busy group was never fed. A feed that has reached the commit index now needs no slot.
+
+Six cases of `FarMemberTest` failed before, with round trips of 0.5 to 2 s. **Cost:** a new voter may be two of its round trips behind. A member still cannot keep up with more than
+eight messages, of 512 entries or 1 MiB each, in a round trip.

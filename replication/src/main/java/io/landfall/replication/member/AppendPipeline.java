@@ -299,6 +299,9 @@ final class AppendPipeline {
                 bytes += Wire.payload(entries.get(end)).length;
             }
         }
+        if (end > 0 && request.getPreviousLogIndex() + end >= state.commitIndex()) {
+            followers.sentAllCommitted(to.node(), state.commitIndex());
+        }
         Voter voter = voter(to.node());
         if (voter != null && voter.accepting) {
             voter.sentThrough = request.getPreviousLogIndex() + end;
