@@ -14,13 +14,19 @@ import org.slf4j.LoggerFactory;
 /// Only if that would fill this node's disk is it ended, and then its receiver starts again. At the same rate it would
 /// only be outrun again, so the rate for copies gives way first: once half of the log that may be pinned is used, and
 /// from the start of a copy that follows one which was outrun.
+///
+/// From then on the writers give way too, by a [WritePause] whenever the log is ahead of its [LogRation]. They do not
+/// for a receiver that has stopped asking, or while this node has stalled.
 final class CopySender {
     private static final Logger LOG = LoggerFactory.getLogger(CopySender.class);
+
+    private record Outrun(long lastedTicks, long at) {}
 
     private final Member member;
     private final Host host;
     private final Map<Long, Copy> copies = new TreeMap<>();
-    private boolean lastWasOutrun;
+    /// By receiver, if its last copy was outrun a moment ago.
+    private final Map<Integer, Outrun> outrun = new TreeMap<>();
 
     CopySender(Member member) {
         this.member = member;
@@ -31,6 +37,10 @@ final class CopySender {
         Copy copy = copies.get(request.copy());
         if (copy == null && request.number() == 0 && member.isRunning()) {
             copy = new Copy(request.copy(), from);
+            Outrun last = outrun.remove(from);
+            if (last != null && host.now() - last.at <= Ticks.COPY_TIMEOUT) {
+                copy.ration = new LogRation(host.now(), last.lastedTicks, 1);
+            }
             copies.put(copy.id, copy);
             copy.open();
         }
@@ -59,12 +69,20 @@ final class CopySender {
     private final class Copy {
         final long id;
         final int receiver;
+        final long begunAt = host.now();
         long askedAt = host.now();
+        /// When the latest page was first sent.
+        long movedAt = host.now();
+
+        @Nullable
+        LogRation ration;
+
         long pinnedAfter = member.log().committed();
         private StateStore.@Nullable Export export;
         private Note.@Nullable Page latest;
         private boolean busy = true;
         private boolean ended;
+        private boolean warned;
 
         Copy(long id, int receiver) {
             this.id = id;
@@ -80,16 +98,53 @@ final class CopySender {
                 end();
             } else if (pinnedBytes() > host.pinnableLogBytes()) {
                 host.count(Event.COPIES_OUTRUN);
-                if (latest == null || latest.bytes().length > 0) {
-                    lastWasOutrun = true;
+                if (hasPagesLeft()) {
+                    outrun.put(receiver, new Outrun(ageTicks(), host.now()));
                     LOG.warn(
                             "The log grew by more than can be pinned while group {} was copied to node {}. The copy will"
-                                    + " begin again, and ignore --copy-rate. If this recurs, raise --pinned-log and the heap.",
+                                    + " begin again, and slow the writes from its start. If this recurs, raise --pinned-log and the heap.",
                             member.group(),
                             receiver);
                 }
                 end();
+            } else {
+                rationTheLog();
             }
+        }
+
+        private void rationTheLog() {
+            double free = 1 - (double) Math.max(0, pinnedBytes()) / host.pinnableLogBytes();
+            if (ration == null && free < 0.5) {
+                ration = new LogRation(host.now(), ageTicks(), free);
+            }
+            long ticks = ration == null ? 0 : ration.ticksAhead(free, host.now());
+            if (ticks > 0 && isMoving() && !host.isStalled()) {
+                host.pauseWrites((int) Math.min(ticks, Ticks.LONGEST_PAUSE) + 1);
+                if (!warned) {
+                    warned = true;
+                    LOG.warn(
+                            "This node's groups write more slowly until group {} has been copied to node {}, or the log would"
+                                    + " outrun that copy. To avoid that, raise --pinned-log and the heap.",
+                            member.group(),
+                            receiver);
+                }
+            }
+        }
+
+        /// A receiver repeats its request while it waits for this node. After the last page it is silent while it
+        /// installs the copy, and needs the pinned log until it has begun to take entries.
+        private boolean isMoving() {
+            return hasPagesLeft()
+                    ? host.now() - (busy ? askedAt : movedAt) <= 2 * Ticks.RESEND
+                    : member.leadsAFollowerWithout(receiver, pinnedAfter + 1);
+        }
+
+        private boolean hasPagesLeft() {
+            return latest == null || latest.bytes().length > 0;
+        }
+
+        private long ageTicks() {
+            return Math.max(1, host.now() - begunAt);
         }
 
         private long pinnedBytes() {
@@ -97,7 +152,7 @@ final class CopySender {
         }
 
         private void whenPaced(int bytes, Runnable task) {
-            if (lastWasOutrun || pinnedBytes() > host.pinnableLogBytes() / 2) {
+            if (ration != null || pinnedBytes() > host.pinnableLogBytes() / 2) {
                 task.run();
             } else {
                 host.throttleCopy(bytes, task);
@@ -149,7 +204,7 @@ final class CopySender {
                             closeExport();
                         }
                         if (!ended) {
-                            lastWasOutrun &= bytes.length > 0;
+                            movedAt = host.now();
                             member.send(receiver, latest);
                         }
                     }));

@@ -21,6 +21,8 @@ enum Event {
     CATCH_UPS_BY_OWN_STATE,
     COPIES_ABANDONED,
     COPIES_OUTRUN,
+    /// A leader held its entries back for a [WritePause].
+    WRITE_PAUSES,
     UNREADABLE_BLOCKS,
     REJOINS,
     COLD_STARTS,

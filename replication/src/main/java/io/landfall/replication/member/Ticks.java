@@ -19,6 +19,8 @@ final class Ticks {
     static final int RESEND = 4 * HEARTBEAT;
     /// Both ends forget a copy that has not moved for this long.
     static final int COPY_TIMEOUT = 120 * HEARTBEAT;
+    /// The longest that a leader holds its entries back at a time, for a [WritePause].
+    static final int LONGEST_PAUSE = 4 * HEARTBEAT;
     /// A node has stalled once a read or a write of its log or its store has taken this long.
     static final int DISK_TIMEOUT = 20 * HEARTBEAT;
     /// The same for a flush, which may have hundreds of megabytes to write.

@@ -86,6 +86,7 @@ class MessagesTest {
                         new Note.Stalled()::write,
                         new Note.Slow(1500)::write,
                         new Note.Faster()::write,
+                        new Note.Pause(20)::write,
                         new Note.Answer(
                                 -5,
                                 1,

@@ -1,7 +1,6 @@
 package io.landfall.simulator.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.RaftSettings;
 import java.time.Duration;
@@ -12,7 +11,7 @@ class OutrunCopyTest {
     private static final int BYTES_PER_SECOND = 100;
     private static final Duration A_WHILE = Duration.ofMinutes(3);
 
-    private final Cluster cluster = new Cluster(1, 1, withSlowCopies());
+    private Cluster cluster = new Cluster(1, 1, withSlowCopies());
 
     @Test
     void aCopyFinishesAlthoughTheLogWouldOutrunItsRate() {
@@ -23,15 +22,59 @@ class OutrunCopyTest {
         cluster.awaitConvergence();
     }
 
-    /// Expected to fail: see "A copy can be outrun at full speed" among the README's known issues.
     @Test
     void aCopyFinishesAlthoughTheLogOutrunsItsSendersStore() {
         fallBehind();
         cluster.pageDelay = Duration.ofSeconds(10);
         cluster.boot(4);
 
-        assertThatThrownBy(this::awaitTheCopy).hasMessageContaining("the copy has arrived");
+        awaitTheCopy();
+        assertThat(cluster.count("write_pauses")).isPositive();
+        cluster.awaitConvergence();
+        assertThat(cluster.count("catch_ups_by_copy"))
+                .as("the log after it was still there")
+                .isOne();
+    }
+
+    /// Each of five nodes leads one group, and all five fill the sender's log.
+    @Test
+    void theGroupsThatTheSenderOnlyFollowsSlowDownToo() {
+        cluster = new Cluster(1, 5, withSlowCopies());
+        cluster.evenlyBusy = true;
+        fallBehind();
+        cluster.pageDelay = Duration.ofSeconds(10);
+        cluster.boot(4);
+
+        cluster.await("every copy has arrived", A_WHILE.multipliedBy(3), () -> cluster.count("catch_ups_by_copy") >= 5);
+        assertThat(cluster.count("write_pauses")).isPositive();
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void aCopyThatNeverEndsDoesNotStopTheGroup() {
+        beginACopyThatNeverEnds();
+        for (int i = 0; i < 300; i++) {
+            cluster.world.runFor(Duration.ofSeconds(2));
+            cluster.awaitWrites(Duration.ofSeconds(3));
+        }
         assertThat(cluster.count("copies_outrun")).isPositive();
+    }
+
+    @Test
+    void aDeadReceiverSlowsNobody() {
+        beginACopyThatNeverEnds();
+        cluster.machine(4).crash();
+        cluster.world.runFor(Duration.ofSeconds(4));
+        long pauses = cluster.count("write_pauses");
+        cluster.world.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.count("write_pauses")).isEqualTo(pauses);
+    }
+
+    private void beginACopyThatNeverEnds() {
+        fallBehind();
+        cluster.pageDelay = Duration.ofDays(1);
+        cluster.boot(4);
+        cluster.await("the writers pause", A_WHILE, () -> cluster.count("write_pauses") > 0);
     }
 
     private void awaitTheCopy() {
