@@ -9,7 +9,11 @@ which is not enough when those that answer share a machine or a zone.
 
 **Test.** `CreationTest`.
 
-**Cost.** None. A collection that is created before the directory has noticed the deaths, within three reports, can still be put in that cell, and is born when the cell is back.
-That is among the README's known issues. Asking the cell first would only shorten the window, and founding the name again elsewhere needs a way to delete a group. Neither was built.
+**The rest of it.** The directory notices a death only after three reports, and a collection that was created before that could still be put in the dead cell.
+Now `Creations` logs a group only once three of its founders have fetched since the request arrived. `RollCall` asks them to, and a node that leaves that unanswered for half a second is passed over.
+`NewCollectionsTest` failed before, in all three cases with a dead cell.
 
-**A second reading.** By reading only. No further case was found, and the expected failure does test what the README describes.
+Founding the name again elsewhere was not tried: a silent majority may have been born, and a group must never be born twice. Founders that die after they have answered
+died during or after the creation, and their collection waits like any other that has lost its majority.
+
+**Cost.** With more than five nodes, a creation takes a round trip and two rounds of the directory longer, and up to a second longer for each cell that has just died. No message changed.

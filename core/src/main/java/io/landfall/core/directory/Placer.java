@@ -9,6 +9,7 @@ import io.landfall.core.directory.Catalog.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 
@@ -22,10 +23,26 @@ final class Placer {
         Cells cells = new Cells(nodes);
         Shares shards = new Shares(nodes, List.of());
         List<Event> events = new ArrayList<>(nodes);
-        events.add(group(Catalog.DIRECTORY, "directory/0", nodes, cells, shards, _ -> false, _ -> false, runOf)
+        events.add(group(
+                        Catalog.DIRECTORY,
+                        "directory/0",
+                        cells.spread(),
+                        cells.byNumber(),
+                        shards,
+                        _ -> false,
+                        _ -> false,
+                        runOf)
                 .born());
         for (int shard = 0; shard < ledgerShards; shard++) {
-            Group group = group(1 + shard, "ledger/" + shard, nodes, cells, shards, _ -> false, _ -> false, runOf)
+            Group group = group(
+                            1 + shard,
+                            "ledger/" + shard,
+                            cells.spread(),
+                            cells.byNumber(),
+                            shards,
+                            _ -> false,
+                            _ -> false,
+                            runOf)
                     .born();
             shards.add(group);
             events.add(group);
@@ -33,18 +50,20 @@ final class Placer {
         return events;
     }
 
+    /// @param candidates the nodes that may be chosen, by cell
     /// @param shares of the collections
     /// @param silent the nodes to avoid
     /// @param full those of them that cannot be founders at all, and so come last
     static Group collection(
             Catalog catalog,
-            Cells cells,
+            Spread spread,
+            Map<Integer, List<Node>> candidates,
             Shares shares,
             Predicate<Node> silent,
             Predicate<Node> full,
             IntToLongFunction runOf,
             String name) {
-        return group(catalog.groups().size(), name, catalog.nodes(), cells, shares, silent, full, runOf);
+        return group(catalog.groups().size(), name, spread, candidates, shares, silent, full, runOf);
     }
 
     /// Gives a node's cell and all its groups to a new one. The old one is only draining, because it may hold the
@@ -76,8 +95,8 @@ final class Placer {
     private static Group group(
             int id,
             String name,
-            List<Node> nodes,
-            Cells cells,
+            Spread spread,
+            Map<Integer, List<Node>> candidates,
             Shares shares,
             Predicate<Node> silent,
             Predicate<Node> full,
@@ -86,15 +105,17 @@ final class Placer {
                 .thenComparingInt(shares::homes)
                 .thenComparingInt(node -> shares.homesOnLoopOf(id, node))
                 .thenComparingInt(shares::held)
-                .thenComparingInt(shares::homesOnMachineOf);
-        Node first = nodes.stream().filter(Node::isActive).min(fewestHomes).orElseThrow();
-        List<Node> set = cells.spread()
-                .pick(
-                        requireNonNull(cells.byNumber().get(first.cell())),
-                        comparing((Node node) -> !node.equals(first))
-                                .thenComparing(full::test)
-                                .thenComparing(silent::test)
-                                .thenComparingInt(shares::held));
+                .thenComparingInt(shares::homesOnMachineOf)
+                .thenComparingInt(Node::id);
+        Node first = candidates.values().stream()
+                .flatMap(List::stream)
+                .min(fewestHomes)
+                .orElseThrow();
+        List<Node> set = spread.pick(
+                requireNonNull(candidates.get(first.cell())),
+                comparing((Node node) -> !node.equals(first))
+                        .thenComparing(silent::test)
+                        .thenComparingInt(shares::held));
         List<Integer> members = set.stream().map(Node::id).sorted().toList();
         Catalog.Birth birth = new Catalog.Birth(
                 members, members.stream().map(runOf::applyAsLong).toList(), false);

@@ -57,7 +57,8 @@ class PlacementTest {
         Cells cells = new Cells(catalog.nodes());
         Shares shares = new Shares(catalog.nodes(), List.of());
         for (int i = 0; i < collections; i++) {
-            Group group = Placer.collection(catalog, cells, shares, _ -> false, _ -> false, _ -> 1, "c" + i);
+            Group group = Placer.collection(
+                    catalog, cells.spread(), cells.byNumber(), shares, _ -> false, _ -> false, _ -> 1, "c" + i);
             shares.add(group);
             catalog = catalog.with(List.of(group));
         }
