@@ -9,7 +9,7 @@ A review of `630ad18` listed every place where a check excused something, or whe
 | --- | --- |
 | The simulator excused a node that said `SERVING` while it missed a group. | The excuse hid [a bug](bug-false-health.md), and is gone. |
 | `true-refusals` allowed a "sold out" that missed a restocking. | It hid [a bug](bug-false-sold-out.md), and rejects that now. |
-| Nothing compared the failures that `status` says the cluster can take with the truth. | `HealthTest` and `SurveyorTest` pin the count, and `MuteMemberTest` and `StalledNodeTest` what a sick node reports. |
+| Nothing compared the failures that `status` says the cluster can take with the truth. | `SickNodesTest` does, with whole nodes and every pair of ailments. |
 | No test in the suite offered lasting overload to real collections. | `HotKeyOverloadTest` does, in simulated time. |
 | The simulated operator repeated a `replace` that a late cancel had undone, and finished a drain that had been cancelled. | It does neither. A seed fails if a node is retired after its cancel, or goes on draining. |
 | The simulator's last write to each collection could fail twice, for any reason. | It is tried again only if it was `INTERRUPTED`, as a leader that moves home may cause. Any other answer fails the seed. |
