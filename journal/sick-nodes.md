@@ -14,7 +14,7 @@ Five bugs had one cause: a node was heard from, and so was taken to be of use. T
 | A cold start (`RecoveryProbe`) | the content of each answer | Sound, by reading. It waits on purpose |
 | Porters (`Relay`) | a ping | [One that reached no later stop](bug-mute-porter.md) was used. Mended |
 | A coordinator's `Contacts` | answers from a collection | Sound, by reading: only a leader answers |
-| The directory (`Presence`) | reports, which need no disk | [A hung node got groups, and was never replaced](bug-stalled-node-gets-groups.md). Mended |
+| The directory (`Presence`) | reports, which need no disk | [A hung node got groups, and was never replaced](bug-stalled-node-gets-groups.md). Nor was one that nobody could call. Mended |
 | `status` and the console | each member's word, and its leader's | [An idle hung disk](bug-idle-hung-disk.md) and a backlogged node were counted, and [a handover](bug-handover-counted-as-failure.md) was not. Mended |
 | A node's state, and `/healthz` | whether its groups have leaders | A stalled node stays `SERVING`, because it still passes calls on. `status` names it |
 
@@ -23,8 +23,11 @@ Five bugs had one cause: a node was heard from, and so was taken to be of use. T
 - `SickNodesTest` strikes two of five simulated nodes with each pair of ailments: dead, mute, deaf, a hung log, a hung store. Every sound node must commit in every collection within a second.
   Each node's state and the count of failures tolerated must be exactly true.
 - `SickNodePlacementTest` drains and replaces beside each ailment, with seven nodes.
-- The seeds have the fault `HUNG_DISK`. They judge answers, and recovery after the healing.
+- The seeds have the faults `HUNG_DISK` and `FIREWALL`. They judge answers, and recovery after the healing.
 - `torture --scenario sick-nodes` plays pairs of ailments on real processes under load.
+
+The first version made a node mute by cutting its links one way. But a simulated cut stops connections in both directions, as TCP would, so the node was only isolated, and the test passed
+with the fix for mute nodes taken out. `Wires.barConnections` stops only the connections that one side opens.
 
 ## A busy machine
 

@@ -2,6 +2,7 @@ package io.landfall.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.landfall.core.directory.Balancing;
 import io.landfall.core.directory.Catalog;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,10 +24,12 @@ import org.slf4j.LoggerFactory;
 /// Tells the directory that this node is alive, and the voters and load of each group that it leads. That is one
 /// message a period, and one more whenever a move has made a step. A lost report is made up for by the next.
 ///
-/// A node whose disk has stalled does not report. The directory then moves no group to it, and in time replaces it.
+/// A node does not report while its disk has stalled, or while it hears from no peer. The directory then moves no group
+/// to it, and in time replaces it.
 final class Reporter {
     private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
     private static final long GLANCE_NANOS = MILLISECONDS.toNanos(500);
+    private static final long DEAF_AFTER_NANOS = SECONDS.toNanos(10);
 
     private final Post post;
     private final CatalogCache catalog;
@@ -34,6 +38,8 @@ final class Reporter {
     private final long periodNanos;
     private final int mostGroups;
     private final Map<Integer, Integer> messagesBefore = new HashMap<>();
+    private final AtomicBoolean heardAPeer = new AtomicBoolean(true);
+    private long heardNanos;
     private List<List<Integer>> reportedVoters = List.of();
     private long reportedNanos;
     private int seenVersion = -1;
@@ -56,6 +62,14 @@ final class Reporter {
         });
     }
 
+    /// Call, on any thread, for each answer about the clock and each reminder from the directory. The first come every
+    /// second. If the peers that give them are dead, the directory reminds this node once it has fallen silent.
+    void heardFrom(int node) {
+        if (node != post.self()) {
+            heardAPeer.set(true);
+        }
+    }
+
     private void glanceLater() {
         post.loop().schedule(Math.min(GLANCE_NANOS, periodNanos), this::glance);
     }
@@ -65,7 +79,10 @@ final class Reporter {
         if (known.version() != seenVersion) {
             sayIfFull(known);
         }
-        if (!groups.isStalled() && (moving || known.version() != seenVersion || isDue())) {
+        long now = post.loop().nanoTime();
+        heardNanos = heardAPeer.getAndSet(false) ? now : heardNanos;
+        boolean canHoldGroups = !groups.isStalled() && now - heardNanos < DEAF_AFTER_NANOS;
+        if (canHoldGroups && (moving || known.version() != seenVersion || isDue())) {
             var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, held)));
         } else {
             glanceLater();

@@ -55,6 +55,8 @@ enum Fault {
     BAD_WEATHER,
     PARTITION,
     ONE_WAY_CUTS,
+    /// Some nodes cannot call the others, or cannot be called by them. Connections the other way still work.
+    FIREWALL,
     SLOW_LINKS,
     FALSE_DISCONNECT,
     /// The others replace a node's leaders at once, while it is cut off and still believes that it leads.

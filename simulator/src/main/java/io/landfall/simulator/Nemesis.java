@@ -203,7 +203,7 @@ final class Nemesis {
             }
             case STALL -> stall(world.chance(0.5) ? List.of(host) : cluster.members());
             case BAD_WEATHER -> spoilWeather();
-            case PARTITION, ONE_WAY_CUTS, SLOW_LINKS -> spoilLinks(fault, host);
+            case PARTITION, ONE_WAY_CUTS, FIREWALL, SLOW_LINKS -> spoilLinks(fault, host);
             case DEPOSE -> ambushes.depose(host);
             case STRAND -> ambushes.strand(() -> strike(world.pick(plan.faults()), pickHost()));
             case OVERSLEEP -> ambushes.oversleep(host);
@@ -270,6 +270,7 @@ final class Nemesis {
                 switch (fault) {
                     case PARTITION -> world.wires().cutBothWays(from, to);
                     case ONE_WAY_CUTS -> world.wires().cut(from, to);
+                    case FIREWALL -> world.wires().barConnections(from, to);
                     default -> world.wires().delay(from, to, Duration.ofMillis(world.pick(List.of(20, 100, 1500))));
                 }
             }

@@ -94,8 +94,8 @@ class SickNodePlacementTest {
         IntStream others = IntStream.range(0, NODES).filter(other -> other != SICK);
         switch (ailment) {
             case DEAD -> host.machine.crash();
-            case MUTE -> others.forEach(other -> world.wires().cut(SICK, other));
-            case DEAF -> others.forEach(other -> world.wires().cut(other, SICK));
+            case MUTE -> others.forEach(other -> world.wires().barConnections(SICK, other));
+            case DEAF -> others.forEach(other -> world.wires().barConnections(other, SICK));
             case HUNG_LOG -> host.machine.hangLog(HANG);
             case HUNG_STORE -> host.machine.hangStore(HANG);
         }

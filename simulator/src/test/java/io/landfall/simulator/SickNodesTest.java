@@ -44,6 +44,7 @@ class SickNodesTest {
         DEAD,
         /// It hears its peers, and can send them nothing.
         MUTE,
+        /// It can send, and no peer can call it.
         DEAF,
         HUNG_LOG,
         HUNG_STORE
@@ -221,8 +222,8 @@ class SickNodesTest {
         IntStream others = IntStream.range(0, 5).filter(other -> other != host.id());
         switch (ailment) {
             case DEAD -> host.machine.crash();
-            case MUTE -> others.forEach(other -> world.wires().cut(host.id(), other));
-            case DEAF -> others.forEach(other -> world.wires().cut(other, host.id()));
+            case MUTE -> others.forEach(other -> world.wires().barConnections(host.id(), other));
+            case DEAF -> others.forEach(other -> world.wires().barConnections(other, host.id()));
             case HUNG_LOG -> host.machine.hangLog(HANG);
             case HUNG_STORE -> host.machine.hangStore(HANG);
         }

@@ -28,6 +28,7 @@ public final class Wires {
 
     private static final class Link {
         boolean cut;
+        boolean barred;
         long delayNanos;
         long lastArrivalNanos;
         long nextRefusalNanos;
@@ -61,6 +62,12 @@ public final class Wires {
         link(from, to).cut = true;
     }
 
+    /// As a firewall does, stops the connections that one site opens to the other, and not those that it accepts. A cut
+    /// stops both, since each needs acknowledgements.
+    public void barConnections(int from, int to) {
+        link(from, to).barred = true;
+    }
+
     public void cutBothWays(int one, int other) {
         cut(one, other);
         cut(other, one);
@@ -88,6 +95,7 @@ public final class Wires {
     public void heal() {
         for (Link link : links.values()) {
             link.cut = false;
+            link.barred = false;
             link.delayNanos = 0;
         }
     }
@@ -115,8 +123,8 @@ public final class Wires {
         }
     }
 
-    boolean isOpenBothWays(int one, int other) {
-        return !isCut(one, other) && !isCut(other, one);
+    boolean allowsConnection(int from, int to) {
+        return !isCut(from, to) && !isCut(to, from) && !link(from, to).barred;
     }
 
     void connect(Machine machine) {
@@ -166,7 +174,7 @@ public final class Wires {
             world.record(Arrays.hashCode(message.bytes()));
             carried[message.channel().ordinal()]++;
         }
-        if (!isCut(from.site(), to.node())) {
+        if (!isCut(from.site(), to.node()) && !link(from.site(), to.node()).barred) {
             world.after(
                     transitNanos(from.site(), to.node()),
                     () -> frame.forEach(message -> weather(from, session, to, message)));
