@@ -30,6 +30,7 @@ class FormatsTest {
 
     private static final int NODE = 1;
     private static final int MOST_GROUPS = 100;
+    private static final int OLDEST_READ = 5;
     private static final int LATER_FORMAT = 99;
 
     private final LocalCluster nodes = cluster.nodes();
@@ -39,6 +40,21 @@ class FormatsTest {
         nodes.kill(NODE);
         Path identity = nodes.data(NODE).resolve("identity");
         assertRefused(identity, 0, (int) Files.size(identity) - 4);
+    }
+
+    /// The earlier build would not know the events that this one logs.
+    @Test
+    void aFolderOfTheFormatBeforeIsTakenOnAndRenumbered() throws IOException {
+        nodes.kill(NODE);
+        Path identity = nodes.data(NODE).resolve("identity");
+        byte[] ours = Files.readAllBytes(identity);
+        assertThat(formatOf(nodes.data(NODE))).isGreaterThan(OLDEST_READ);
+        Files.write(identity, withFormat(ours, OLDEST_READ, 0, ours.length - 4));
+
+        nodes.up();
+
+        assertThat(identity).hasBinaryContent(ours);
+        assertThat(nodes.data(NODE).resolve("set-aside")).doesNotExist();
     }
 
     @Test
@@ -64,7 +80,7 @@ class FormatsTest {
                 .succeeded();
         int format = formatOf(data);
         Command.Result export = Command.landfall("export", data, "orders", "--json");
-        if (format == formatOf(nodes.data(NODE))) {
+        if (format >= OLDEST_READ) {
             assertThat(export.succeeded().out())
                     .contains("in the state", "in the log")
                     .isEqualTo(Files.readString(archive.resolveSibling(format + ".keys.jsonl")));
@@ -127,16 +143,21 @@ class FormatsTest {
                 .contains("no such route");
     }
 
-    private void assertRefused(Path file, int formatAt, int checksumAt) throws IOException {
-        byte[] ours = Files.readAllBytes(file);
-        ByteBuffer later = ByteBuffer.wrap(ours.clone()).putInt(formatAt, LATER_FORMAT);
+    private static byte[] withFormat(byte[] content, int format, int formatAt, int checksumAt) {
+        ByteBuffer changed = ByteBuffer.wrap(content.clone()).putInt(formatAt, format);
         CRC32C checksum = new CRC32C();
         if (formatAt > 0) {
             // The log's checksums begin with a salt, which is 0 for a header.
             checksum.update(new byte[Long.BYTES]);
         }
-        checksum.update(later.array(), 0, checksumAt);
-        Files.write(file, later.putInt(checksumAt, (int) checksum.getValue()).array());
+        checksum.update(changed.array(), 0, checksumAt);
+        return changed.putInt(checksumAt, (int) checksum.getValue()).array();
+    }
+
+    private void assertRefused(Path file, int formatAt, int checksumAt) throws IOException {
+        byte[] ours = Files.readAllBytes(file);
+        byte[] later = withFormat(ours, LATER_FORMAT, formatAt, checksumAt);
+        Files.write(file, later);
 
         nodes.launch(NODE);
         Await.until("it stops", () -> !nodes.isRunning(NODE));
@@ -145,7 +166,7 @@ class FormatsTest {
         assertThat(log.substring(log.lastIndexOf("--- started")))
                 .containsPattern("has format 99.* run the version that wrote it")
                 .doesNotContain("\tat ", "permissions");
-        assertThat(file).hasBinaryContent(later.array());
+        assertThat(file).hasBinaryContent(later);
         Files.write(file, ours);
         nodes.up();
     }

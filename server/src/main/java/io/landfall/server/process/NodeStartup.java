@@ -73,6 +73,8 @@ public final class NodeStartup {
     public Node become(Identity identity, Parts parts) throws IOException {
         if (wasEmpty) {
             folder.writeIdentity(identity);
+        } else {
+            folder.raiseFormat(identity);
         }
         Store store = openStore(parts);
         Node started = parts.startNode(identity, parts.openLog(folder.log(), identity), store);
