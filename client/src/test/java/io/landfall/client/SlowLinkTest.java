@@ -15,6 +15,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,7 +90,43 @@ class SlowLinkTest {
         }
     }
 
+    @Test
+    void aCallThatWaitsBehindAnUploadEndsAtItsDeadline() {
+        try (Landfall landfall = Landfall.connect(slowAddress)) {
+            landfall.read("c", "small");
+            upload(landfall.withDeadline(Duration.ofMinutes(1)), 200);
+            long began = System.nanoTime();
+
+            catchThrowable(() -> landfall.withDeadline(Duration.ofSeconds(1)).read("c", "small"));
+
+            assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(6));
+        }
+    }
+
+    @Test
+    void anUploadUsesUpNoDeadlineWhileItWaitsAtItsLink() {
+        try (Landfall landfall = Landfall.connect(slowAddress)) {
+            landfall.read("c", "small");
+            var outcomes = upload(landfall.withDeadline(Duration.ofSeconds(12)), 120);
+            assertThat(outcomes.get(119).join()).isInstanceOf(Outcome.Committed.class);
+        }
+    }
+
+    /** Each takes a seventh of a second. */
+    private static List<CompletableFuture<Outcome>> upload(Landfall landfall, int transactions) {
+        return IntStream.range(0, transactions)
+                .mapToObj(i -> new Draft().put("c", "k", new byte[70_000]).build("upload-" + i))
+                .map(landfall.async()::submit)
+                .toList();
+    }
+
     private static Answer.Builder answer(Call call) {
+        if (call.hasSubmit()) {
+            return Answer.newBuilder()
+                    .setOutcome(io.landfall.api.Outcome.newBuilder()
+                            .setId(call.getSubmit().getId())
+                            .setOutcome(io.landfall.api.Outcome.Kind.COMMITTED));
+        }
         if (call.hasChanges()) {
             Change change = Change.newBuilder()
                     .setRevision(1)

@@ -1,0 +1,11 @@
+# A Java call outlasted its deadline behind an upload
+
+**How it showed.** A tester's client imported 16 MB over a link of 8 Mbit/s. Its other calls, with a deadline of 1 s, ended after 12 s. At 2 Mbit/s they took 29.5 s,
+and 10 of the 18 large calls timed out while those ahead of them were being answered.
+
+**Cause.** Calls wait in a link's queue while the connection is full, and only the head of that queue was checked for its deadline. [Progress](bug-large-messages.md) now keeps such a
+link up, so nothing else freed them. And a large call's deadline was put off only until it entered that queue.
+
+**Fix.** Every waiting call is checked at each tick, and a small one tries another link once. A large call's deadline is put off until it is first sent.
+
+**Tests.** `SlowLinkTest.aCallThatWaitsBehindAnUploadEndsAtItsDeadline` and `anUploadUsesUpNoDeadlineWhileItWaitsAtItsLink`. Both failed before.
