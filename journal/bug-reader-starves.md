@@ -15,7 +15,6 @@ In a collection, a younger writer in a late attempt never stays ahead of a reade
 
 **What failed.** Showing a reader no write of a younger transaction also cured it, but broke tentative reads that other tests rely on.
 
-**What remains.** A turn lasts 200 ms at most. A function that needs longer between its first read and its submit can still be made stale each time by blind writers that never pause.
+**What remained.** A turn lasted 200 ms at most. A function that needed longer between its first read and its submit could still be made stale each time by blind writers that never pause.
 
-**A second reading.** A function of 500 ms beside five blind writers never committed in 30 s. `HotKeyOverloadTest` now shows that in a test that is expected to fail, and the README lists it.
-No fix was tried. Longer turns for old transactions would also let the old readers of an overloaded key keep their other keys.
+**A second reading.** A function of 500 ms beside five blind writers never committed in 30 s. That [has since been mended](bug-slow-function-starves.md).

@@ -10,7 +10,11 @@ long turns keep coming. And a slow function loses its first turn, and its retry 
 **The tests.** `SaturatedKeyTest.slowTurnsThatKeepComingBetweenFastOnesCountInFull`, and `HotKeyOverloadTest.aLineOfReadersDrainsInAboutTwoSecondsHoweverUnevenTheirTurnsAre`,
 whose median wait is 3.0 s without the second change and 2.0 s with it.
 
-**What it cost.** Such a key refuses its excess sooner. The 2 s remain a forecast: on a busy machine the median wait was 1.7 to 2.1 s, and the longest 5.1 s.
+**What it cost.** Such a key refuses its excess sooner. With these two changes the median wait was 1.7 to 2.1 s on a busy machine, but the longest was still 5.1 s.
+
+**The longest wait.** A forecast is made once, and is wrong while the pace is still being learnt, or when retries go ahead. Each pass now makes it again for those who wait, and refuses a reader as soon as it would be
+served too late (`Turns.refuseIfLate`). On real nodes the longest waits were then 2.03 and 2.08 s. The test is `HotKeyOverloadTest.noReaderWaitsMuchOverTwoSecondsFromTheStartOfAnOverload`.
+The cost is that a refusal may come after a wait. A short line that has merely stood still refuses nobody, since it may drain at once.
 
 **What failed.** The first change alone left a median of 4.2 s on real nodes.
 

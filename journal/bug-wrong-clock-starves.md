@@ -12,10 +12,13 @@ Both clients hold their clocks within the bounds that pings give. A client's fir
 
 **Cost.** Five small questions a second for each node. A ping every 2 s for a client that runs `transact`, and one more round trip for its first call, or its first after a minute's rest. `Route` has a new field, `wall_micros`.
 
-**What is left.** A caller that sets `since_micros` by hand is believed, because a node cannot tell a wrong clock from a long retry. That is among the README's known issues, and no fix was tried.
-One to try: take the newest age that each connection gives for its clock's error.
+**An age that is set by hand.** A review found that a node still believed any `since_micros`, since it cannot tell a wrong clock from a long retry. It now believes one only with the new field `dated_by_ping`,
+which both clients set once a ping has told them the time. It dates every other call itself. The ledger gives a retry its first attempt's age, and a collection's leader gives the retry's reads the same (`EarlierTurns`).
+`WrongClockTest.callersThatGiveTheirAgeByAWrongClockShareAHotKey` was expected to fail, and now passes. A caller that sets the field falsely is still believed.
+The cost is that a hand-set age, or one from a client of an earlier build, is ignored: its first attempt is dated anew at each call. Its part can then be older than a write that it was shown and that still waits,
+and is found stale at once (`TentativeReadsTest.aPartDoesNotWaitForAWriteThatItsOwnClaimKeepsWaiting`).
 
 **What failed.** Letting no newcomer pass a reader that had waited for 2 s: calls still took 22 s, and the key's rate collapsed.
 
 **A second reading.** A node that has only just started tells a ping no time, and both clients took that for an answer, so they went by their own clocks for 2 s more, and for one call after that. The next call now asks again
-(`aNodeThatDidNotKnowTheTimeIsAskedAgainByTheNextCall` and its twin, which failed before). Only a call whose own ping meets such a node is still dated by its caller. By reading, the wait for a ping ends at the call's deadline, or when the client is closed.
+(`aNodeThatDidNotKnowTheTimeIsAskedAgainByTheNextCall` and its twin, which failed before). Only a call whose own ping meets such a node is dated by the node. By reading, the wait for a ping ends at the call's deadline, or when the client is closed.

@@ -180,14 +180,14 @@ class Load:
         await self.settle(transaction(self.new_name(), parts))
 
     async def read_then_write(self):
-        name, since = self.new_name(), str(time.time_ns() // 1000)
+        name, age = self.new_name(), {"sinceMicros": str(time.time_ns() // 1000), "datedByPing": True}
         keys = ACCOUNTS + LANES[:1] if chance(0.6) else QUIET_ACCOUNTS
         wanted = {collection: random.sample(keys, random.choice([1, 1, 2]))
                   for collection in self.some_collections(random.randint(1, 3))}
         whole, takes_turns = chance(0.06), chance(0.6)
         tentative = not whole and chance(0.5)
         for attempt in range(1, 5):
-            turn = {"name": name, "sinceMicros": since, "whole": whole} if takes_turns else None
+            turn = {"name": name, **age, "whole": whole} if takes_turns else None
             replies = await asyncio.gather(*(self.read_keys(c, keys, turn, tentative) for c, keys in wanted.items()))
             if self.stopping or not all(reply.ok for reply in replies) or chance(0.02):
                 if turn and chance(0.8):
@@ -196,7 +196,7 @@ class Load:
                 return
             parts = [self.part_from(collection, reply.body, whole, checks_alone=index > 0 and chance(0.2))
                      for index, (collection, reply) in enumerate(zip(wanted, replies))]
-            reply = await self.settle({**transaction(attempt_id(name, attempt), parts), "sinceMicros": since})
+            reply = await self.settle({**transaction(attempt_id(name, attempt), parts), **age})
             # With no outcome it tries again too, as an application that crashed would.
             if reply.final and not reply.body.get("retryable"):
                 return

@@ -3,6 +3,12 @@ const TRUSTED_MS = 60_000;
 /** 200 parts in a million, which is twice what a poor crystal drifts. */
 const DRIFT = 0.0002;
 
+/** Unless a ping has borne the time out, nodes date the transaction themselves. */
+export interface Since {
+  readonly sinceMicros: bigint;
+  readonly datedByPing: boolean;
+}
+
 /**
  * Dates transactions by the time that the nodes agree on. The oldest gets a key first, so a process that went by a
  * clock that is behind would starve the others, and one whose clock is ahead would starve itself.
@@ -20,8 +26,8 @@ export class ClusterClock {
     this.#ping = (deadline) => ping(deadline).catch(() => {});
   }
 
-  /** The present time in microseconds, which may first have to be asked for. It never fails. */
-  async now(deadline: number): Promise<bigint> {
+  /** The present time, which may first have to be asked for. It never fails. */
+  async now(deadline: number): Promise<Since> {
     const then = performance.now();
     if (then - this.#heard >= TRUSTED_MS) {
       await this.#ping(deadline);
@@ -31,7 +37,8 @@ export class ClusterClock {
     }
     const now = performance.now();
     const corrected = Math.max(this.#least + now * (1 - DRIFT), Math.min(this.#most + now * (1 + DRIFT), Date.now()));
-    return BigInt(Math.max(1, Math.round((corrected - (now - then)) * 1000)));
+    const sinceMicros = BigInt(Math.max(1, Math.round((corrected - (now - then)) * 1000)));
+    return { sinceMicros, datedByPing: this.#heard > -Infinity };
   }
 
   /**

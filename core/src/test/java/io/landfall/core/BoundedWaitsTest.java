@@ -8,6 +8,7 @@ import static io.landfall.core.Rivals.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Standing;
@@ -104,6 +105,36 @@ class BoundedWaitsTest {
 
         rig.pass(20);
         assertThat(rivals.reads()).hasSize(2);
+    }
+
+    @Test
+    void aReaderWoundsAYoungerWriterOnlyOnceItsFunctionHasRunTwiceInVain() {
+        var wound = new Rig.Sent(1, new ToLedger.Wound(Rivals.ticket(9)));
+        for (int run = 0; run < 2; run++) {
+            rivals.takeTurn(1, COLD);
+            rig.pass(300);
+        }
+        rivals.pend(9, addOne(HOT), addOne(COLD));
+        rivals.takeTurn(2, HOT);
+        rig.pass(100);
+        assertThat(rig.sent).doesNotContain(wound);
+
+        rivals.takeTurn(1, COLD);
+        rig.pass(100);
+        assertThat(rig.sent).contains(wound);
+    }
+
+    /// The write that it waits for may be waiting, elsewhere, for the transaction that it holds back.
+    @Test
+    void aReaderThatStillWaitsAfterHalfASecondHoldsNoWriterBack() {
+        rivals.pend(2, addOne(HOT));
+        rivals.takeTurn(1, HOT);
+        rivals.pend(9, addOne(HOT));
+        rig.pass(400);
+        assertThat(rivals.standing(9)).isEqualTo(Standing.absent());
+
+        rig.pass(200);
+        assertThat(rivals.standing(9)).isEqualTo(Standing.staged());
     }
 
     @Test

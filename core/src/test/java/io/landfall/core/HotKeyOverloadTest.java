@@ -18,12 +18,14 @@ import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Hot keys that are asked for more than they can serve, which is about 22 transactions a second.
@@ -132,19 +134,41 @@ class HotKeyOverloadTest {
         assertThat(readers.stream().map(reader -> reader.tookMillis)).allMatch(millis -> millis < 10_000);
     }
 
-    /// Expected to fail: see "A slow `transact` function can starve" in the README's known issues.
-    @Test
-    void aFunctionThatIsSlowerThanATurnGetsThroughBesideBlindWriters() {
+    @ParameterizedTest
+    @CsvSource({"500, true", "500, false", "3000, true", "3000, false", "8000, true"})
+    void aFunctionThatIsSlowerThanATurnGetsThroughBesideBlindWriters(int millis, boolean dated) {
         for (int writer = 0; writer < 5; writer++) {
             keepWriting();
         }
         leaders.pass(1_000);
         Booking reader = new Booking();
-        reader.increment(500, 500);
+        reader.dated = dated;
+        reader.increment(millis, millis);
         leaders.pass(DEADLINE_MILLIS + 5_000);
         assertThat(functionRuns).isPositive();
-        assertThatThrownBy(() -> assertThat(reader.tookMillis).isLessThan(DEADLINE_MILLIS))
+        assertThat(reader.tookMillis).isLessThan(3 * millis + 1_500);
+    }
+
+    /// Expected to fail: see "A `transact` function that takes over 10 s" in the README's known issues.
+    @Test
+    void aFunctionThatIsSlowerThanTheLongestTurnGetsThroughBesideBlindWriters() {
+        for (int writer = 0; writer < 5; writer++) {
+            keepWriting();
+        }
+        leaders.pass(1_000);
+        Booking reader = new Booking();
+        reader.increment(12_000, 12_000);
+        leaders.pass(2 * DEADLINE_MILLIS);
+        assertThat(functionRuns).isGreaterThan(2);
+        assertThatThrownBy(() -> assertThat(reader.tookMillis).isLessThan(2 * DEADLINE_MILLIS))
                 .isInstanceOf(AssertionError.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {57, 110, 180, 500})
+    void noReaderWaitsMuchOverTwoSecondsFromTheStartOfAnOverload(int slowMillis) {
+        offer(50, 60, booking -> booking.increment(slowMillis == 57 ? 57 : 5, slowMillis));
+        assertThat(Collections.max(readWaits)).isLessThan(2_100 + slowMillis);
     }
 
     private void keepWriting() {
@@ -178,6 +202,10 @@ class HotKeyOverloadTest {
         private final long beganMillis = leaders.millis();
         private final long sinceMicros = leaders.wallMicros();
         private int attempt = 1;
+
+        /// If not, each of its calls is dated when it is sent, as a gateway does.
+        private boolean dated = true;
+
         private long tookMillis = Long.MAX_VALUE;
         private Runnable ended = () -> {};
 
@@ -215,12 +243,11 @@ class HotKeyOverloadTest {
 
         private void read(int collection, LongConsumer revision) {
             var read = new ToCollection.Read(List.of(HOT), attempt <= 2);
-            leaders.call(
-                    collection, new ToCollection.TakeTurn(read, name, sinceMicros, false, PATIENCE_MILLIS), answer -> {
-                        if (answer instanceof ToGateway.KeyStates found) {
-                            revision.accept(found.states().getFirst().revision());
-                        }
-                    });
+            leaders.call(collection, new ToCollection.TakeTurn(read, name, since(), false, PATIENCE_MILLIS), answer -> {
+                if (answer instanceof ToGateway.KeyStates found) {
+                    revision.accept(found.states().getFirst().revision());
+                }
+            });
         }
 
         private void retry(Outcome outcome, Runnable again) {
@@ -241,7 +268,7 @@ class HotKeyOverloadTest {
                 new Part(Part.UNCHECKED, List.of(touch)).write(body);
                 bodies.add(body.toArray());
             }
-            Header header = new Header(new TransactionId(name, attempt), 1, sinceMicros, 10_000);
+            Header header = new Header(new TransactionId(name, attempt), 1, since(), 10_000);
             var submit = new ToLedger.Submit(header, collections, bodies, timeoutMillis, 60_000, Origin.NONE, retried);
             leaders.call(Leaders.LEDGER, submit, answer -> {
                 Outcome outcome = ((ToGateway.Verdict) answer).outcome();
@@ -251,6 +278,10 @@ class HotKeyOverloadTest {
                 }
                 next.accept(outcome);
             });
+        }
+
+        private long since() {
+            return dated ? sinceMicros : leaders.wallMicros();
         }
 
         private long ageMillis() {

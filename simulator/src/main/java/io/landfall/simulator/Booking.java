@@ -160,7 +160,7 @@ final class Booking {
             transaction.setTimeout(Durations.fromMillis(world.pick(List.of(20, 300, 1500))));
         }
         if (queueing || world.chance(0.5)) {
-            transaction.setSinceMicros(sinceMicros);
+            transaction.setSinceMicros(sinceMicros).setDatedByPing(isDatedByPing());
         }
         for (String collection : collections) {
             draftPart(collection, transaction.getId(), part -> {
@@ -196,8 +196,11 @@ final class Booking {
                 ReadRequest.newBuilder().setCollection(collection).addKeys(key);
         read.setTentative(queueing || world.chance(0.5));
         if (queueing || world.chance(attempts > 1 ? 0.7 : 0.1)) {
-            read.setTurn(
-                    Turn.newBuilder().setName(name).setSinceMicros(sinceMicros).setWhole(whole));
+            read.setTurn(Turn.newBuilder()
+                    .setName(name)
+                    .setSinceMicros(sinceMicros)
+                    .setDatedByPing(isDatedByPing())
+                    .setWhole(whole));
             // A reader may take a key alone and then only check it, as no shared one can, at a provisional revision.
             boolean onlyChecks = shape == Shape.CHECKS_ALONE || shape == Shape.CHECK_ONE_WRITE_ANOTHER;
             read.getTurnBuilder().setShared(onlyChecks && world.chance(0.5));
@@ -215,6 +218,11 @@ final class Booking {
                             ? part.setRevision(seen.getRevision())
                             : part.addChecks(Check.newBuilder().setKey(key).setRevision(revision)));
         });
+    }
+
+    /// The others are dated by the nodes, call by call.
+    private boolean isDatedByPing() {
+        return name.hashCode() % 5 != 0;
     }
 
     private Action add(String key) {

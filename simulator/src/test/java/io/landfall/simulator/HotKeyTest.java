@@ -71,10 +71,13 @@ class HotKeyTest {
         long sinceMicros = world.nowNanos() / 1000;
         var read =
                 ReadRequest.newBuilder().setCollection("stock").addKeys("lane").setTentative(tentative);
-        read.getTurnBuilder().setName(name).setSinceMicros(sinceMicros);
+        read.getTurnBuilder().setName(name).setSinceMicros(sinceMicros).setDatedByPing(true);
         calls.send(Call.newBuilder().setDeadlineMillis(10_000).setRead(read), seen -> {
             Entry lane = seen.heard().getRead().getEntries(0);
-            var transaction = Transaction.newBuilder().setId(name).setSinceMicros(sinceMicros);
+            var transaction = Transaction.newBuilder()
+                    .setId(name)
+                    .setSinceMicros(sinceMicros)
+                    .setDatedByPing(true);
             transaction
                     .addPartsBuilder()
                     .setCollection("stock")

@@ -1,7 +1,6 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.landfall.api.Answer;
@@ -58,13 +57,11 @@ class WrongClockTest {
         assertThatAllGotTheirShare();
     }
 
-    /// Expected to fail: "A `since_micros` from a wrong clock can starve a hot key's callers", in the README's known
-    /// issues.
     @Test
     void callersThatGiveTheirAgeByAWrongClockShareAHotKey() {
         datesByHand = true;
         contend();
-        assertThatThrownBy(this::assertThatAllGotTheirShare).isInstanceOf(AssertionError.class);
+        assertThatAllGotTheirShare();
     }
 
     @Test

@@ -69,7 +69,7 @@ final class Booker {
                 .limit(random.nextInt(1, 5))
                 .forEach(index -> transaction.addParts(parts.make(collections.get(index), index == 0, id)));
         if (percent(30)) {
-            transaction.setSinceMicros(parts.sinceMicros());
+            transaction.setSinceMicros(parts.sinceMicros()).setDatedByPing(true);
         }
         if (percent(30)) {
             transaction.setHold(

@@ -37,6 +37,7 @@ final class RandomParts {
         turn = Turn.newBuilder()
                 .setName(name)
                 .setSinceMicros(System.currentTimeMillis() * 1000)
+                .setDatedByPing(true)
                 .build();
     }
 

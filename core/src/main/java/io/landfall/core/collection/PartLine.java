@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /// about to time out, and nothing commits. That lasts for as long as parts keep coming.
 final class PartLine {
     /// A line that has stood still for this long waits for a stuck holder, and may drain at once when that has gone.
-    private static final long PAUSE_NANOS = SECONDS.toNanos(1);
+    static final long PAUSE_NANOS = SECONDS.toNanos(1);
 
     /// A coordinator gives up a little sooner than its part would, so a part with this share of its wait left is
     /// taken to be timing out.

@@ -68,13 +68,22 @@ final class Reads {
     void takeTurn(Address from, ToCollection.TakeTurn request) {
         List<Slot> slots = pin(request.read());
         long askedNanos = host.nanoTime();
-        Turn.Read read = turn -> {
-            if (turn.tentative && !request.shared()) {
-                answerNow(from, slots, slot -> tentative.read(slot, turn), turn.blockedOnce);
-            } else if (turn.tentative && slots.stream().allMatch(tentative::isCommitted)) {
-                answerNow(from, slots, slot -> slot.state, turn.blockedOnce);
-            } else {
-                answerOnceConfirmed(from, slots, turn.blockedOnce);
+        Turn.Read read = new Turn.Read() {
+            @Override
+            public void answer(Turn turn) {
+                if (turn.tentative && !request.shared()) {
+                    answerNow(from, slots, slot -> tentative.read(slot, turn), turn.blockedOnce);
+                } else if (turn.tentative && slots.stream().allMatch(tentative::isCommitted)) {
+                    answerNow(from, slots, slot -> slot.state, turn.blockedOnce);
+                } else {
+                    answerOnceConfirmed(from, slots, turn.blockedOnce);
+                }
+            }
+
+            @Override
+            public void refuse(ToGateway refusal) {
+                slots.forEach(cache::unpin);
+                host.reply(from, refusal);
             }
         };
         cache.whenLoaded(slots, () -> {
@@ -83,14 +92,13 @@ final class Reads {
             if (turn != null) {
                 admission.enqueue(turn);
             } else {
-                slots.forEach(cache::unpin);
-                host.reply(from, refusal != null ? refusal : ToGateway.Declined.NO_ROOM);
+                read.refuse(refusal != null ? refusal : ToGateway.Declined.NO_ROOM);
             }
         });
     }
 
     void endTurn(Address from, ToCollection.EndTurn request) {
-        turns.end(request.name());
+        turns.giveUp(request.name());
         read(from, request.read());
     }
 

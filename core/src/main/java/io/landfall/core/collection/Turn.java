@@ -1,6 +1,7 @@
 package io.landfall.core.collection;
 
 import io.landfall.core.message.Address;
+import io.landfall.core.message.ToGateway;
 import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Turn extends Waiter {
     interface Read {
         void answer(Turn turn);
+
+        void refuse(ToGateway refusal);
     }
 
     /// The slots that it has pinned and may hold, which grow if the transaction reads again.
@@ -47,7 +50,17 @@ final class Turn extends Waiter {
     /// How old its transaction was when it first asked here.
     final long ageNanos;
 
-    /// When its reads were last answered.
+    /// In a late attempt, how long its function took last time. Otherwise 0. See [EarlierTurns].
+    long neededNanos;
+
+    /// When its reader wants to have been answered.
+    long dueNanos;
+
+    long patienceNanos;
+
+    /// When its reads were first answered, and when last.
+    long firstBeganNanos;
+
     long beganNanos;
 
     long lastAskedNanos;
@@ -58,6 +71,11 @@ final class Turn extends Waiter {
         this.client = client;
         this.ageNanos = ageNanos;
         this.lastChanceNanos = lastChanceNanos;
+    }
+
+    /// Whether its function has already run twice in vain.
+    boolean isLate() {
+        return neededNanos > 0;
     }
 
     void setShared(Slot slot, boolean isShared) {

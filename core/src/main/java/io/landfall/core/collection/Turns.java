@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /// The turns that readers hold or wait for, one for each transaction name.
 final class Turns {
+    /// However slow its function, a reader keeps its keys for no longer than a stuck part does by default.
+    private static final long LONGEST_TURN_NANOS = SECONDS.toNanos(10);
+
     /// When its line has stood still for this long, a read is answered anyway, and takes its chance. In a line that
     /// moves it would only lose, and slow the others.
     private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(2);
@@ -45,12 +48,14 @@ final class Turns {
     /// From the answer to a read until its part arrives.
     private final RunningMedian usualTurn;
 
+    private final EarlierTurns earlier;
     private Map<Bytes, Turn> byName = new LinkedHashMap<>();
 
     Turns(Host host, RowCache<Slot> cache, Slot whole) {
         this.host = host;
         this.cache = cache;
         this.whole = whole;
+        earlier = new EarlierTurns(host);
         turnNanos = host.settings().turn().toNanos();
         patienceNanos = host.settings().patience().toNanos();
         usualTurn = new RunningMedian(turnNanos / USUAL_TURNS_AGAINST_YOUNGER);
@@ -60,11 +65,11 @@ final class Turns {
     /// already stands in its line, is never refused by that key.
     @Nullable
     ToGateway refusal(ToCollection.TakeTurn request, List<Slot> slots) {
+        long sinceMicros = earlier.sinceMicros(request.name(), request.sinceMicros());
         Set<Slot> own = null;
         for (int i = request.whole() ? -1 : 0; i < slots.size(); i++) {
             Slot slot = i < 0 ? whole : slots.get(i);
-            long waitMillis =
-                    slot.line == null ? 0 : NANOSECONDS.toMillis(slot.line.expectedWaitNanos(request.sinceMicros()));
+            long waitMillis = slot.line == null ? 0 : NANOSECONDS.toMillis(slot.line.expectedWaitNanos(sinceMicros));
             if (waitMillis > request.patienceMillis()) {
                 own = own == null ? slotsOf(request.name()) : own;
                 if (!own.contains(slot)) {
@@ -81,13 +86,47 @@ final class Turns {
         return turn == null ? Set.of() : new HashSet<>(turn.slots);
     }
 
+    /// Refuses a waiting reader as soon as it is clear that it will not be served in time after all: retries have
+    /// gone ahead of it, or its line has slowed down. Only a line that is long by its own pace refuses anybody.
+    /// One that has merely stood still may drain at once.
+    boolean refuseIfLate(Turn turn) {
+        for (int i = 0; i < turn.inLineFor.size() && !turn.begun; i++) {
+            Slot slot = turn.inLineFor.get(i);
+            Line line = requireNonNull(slot.line);
+            long slowNanos = restOfSlowTurn(slot, turn);
+            if (2 * (slowNanos + line.lengthNanos()) < turn.patienceNanos) {
+                continue;
+            }
+            long leftNanos = slowNanos + line.expectedWaitNanos(turn);
+            long lateNanos = host.nanoTime() + leftNanos - turn.dueNanos;
+            if (leftNanos > 0 && lateNanos > 0) {
+                host.conflict(Mark.KEY_SATURATED, slot.key);
+                var refusal =
+                        new ToGateway.Saturated(slot.key, NANOSECONDS.toMillis(turn.patienceNanos + lateNanos) + 1);
+                turn.reads.forEach(read -> read.refuse(refusal));
+                turn.reads.clear();
+                end(turn.name);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /// What a slow reader must wait for another. A line's pace misses that, and slow readers would pile up until each
+    /// got its turn just before its deadline. Others only wait it out, since they add little to the line.
+    private long restOfSlowTurn(Slot slot, Turn waiter) {
+        Turn holder = slot.turn;
+        if (holder == null || !holder.begun || waiter.neededNanos <= turnNanos || waiter.isOlderThan(holder)) {
+            return 0;
+        }
+        long heldNanos = host.nanoTime() - holder.firstBeganNanos;
+        return heldNanos < turnNanos ? 0 : Math.max(0, holder.neededNanos - turnNanos - heldNanos);
+    }
+
     /// Adds a read, whose slots are loaded, to its transaction's turn. Null if its client has no room for that.
     @Nullable
     Turn join(ToCollection.TakeTurn request, Address from, long askedNanos, Turn.Read read) {
-        Turn turn = byName.computeIfAbsent(request.name(), name -> {
-            long ageNanos = MILLISECONDS.toNanos(host.wallMillis() - request.sinceMicros() / 1000);
-            return new Turn(name, from.client(), request.sinceMicros(), ageNanos, host.nanoTime() + LONGEST_WAIT_NANOS);
-        });
+        Turn turn = byName.computeIfAbsent(request.name(), _ -> newTurn(request, from));
         if (!tryChargeFor(turn, request.read().keys())) {
             if (turn.reads.isEmpty() && !turn.begun) {
                 byName.remove(turn.name);
@@ -107,6 +146,17 @@ final class Turns {
         turn.tentative = request.read().tentative() && !turn.whole && (turn.reads.isEmpty() || turn.tentative);
         turn.reads.add(read);
         turn.askers.add(from);
+        return turn;
+    }
+
+    private Turn newTurn(ToCollection.TakeTurn request, Address from) {
+        long sinceMicros = earlier.sinceMicros(request.name(), request.sinceMicros());
+        long ageNanos = MILLISECONDS.toNanos(host.wallMillis() - sinceMicros / 1000);
+        Turn turn =
+                new Turn(request.name(), from.client(), sinceMicros, ageNanos, host.nanoTime() + LONGEST_WAIT_NANOS);
+        turn.neededNanos = earlier.neededNanos(request.name());
+        turn.patienceNanos = MILLISECONDS.toNanos(request.patienceMillis());
+        turn.dueNanos = host.nanoTime() + turn.patienceNanos;
         return turn;
     }
 
@@ -191,8 +241,8 @@ final class Turns {
         for (Slot slot : turn.slots) {
             if (busy == null) {
                 give(turn, slot, pass, nowNanos);
-            } else if (!turn.begun && turn.equals(slot.turn)) {
-                slot.turn = null;
+            } else if (!turn.begun) {
+                slot.leaveTurn(turn);
             }
             slot.awaitedInPass = isNext && busy != null ? pass : slot.awaitedInPass;
         }
@@ -207,7 +257,11 @@ final class Turns {
 
     private void give(Turn turn, Slot slot, long pass, long nowNanos) {
         Turn holder = slot.turn;
-        if (turn.equals(holder) || turn.sharesTurnOf(slot)) {
+        if (turn.equals(holder)) {
+            return;
+        }
+        if (turn.sharesTurnOf(slot)) {
+            slot.shareTurn(turn);
             return;
         }
         if (holder == null || holder.begun) {
@@ -217,7 +271,7 @@ final class Turns {
         if (holder != null && holder.begun) {
             host.conflict(Mark.TURN_TAKEN, slot.key);
         }
-        slot.turn = turn;
+        slot.giveTurn(turn);
     }
 
     /// Whether another transaction's turn keeps the waiter from the key.
@@ -234,6 +288,7 @@ final class Turns {
     /// A reader that takes far longer than usual is most likely waiting in some other key's line. If it kept its keys
     /// meanwhile, each would grow a line too, whose readers would hold yet more keys. One whose function is merely
     /// slow gets through on a retry, because it may then keep younger ones waiting for as long as it has lived.
+    /// In a late attempt it may keep them waiting for twice as long as it took last time.
     ///
     /// An older reader waits less, since the two may be waiting for each other. It does wait, or each retry would
     /// make the reader that it displaced retry too.
@@ -241,7 +296,12 @@ final class Turns {
         if (waiter.isOlderThan(holder)) {
             return USUAL_TURNS_AGAINST_OLDER * usualTurn.nanos();
         }
-        return Math.max(USUAL_TURNS_AGAINST_YOUNGER * usualTurn.nanos(), Math.max(patienceNanos, holder.ageNanos));
+        long usualNanos = Math.max(USUAL_TURNS_AGAINST_YOUNGER * usualTurn.nanos(), patienceNanos);
+        return Math.max(usualNanos, Math.max(holder.ageNanos, earnedNanos(holder)));
+    }
+
+    private static long earnedNanos(Turn turn) {
+        return Math.min(2 * turn.neededNanos, LONGEST_TURN_NANOS);
     }
 
     /// As after a stalled disk. Rivals should not then give way to a reader that has gone.
@@ -258,10 +318,15 @@ final class Turns {
         leaveLines(turn, true);
         turn.askers.clear();
         turn.waiting = false;
-        turn.begun = true;
         long now = host.nanoTime();
+        long extraNanos = Math.max(0, earnedNanos(turn) - turnNanos);
+        if (!turn.begun) {
+            turn.begun = true;
+            turn.firstBeganNanos = now;
+            turn.lastChanceNanos += extraNanos;
+        }
         turn.beganNanos = now;
-        turn.expiresNanos = now + Math.min(turnNanos, turn.lastChanceNanos + turnNanos - now);
+        turn.expiresNanos = now + Math.min(turnNanos + extraNanos, turn.lastChanceNanos + turnNanos - now);
         turn.reads.forEach(read -> read.answer(turn));
         turn.reads.clear();
     }
@@ -273,14 +338,27 @@ final class Turns {
         }
     }
 
+    /// The transaction will submit nothing on what it has read.
+    void giveUp(Bytes name) {
+        earlier.gaveUp(name);
+        end(name);
+    }
+
+    void committing(Bytes name) {
+        earlier.forget(name);
+    }
+
     /// The transaction's part has arrived, and holds or claims its keys from now on.
     void endFor(LivePart part) {
         Turn turn = byName.isEmpty() ? null : byName.remove(part.name);
         if (turn != null) {
             if (turn.begun) {
+                earlier.used(turn, part);
                 usualTurn.record(host.nanoTime() - turn.beganNanos);
             }
             release(turn);
+        } else {
+            earlier.cameLate(part);
         }
     }
 
@@ -291,6 +369,9 @@ final class Turns {
             Turn turn = turns.next();
             if (now - (turn.waiting ? turn.lastChanceNanos + turnNanos : turn.expiresNanos) >= 0) {
                 turns.remove();
+                if (turn.begun) {
+                    earlier.ranOut(turn);
+                }
                 release(turn);
                 host.mark(Mark.TURN_EXPIRED);
             }
@@ -303,9 +384,7 @@ final class Turns {
         begin(turn);
         releaseMemory(turn);
         for (Slot slot : turn.slots) {
-            if (turn.equals(slot.turn)) {
-                slot.turn = null;
-            }
+            slot.leaveTurn(turn);
             if (!slot.equals(whole)) {
                 cache.unpin(slot);
             }

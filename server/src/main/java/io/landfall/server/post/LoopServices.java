@@ -1,13 +1,20 @@
 package io.landfall.server.post;
 
+import io.landfall.core.group.RecentReaders;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.budget.FairScheduler;
 import io.landfall.server.budget.MemoryBudget;
 
-/// What the gateway and the members on one loop share. The post, the marks and the scheduler are that loop's own;
-/// the routes, the stalls and the budget are the node's.
+/// What the gateway and the members on one loop share. The post, the marks, the scheduler and the readers are
+/// that loop's own; the routes, the stalls and the budget are the node's.
 public record LoopServices(
-        Post post, Marks marks, Routes routes, Stalls stalls, MemoryBudget budget, FairScheduler scheduler) {
+        Post post,
+        Marks marks,
+        Routes routes,
+        Stalls stalls,
+        MemoryBudget budget,
+        FairScheduler scheduler,
+        RecentReaders readers) {
     public LoopServices(Post post, Routes routes, Stalls stalls, MemoryBudget budget) {
         this(
                 post,
@@ -15,7 +22,8 @@ public record LoopServices(
                 routes,
                 stalls,
                 budget,
-                new FairScheduler(post.loop()::nanoTime, post.loop()::schedule));
+                new FairScheduler(post.loop()::nanoTime, post.loop()::schedule),
+                new RecentReaders());
     }
 
     public Loop loop() {
