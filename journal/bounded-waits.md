@@ -117,7 +117,7 @@ One key alone served 417 a second, in one run of 16 s with none of the old code 
 | --- | --- | --- | --- | --- |
 | 3982205 | held | 12, 20 | 100% | One key is used 1,769 times a second |
 | 2512312 | **collapsed** by the rule of 1% unserved, at 18,800/s (1.2) | 32, never | 95% | 3% of its bookings use a saturated key, and over 1% of the others were shed too |
-| 4139614 | **collapsed** to 1,100/s | never | 31% | No key is used over 12 times a second, so it is not contention. A booking writes 3 KB |
+| 4139614 | **collapsed** to 1,100/s | never | 31% | No key is used over 12 times a second, so it is not contention. A booking writes 3 KB. [The benchmark shed its bookings, and not its reads](bug-benchmark-sheds-only-bookings.md) |
 | 3593764 | **collapsed** to 9,300/s | 7,188, never | 78% | A booking writes 3.8 KB, and its hottest key has 101 turns a second. Not examined |
 | 1352616, 9240261 | not run: they must write 1.3 and 1.5 GB a second | | | |
 

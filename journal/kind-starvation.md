@@ -9,6 +9,9 @@ Five bugs were starvation or an overload that did not end: [hot keys collapsed](
 which submit once, retry as the clients do, or retry by hand with no age. Each kind, each pair and all together are offered 80 calls a second for 40 s, on keys that serve 22.
 Commits must go on in every 10 s, no call may last until its deadline, and 15 s after the surge nobody may be refused or slow. Other cases put one reader beside writers that never pause, and overload a key with slow functions.
 
+With the refusal of parts that would come too late taken out (`PartLine`, the second fix for [the collapse](bug-hot-keys-collapse.md)), 28 of its 88 mixes that do not cross fail.
+It does not notice if the first of those fixes is taken out, which only halves the rate. That is left to `HotKeyOverloadTest`.
+
 ## What it found
 
 | How it showed | Cause | Fix |
@@ -31,3 +34,19 @@ The first and last rows each fail two mixes if their fix is taken out. The other
 **What is left.** Readers that take two keys in opposite orders deadlock on almost every turn, and the loser runs again. In overload they commit 23 to 60 in 10 s, where one order gives 177.
 Slow functions that give no age use just under half of the keys' time. Nobody starves, and the overload ends. Both are a known issue, with tests that are expected to fail.
 A fix would have a collection know what a reader holds elsewhere.
+
+## The other lines and loops
+
+These were read, and nothing was changed.
+
+| Where | Why nobody starves, and why it ends |
+| --- | --- |
+| The Java client's `Window` | The newest call goes first, but one start in eight goes to the oldest. A call that has used three quarters of its time is shed |
+| `FairScheduler`, `FairInput` | The tenant that has had the least time goes next, and idle time earns nothing |
+| `FairSemaphore`, `StoreReads` | Tenants take turns. Work starts whenever the running weight is under the limit, so heavy work is never passed over |
+| `Rounds`, and the watermarks in `Contacts` | First come, first served. Admission takes the oldest first whenever a round has room |
+| `transact` after a loss, or after torn reads | It keeps its age, pauses for longer each time, and stops at its deadline or at a saturated key |
+| A coordinator's questions | Each part has one open question, which is sent again after half a second or more, so they do not multiply |
+| Renewals | Each has twice the window of the last |
+
+The queues of the log, the network and the store were not read for this. The benchmark's own limit [starved its bookings](bug-benchmark-sheds-only-bookings.md).

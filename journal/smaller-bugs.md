@@ -42,7 +42,7 @@ nobody had taken up are marked †.
 | `Turns.refusal` is quadratic in what one turn has read † | Real, and [fixed](bug-quadratic-refusal.md) | `theWorkOfAskingAgainIsLinear…` |
 | One shard without a majority hides the list of partials | By design | A list that left a shard out would be a wrong answer. The feed goes on with the other shards |
 | A key's line can take 5 s | [Fixed](bug-uneven-turns.md) | `noReaderWaitsMuchOverTwoSeconds…` |
-| Drawn workload 4139614 falls to 1,100 bookings a second | See [bounded waits](bounded-waits.md) | |
+| Drawn workload 4139614 falls to 1,100 bookings a second | A fault of the benchmark, [fixed](bug-benchmark-sheds-only-bookings.md) | `readsKeepToTheLimitThatShedsBookings` |
 
 ## The API and security
 

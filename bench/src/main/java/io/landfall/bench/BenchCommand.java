@@ -51,7 +51,10 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Leaves the first S seconds out of the rates and waits.")
     double warmup;
 
-    @Option(names = "--max-in-flight", paramLabel = "N", description = "Sheds bookings beyond these (default: 200000).")
+    @Option(
+            names = "--max-in-flight",
+            paramLabel = "N",
+            description = "Sheds bookings and reads beyond these (default: 200000).")
     int maxInFlight = 200_000;
 
     @Option(
