@@ -23,12 +23,14 @@ import picocli.CommandLine.Option;
 final class SubmitCommand extends OutcomeReport implements Callable<Integer> {
     @Option(
             names = "--id",
+            converter = NotEmpty.class,
             paramLabel = "ID",
             description = "Its ID (default: the file's, or else a new one). After a loss, retry as ID~2.")
     String id = "";
 
     @Option(
             names = "--fingerprint",
+            converter = NotEmpty.class,
             paramLabel = "TEXT",
             description = "Stands for the request. A name that was used with another is an error.")
     String fingerprint = "";

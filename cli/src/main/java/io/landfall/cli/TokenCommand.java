@@ -47,7 +47,11 @@ final class TokenCommand {
                 description = "read, write or admin, for all collections or for a prefix, as in write:orders-")
         List<String> grants = new ArrayList<>();
 
-        @Option(names = "--ids", paramLabel = "PREFIX", description = "It may submit or resolve only such IDs.")
+        @Option(
+                names = "--ids",
+                converter = NotEmpty.class,
+                paramLabel = "PREFIX",
+                description = "It may submit or resolve only such IDs.")
         String idPrefix = "";
 
         @Option(names = "--life", paramLabel = "TIME", description = "As in 30s, 15m, 12h or 90d (the default).")

@@ -120,6 +120,23 @@ class ChecksByHandTest {
     }
 
     @Test
+    void aWriteOnAFixedRevisionThatIsStaleEndsSoonAndSaysWhy() {
+        Outcome.Lost loss = (Outcome.Lost) transact(tx -> tx.expect("c", "k", 5).put("c", "k", 9));
+        assertThat(loss.reason()).isEqualTo(Reason.STALE);
+        assertThat(runs).hasValue(2);
+    }
+
+    @Test
+    void aWriteOnARevisionThatIsReadAnewGoesOn() {
+        assertCommitsInRun(4, tx -> {
+            tx.expect("c", "k", revision("k")).put("c", "k", 9);
+            if (runs.get() < 4) {
+                revisions.put("k", 10L + runs.get());
+            }
+        });
+    }
+
+    @Test
     void throwingOnFixedRevisionsThatAreStaleEndsSoon() {
         assertThatThrownBy(() -> transact(tx -> {
                     tx.expect("c", "k", 5).expect("c", "l", 1);

@@ -150,7 +150,7 @@ class RetryCasesTest {
                 "read " + read.getCollection() + "/" + read.getKeys(0) + (read.hasTurn() ? " turn" : "")
                         + (read.getTentative() ? " tentative" : "");
             case SUBMIT ->
-                "submit " + call.getSubmit().getId().replaceFirst("(/check)-\\p{XDigit}{16}$", "$1") + " "
+                "submit " + call.getSubmit().getId().replaceFirst("(/check|-7abc)-[0-9a-f-]{16,}$", "$1") + " "
                         + describe(call.getSubmit().getPartsList());
             case LOOKUP -> "lookup " + call.getLookup().getId();
             case RESOLVE -> "resolve " + call.getResolve().getId();
