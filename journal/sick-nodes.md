@@ -29,6 +29,21 @@ Five bugs had one cause: a node was heard from, and so was taken to be of use. T
 The first version made a node mute by cutting its links one way. But a simulated cut stops connections in both directions, as TCP would, so the node was only isolated, and the test passed
 with the fix for mute nodes taken out. `Wires.barConnections` stops only the connections that one side opens.
 
+## With a fix taken out
+
+| Taken out | What failed |
+| --- | --- |
+| A leader names its silent voters, and a member that cannot reach its leader names none | `SickNodesTest`, in every scene with a mute node |
+| A stalled node names itself | `SickNodesTest`, in every pair with a hung disk, and the torture's `honest-status` |
+| A stalled or slow leader hands over or steps down | `SickNodesTest`, in every pair with a hung store, because writes did not commit. And the torture's `goes-on` |
+| Only the handover of a stalled leader | `StalledNodeTest` alone. Within the 20 s that `SickNodesTest` allows, the rule for a slow store does the same |
+| The comparison with a voter's disk | `leadersStayIfEveryStoreIsAsSlow` |
+| The probe of an idle log, the handover of a slow leader, `handing_over`, and the sound majority for a change, all at once | Each one's own tests |
+| A porter returns what it cannot pass on | `RelayTest` |
+| A stalled or deaf node does not report | `SickNodePlacementTest` |
+
+With all of them in, 75 simulated pairs and 400 seeds from 46,000,000 passed. On seven real processes, a drain beside a hung log ended in 40 s, and one beside a node that nobody could call in 38 s.
+
 ## A busy machine
 
 Five nodes with 384 MiB each shared four cores with their load, on a machine with five times as many runnable threads as cores. They were offered 8,000 bookings a second, of which they served about 900,
