@@ -18,7 +18,7 @@ and all three had forgotten it. Two of those had left the group, so they were no
 4. The ten minutes of step 2 are a lease, which a group's moves respect (`Witnesses`, `Mover.mayLeave`). Three bad disks hide a change only if the other two voters missed it. A leader that
    sees that has the directory record it, and then removes only those two. The others stay until one of the two has caught up, has saved a later catalog, or has outlived its lease.
 
-**The tests.** `FormerClusterTest`, [former-members.pml](../spec/former-members.pml) and [witnesses.pml](../spec/witnesses.pml).
+**The tests.** `FormerClusterTest`, [the seeds with former members](former-members.md), [former-members.pml](../spec/former-members.pml) and [witnesses.pml](../spec/witnesses.pml).
 
 **What it cost.**
 
@@ -34,11 +34,19 @@ and all three had forgotten it. Two of those had left the group, so they were no
 power cut, which must need no command. `FormerClusterTest` has both scenes. With four bad disks, two restored and two empty, one unaware voter is enough, and step 4 lets that
 pass within its ten minutes. Covering it would hold up the second departure from every group after each single death. And a lease is only as good as the clocks: if those of all the intact
 nodes stood still during the outage, nothing that the five hold differs from a short power cut.
-Step 3 trusts two clocks if the fork is at an election, and `--keep-history` overrules it.
+Step 3 trusts two clocks if the fork is at an election. It also stops the wrong side if the copies hold an event that a later leader overwrote, since that looks like a term that went on. `--keep-history` overrules it.
 `FormerClusterTest` has an expected failure for three restored disks, and one for four bad ones.
 
-Five disks that are restored to just after `init` start empty, where `630ad18` refused. They hold what founders do that lost power before they first met, and those must start with nobody's help.
-Only a node that knows of a collection can tell the two apart, and it is asked. A limit on the disks' age would bring back the hang of founders that were off for long, which is inside the promise, to guard against five bad disks, which are not.
+**Five disks from before the first election** start empty if their machines are rebooted too, where `630ad18` refused. They hold what founders do that lost power before they first met, and those must start with nobody's help.
+Only a machine's note or a node that knows of a collection can tell the two apart, and both are heeded. `NodeRecoveryTest` has all the scenes, and this one as an expected failure. A limit on the disks' age would bring back the hang
+of founders that were off for long, which is inside the promise, to guard against five bad disks, which are not. And it would guard little. `init` returns only once every group serves, so these copies were made while it ran, or after it had failed.
+Five that were made a second later hold an election, and every build has started from those.
+
+**The command after a long power cut stays** (P34 and P37). Step 4 does not replace it, since a witness leaves once the lease has run out. With one empty disk in the directory, the five see the same as when two of them had been replaced unawares,
+one had left and been emptied, and two had been restored. That is at most two bad disks among the members, so going on would lose confirmed writes inside the promise. `FormerClusterTest` has both scenes, the first as an expected failure. Two ways round it fail:
+
+- Comparing when the voters last heard from the directory. A backup that was made as the two died has their time.
+- Keeping the witnesses until one of the two is back. If both are dead, no other member could ever be replaced.
 
 **Rejected.** A rule among the five alone: they see exactly a power cut with two empty disks. And an order for every cold start with a lost disk, which would
 close the ten minutes too, but would end the promise that such a start needs nobody's help also after the shortest outage.
@@ -47,7 +55,7 @@ close the ten minutes too, but would end the promise that such a start needs nob
 said to empty it. `--keep-history` now clears its mark, and the fork decides. By reading, a node that is merely stale or is from another cluster stops
 nobody: its history is a prefix, or it is refused at the handshake. Also by reading, an old order helps a former configuration only together with three restored disks.
 
-**A wait that the fix brought, and that is open.** In seed 44020759 at `d18f36b`, node 13 died and was replaced. Two stores of `ledger/1` then rotted, and its members restarted. They waited for node 13 for good.
+**A wait that the fix brought.** In seed 44020759 at `d18f36b`, node 13 died and was replaced. Two stores of `ledger/1` then rotted, and its members restarted. They waited for node 13 for good.
 It was the node that the placement had dropped last, and it had been a member twice, so no disk could show that it had left. A first attempt did not wait for a dropped node if the known
 configuration has a member that was first placed with that drop or after it. That is kept, but the seed still failed: node 13 had been replaced by a former member. Now the directory records
 when a group has settled, and nobody waits for a node that was dropped before that. The seed passes, but the new event makes it play differently, so `ReplacedMemberTest` scripts both scenes. A group that loses a disk and its leader in the second before that record still waits.

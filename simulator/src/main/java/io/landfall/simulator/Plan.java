@@ -113,6 +113,23 @@ record Plan(
                 retention);
     }
 
+    /// The same with five founders, few groups and no faults.
+    Plan calm() {
+        return new Plan(
+                5,
+                1,
+                collections.subList(0, 2),
+                keys,
+                clients,
+                shortHolds,
+                List.of(),
+                faultGap,
+                Duration.ofSeconds(1),
+                segmentBytes,
+                settings,
+                retention);
+    }
+
     @Override
     public String toString() {
         return "%d nodes, %d shards, %d collections, %d clients, %d s of %s"

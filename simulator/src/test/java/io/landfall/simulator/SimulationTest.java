@@ -87,6 +87,19 @@ class SimulationTest {
     }
 
     @Test
+    void everyPromiseIsKeptWhenFormerMembersStartInAnyOrder() {
+        Campaign campaign = new Campaign(System.err);
+        campaign.run(
+                Simulation.FIRST_WITH_FORMER_MEMBERS,
+                40,
+                Math.min(8, Runtime.getRuntime().availableProcessors()));
+
+        assertThat(campaign.failedSeeds()).isEmpty();
+        List.of("former_members_returned", "former_member_spoiled", "present_member_spoiled")
+                .forEach(path -> assertReached(campaign, path));
+    }
+
+    @Test
     void aSeedRunsTheSameWayEachTime() {
         for (long seed = 0; seed < 12; seed++) {
             Simulation.Result first = Simulation.run(seed, null);
