@@ -3,10 +3,9 @@ package io.landfall.cli;
 import com.google.protobuf.Duration;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.Retention;
-import io.landfall.api.StatusRequest;
 import io.landfall.local.Admins;
+import io.landfall.local.ClusterException;
 import io.landfall.local.Health;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -60,16 +59,18 @@ final class RetentionCommand implements Runnable {
             wanted.setChanges(changes);
         }
         try (Admins admins = new Admins()) {
-            List<String> reachable = Health.ask(admins, cluster.addresses()).reachable();
-            var node = admins.at(reachable.getFirst());
-            // The request may outlive this command, in a node that is paused, and must not then undo a later one.
-            admins.statuses(reachable, false).values().stream()
-                    .mapToInt(NodeStatus::getCatalogVersion)
-                    .max()
-                    .ifPresent(wanted::setCatalogVersion);
-            NodeStatus status = outcomes == null && changes == null
-                    ? node.status(StatusRequest.getDefaultInstance())
-                    : node.setRetention(wanted.build());
+            Health health = Health.pastHandovers(() -> Health.ask(admins, cluster.addresses()));
+            NodeStatus status = health.newest();
+            if (outcomes != null || changes != null) {
+                // The request may outlive this command, in a node that is paused, and must not then undo a later one.
+                wanted.setCatalogVersion(status.getCatalogVersion());
+                status = admins.at(health.reachable().getFirst()).setRetention(wanted.build());
+            } else if (health.groups().stream()
+                    .noneMatch(group -> group.name().equals("directory/0") && group.isServing())) {
+                throw new ClusterException(
+                        "the directory has no leader among the nodes that answer, and what they know of"
+                                + " the retention may be out of date: see `landfall status`");
+            }
             print(
                     status.getRetention().getOutcomes().getSeconds(),
                     status.getRetention().getChanges().getSeconds());

@@ -52,7 +52,7 @@ public final class Replacement {
         Resizing resizing = new Resizing(admins, health.reachable());
         ReplaceRequest.Builder request =
                 ReplaceRequest.newBuilder().setDead(dead).setReplacement(replacement.getSelf());
-        resizing.catalogVersion().ifPresent(request::setCatalogVersion);
+        request.setCatalogVersion(resizing.catalogVersion());
         var _ = resizing.askAny(admin -> admin.replace(request.build())).orElseThrow(Resizing::noDirectory);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.Status;
 import io.landfall.client.LandfallException;
 import io.landfall.client.Outcome;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -54,5 +55,23 @@ class RetentionTest {
                         .asText())
                 .isEqualTo("2");
         assertThat(cluster.client().changes(collection, 2)).isEmpty();
+    }
+
+    @Test
+    void theCommandDoesNotShowWhatANodeThatIsCutOffRemembers() {
+        cluster.partition(List.of(0));
+        Await.until(
+                "it is set",
+                () -> cluster.http(1)
+                                .post("/v1/admin/retention", "{\"changes\": \"604800s\"}")
+                                .code()
+                        == 200);
+
+        Command.Result shown = Command.landfall("retention", "--cluster", cluster.addresses());
+
+        cluster.heal();
+        assertThat(shown.succeeded().out()).contains("Changes are kept for 7d");
+        Command.landfall("retention", "--changes", "forever", "--cluster", cluster.addresses())
+                .succeeded();
     }
 }

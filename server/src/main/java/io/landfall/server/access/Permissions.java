@@ -87,7 +87,11 @@ final class Permissions implements Caller {
             case CHANGES -> require(READ, call.getChanges().getCollection());
             case CREATE_COLLECTION -> require(ADMIN, call.getCreateCollection().getName());
             case RESOLVE -> requireCouldSubmit(call.getResolve().getId());
-            case DECLINE -> requireCouldSubmit(call.getDecline().getName());
+            case DECLINE -> {
+                requireCouldSubmit(call.getDecline().getName());
+                // Or it would decline the name, and then be refused the answer.
+                call.getDecline().getWhy().getCollectionsList().forEach(collection -> require(READ, collection));
+            }
             case ACKNOWLEDGE -> requireCouldSubmit(call.getAcknowledge().getId());
             // Whether a fingerprint is refused tells whether it was guessed right, so only the name's own writers may
             // try.

@@ -180,6 +180,14 @@ class PermissionsTest {
     }
 
     @Test
+    void aDeclineThatItsTokenCouldNotReadHasNoEffect() throws Exception {
+        String why = "{\"why\": {\"collections\": [\"orders-1\", \"rates\"]}}";
+        assertThat(post("/v1/transactions/shop-1/decline", secured.bearer("", "write:orders-"), why))
+                .isEqualTo(PERMISSION_DENIED);
+        assertThat(secured.node.calls).isEmpty();
+    }
+
+    @Test
     void onlyAWriterOfAllItsCollectionsClosesAPartial() throws Exception {
         secured.node.script = call -> switch (call.getLookup().getId()) {
             case "a" -> {

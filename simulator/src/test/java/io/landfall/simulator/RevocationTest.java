@@ -1,0 +1,35 @@
+package io.landfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RevocationTest {
+    private final World world = new World(1);
+    private final Cluster cluster = new Cluster(world, Plans.idle(3, List.of()));
+
+    @AfterEach
+    void stop() {
+        cluster.switchOff();
+    }
+
+    @Test
+    void aNodeThatHasConfirmedARevocationKnowsItAfterAPowerCut() {
+        cluster.members().forEach(Host::start);
+        world.runFor(Duration.ofSeconds(12));
+        Host node = cluster.host(0);
+        var confirmed = node.front().revoke("token");
+        assertThat(world.runUntil(confirmed::isDone, Duration.ofSeconds(5))).isTrue();
+        assertThat(confirmed).isCompleted();
+
+        cluster.members().forEach(host -> host.machine.losePower());
+        node.start();
+        world.runFor(Duration.ofSeconds(3));
+
+        assertThat(node.front().isRevoked("token")).isTrue();
+    }
+}
