@@ -16,6 +16,10 @@ whose median wait is 3.0 s without the second change and 2.0 s with it.
 served too late (`Turns.refuseIfLate`). On real nodes the longest waits were then 2.03 and 2.08 s. The test is `HotKeyOverloadTest.noReaderWaitsMuchOverTwoSecondsFromTheStartOfAnOverload`.
 The cost is that a refusal may come after a wait. A short line that has merely stood still refuses nobody, since it may drain at once.
 
+**A bug in that fix.** It also refused the tail of a burst that would have drained by itself, so on a busy machine `OutcomesTest.rivalsThatReadThenWriteAllGetThroughAndLoseNoUpdate` failed.
+A line now refuses those who wait only once it has refused a newcomer. `LastingOverloadTest.aBurstOfReadersThatHasBeenLetInAllGetsThrough` fails without that. Its burst has 40 readers, since of 60 a few were refused before these changes too.
+So a burst can still wait over 2 s, which is a known issue: its readers can either all be served or all be answered in time.
+
 **What failed.** The first change alone left a median of 4.2 s on real nodes.
 
 **A second reading.** By reading, nothing was found.

@@ -171,6 +171,18 @@ class HotKeyOverloadTest {
         assertThat(Collections.max(readWaits)).isLessThan(2_100 + slowMillis);
     }
 
+    /// Expected to fail: see "A burst of readers" in the README's known issues.
+    @Test
+    void noReaderOfABurstWaitsMuchOverTwoSeconds() {
+        for (int i = 0; i < 100; i++) {
+            new Booking().increment(57, 57);
+        }
+        leaders.pass(DEADLINE_MILLIS);
+        assertThat(readWaits).isNotEmpty();
+        assertThatThrownBy(() -> assertThat(Collections.max(readWaits)).isLessThan(2_500))
+                .isInstanceOf(AssertionError.class);
+    }
+
     private void keepWriting() {
         Booking booking = new Booking();
         booking.ended = this::keepWriting;

@@ -124,6 +124,17 @@ class LastingOverloadTest {
                 .allMatch(call -> call.end != End.SATURATED && call.tookMillis() < 5_000);
     }
 
+    @Test
+    void aBurstOfReadersThatHasBeenLetInAllGetsThrough() {
+        for (int i = 0; i < 40; i++) {
+            start(READERS.get(1 + i % 2));
+            leaders.pass(1);
+        }
+        leaders.pass(HotKeyCaller.DEADLINE_MILLIS);
+
+        assertThat(calls).extracting(call -> call.end).containsOnly(End.COMMITTED);
+    }
+
     /// The writers alone take half of the keys' time.
     @ParameterizedTest
     @MethodSource("readersBesideWriters")

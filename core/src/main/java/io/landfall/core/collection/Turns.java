@@ -73,6 +73,7 @@ final class Turns {
             if (waitMillis > request.patienceMillis()) {
                 own = own == null ? slotsOf(request.name()) : own;
                 if (!own.contains(slot)) {
+                    requireNonNull(slot.line).hasOverflowed = true;
                     host.conflict(Mark.KEY_SATURATED, slot.key);
                     return new ToGateway.Saturated(slot.key, waitMillis);
                 }
@@ -88,13 +89,13 @@ final class Turns {
 
     /// Refuses a waiting reader as soon as it is clear that it will not be served in time after all: retries have
     /// gone ahead of it, or its line has slowed down. Only a line that is long by its own pace refuses anybody.
-    /// One that has merely stood still may drain at once.
+    /// One that has merely stood still may drain at once, and one that holds only a burst drains by itself.
     boolean refuseIfLate(Turn turn) {
         for (int i = 0; i < turn.inLineFor.size() && !turn.begun; i++) {
             Slot slot = turn.inLineFor.get(i);
             Line line = requireNonNull(slot.line);
             long slowNanos = restOfSlowTurn(slot, turn);
-            if (2 * (slowNanos + line.lengthNanos()) < turn.patienceNanos) {
+            if (!(line.hasOverflowed || slowNanos > 0) || 2 * (slowNanos + line.lengthNanos()) < turn.patienceNanos) {
                 continue;
             }
             long leftNanos = slowNanos + line.expectedWaitNanos(turn);
