@@ -17,7 +17,8 @@ from pathlib import Path
 from local.network import MOST_NODES, Network
 
 FOUNDERS = 5
-API_PORT, PEER_PORT = 17000, 17100
+API_PORT = int(os.environ.get("BASE_PORT", 17000))
+PEER_PORT = API_PORT + 100
 LAST_WORDS_BYTES = 32 << 10
 SMALL_JVM = "-Xms256m -Xmn128m -Xmx1g -XX:-AlwaysPreTouch -XX:ActiveProcessorCount=4"
 
@@ -36,7 +37,7 @@ class Cluster:
         self.authority, self.token_ids = None, {}
         self.environment = {"LANDFALL_NODE_JAVA_OPTS": SMALL_JVM, **os.environ}
         self.stopped_by_themselves, self.stops = [], []
-        self.preloaded = []
+        self.preloaded, self.loops = [], {}
         self.ids = list(range(FOUNDERS))
 
     def data(self, node):
@@ -82,8 +83,9 @@ class Cluster:
     def start(self, *nodes, options=()):
         for node in nodes:
             command = [self.landfall, "node", "--data", self.data(node), "--api", self.addresses[node],
-                       "--peer", f"{self.proxy_host}:{PEER_PORT + node}", "--listen", self.host, "--loops", "2",
-                       "--machine", f"m{node}", "--cluster-id", self.id, "--test-faults", *self.node_options, *options]
+                       "--peer", f"{self.proxy_host}:{PEER_PORT + node}", "--listen", self.host,
+                       "--loops", str(self.loops.get(node, 2)), "--machine", f"m{node}", "--cluster-id", self.id,
+                       "--test-faults", *self.node_options, *options]
             with open(self.output(node), "a") as log:
                 self.processes[node] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                                         env=self.environment_of(node))

@@ -2,12 +2,13 @@
 
 import asyncio
 
-from local import unsynced
+from local import rot, unsynced
 from local.membership import REPLACE_AFTER_SECONDS, FaultsAndMoves
 from recording.census import PATIENCE_SECONDS, wait_until
 
-LOSING_WRITES = ["lose_unsynced", "tear_unsynced"]  # These need `Cluster.journal_writes`.
+LOSING_WRITES = ["lose_unsynced", "tear_unsynced", "storm", "storm_while_draining"]  # These need `Cluster.journal_writes`.
 ALL = [*LOSING_WRITES, "slow_links", "move", "proceed_without", "former_members"]
+STORM_STEPS = 6
 
 
 class FurtherFaults(FaultsAndMoves):
@@ -23,6 +24,53 @@ class FurtherFaults(FaultsAndMoves):
 
     async def tear_unsynced(self):
         return await self.lose_unsynced(torn=True)
+
+    async def storm(self):
+        """Faults that do not wait for each other. Any nodes lose power, also as they start, and the same two disks go bad."""
+        bad, done = self.pick(2), []
+        await self.copy_disks(bad)
+        for _ in range(STORM_STEPS):
+            await asyncio.sleep(self.random.uniform(0.5, self.longest))
+            if self.random.random() < 0.3:
+                self.heal()
+                self.network.separate(self.pick(0, 1, 2))
+            nodes = self.pick(1, 2, 2, 3, len(self.client.in_use))
+            await self.cluster.kill(*nodes)
+            done.append({node: await self.mistreat(node, node in bad) for node in nodes})
+            self.cluster.start(*nodes)
+        self.heal()
+        return done
+
+    async def mistreat(self, node, may_go_bad):
+        """What befalls a stopped node before its next start."""
+        done = []
+        self.cluster.loops[node] = self.random.randint(1, 3)
+        if self.random.random() < 0.6:
+            self.cluster.forget_memory(node)
+            await asyncio.to_thread(unsynced.lose, self.cluster.undo(node), self.random, self.random.random() < 0.5)
+            done.append("power cut")
+        if may_go_bad and self.random.random() < 0.6:
+            done.append(rot.spoil(self.cluster.data(node), self.random))
+        elif may_go_bad and self.cluster.data(node).exists():
+            old = self.cluster.old_disk(node).exists()
+            self.cluster.swap_disk(node, old)
+            done.append("old" if old else "empty")
+        return ", ".join(done) or "killed"
+
+    async def storm_while_draining(self):
+        (leaver,) = self.pick(1)
+        id, newcomer = await self.id_of(leaver), await self.join()
+
+        async def drain_begun():
+            return (await self.client.call("drain", {"node": id}, record=False)).ok
+
+        await wait_until(drain_begun, PATIENCE_SECONDS)
+        done = await self.storm()
+        await self.until_listening(*self.client.in_use)
+        await self.operate("drain", str(id))
+        await self.note_voters(id)
+        await self.remove(leaver)
+        return {"joined": newcomer, "drained": leaver, "storm": done}
 
     async def slow_links(self):
         """Two nodes are far away and on thin links, and the death of a third makes them needed."""
