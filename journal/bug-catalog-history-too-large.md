@@ -8,7 +8,7 @@
 
 **Tests.** `CatalogHistoryPagesTest`, `CatalogHistoryTest`, and `CatalogCacheTest.aNodeThatJoinsGetsAllOfALongHistory` for whole nodes.
 
-**Cost.** A round trip for each page. The history is still never compacted, and every node keeps it in memory.
+**Cost.** A round trip for each page. The history is still never compacted, and every node keeps it in memory, [compressed](bug-catalog-fills-the-heap.md).
 
 **A second reading.** By reading, a page from a peer or a late answer can only apply a true prefix of the history. Soon after it serves, a new or emptied node shows `WAITING` a few times.
 That is true: in three runs with 600 collections and 17 MiB of history, polled every 50 ms or so, it lasted under a second each time, and the groups were being handed over to their homes.

@@ -248,9 +248,12 @@ final class Booking {
                 .build();
     }
 
-    /// Half are longer than a leader loads at first, and some of those are too long for its cache.
-    private static String text(String id) {
-        return id.hashCode() % 2 == 0 ? id : id + ".".repeat(500 + Math.floorMod(id.hashCode(), 8) * 50);
+    /// Half are longer than a leader loads at first, and some of those are too long for its cache. A few of
+    /// those would fill a small message, as no legal transaction can fill a real one.
+    private String text(String id) {
+        return id.hashCode() % 2 == 0 || world.hasSmallMessages()
+                ? id
+                : id + ".".repeat(500 + Math.floorMod(id.hashCode(), 8) * 50);
     }
 
     private void submit(Transaction transaction) {

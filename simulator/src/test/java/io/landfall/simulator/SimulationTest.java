@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -97,6 +100,17 @@ class SimulationTest {
         assertThat(campaign.failedSeeds()).isEmpty();
         List.of("former_members_returned", "former_member_spoiled", "present_member_spoiled")
                 .forEach(path -> assertReached(campaign, path));
+    }
+
+    @Test
+    void nothingOutgrowsASmallMessage() {
+        Campaign campaign = new Campaign(System.err);
+        try (ExecutorService pool = Executors.newFixedThreadPool(4)) {
+            LongStream.range(250, 274).forEach(n -> pool.execute(() -> campaign.add(Simulation.run(4 * n, null))));
+        }
+
+        assertThat(campaign.failedSeeds()).isEmpty();
+        assertThat(campaign.seeds()).isEqualTo(24);
     }
 
     @Test

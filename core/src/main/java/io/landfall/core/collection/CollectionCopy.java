@@ -4,6 +4,7 @@ import io.landfall.core.group.Host;
 import io.landfall.core.group.Mark;
 import io.landfall.core.group.Rows;
 import io.landfall.core.group.Settings;
+import io.landfall.core.group.Sizes;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
@@ -45,7 +46,8 @@ public final class CollectionCopy {
     public void scan(Rows.View rows, Consumer<ToGateway.Page> visitor) {
         Bytes next = Bytes.EMPTY;
         do {
-            ToGateway.Page page = Keys.scan(rows, new ToCollection.Scan(Bytes.EMPTY, next, Bytes.EMPTY, PAGE));
+            ToGateway.Page page =
+                    Keys.scan(rows, new ToCollection.Scan(Bytes.EMPTY, next, Bytes.EMPTY, PAGE), Sizes.USUAL);
             visitor.accept(page);
             next = page.next();
         } while (!next.isEmpty());

@@ -2,6 +2,7 @@ package io.landfall.core.collection;
 
 import io.landfall.core.group.PageBudget;
 import io.landfall.core.group.Rows;
+import io.landfall.core.group.Sizes;
 import io.landfall.core.group.SpareBuffers;
 import io.landfall.core.group.UnsavedRecords;
 import io.landfall.core.message.ToCollection;
@@ -85,20 +86,20 @@ final class History {
         return row == null ? 0 : new Decoder(row).number();
     }
 
-    static ToGateway changes(Rows.View rows, ToCollection.ListChanges request) {
+    static ToGateway changes(Rows.View rows, ToCollection.ListChanges request, Sizes sizes) {
         long prunedThrough = new Ages(rows).prunedThrough();
         if (request.after() < prunedThrough) {
             return new ToGateway.Pruned(prunedThrough);
         }
         List<Change> changes = new ArrayList<>();
-        PageBudget budget = new PageBudget(request.limit());
+        PageBudget budget = new PageBudget(request.limit(), sizes);
         HistoryRows.scan(rows, request.after(), change -> add(change, changes, budget));
         return new ToGateway.Changes(revision(rows), changes);
     }
 
     /// Answers a reader who has nearly caught up, as a stream usually has, without a save and without the store. Null
     /// if the reader is further behind.
-    ToGateway.@Nullable Changes unsavedChanges(ToCollection.ListChanges request) {
+    ToGateway.@Nullable Changes unsavedChanges(ToCollection.ListChanges request, Sizes sizes) {
         if (request.after() < takenThrough) {
             return null;
         }
@@ -114,7 +115,7 @@ final class History {
             }
         }
         List<Change> changes = new ArrayList<>();
-        PageBudget budget = new PageBudget(request.limit());
+        PageBudget budget = new PageBudget(request.limit(), sizes);
         for (Encoder buffer : buffers.subList(first, buffers.size())) {
             for (AppliedCommits commit = new AppliedCommits(buffer); !budget.isSpent() && commit.next(); ) {
                 if (commit.revision > request.after()) {

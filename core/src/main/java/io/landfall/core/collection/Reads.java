@@ -103,7 +103,7 @@ final class Reads {
     }
 
     void scan(Address from, ToCollection.Scan request) {
-        rounds.hold(() -> replica.answerFromRows(from, rows -> Keys.scan(rows, request)));
+        rounds.hold(() -> replica.answerFromRows(from, rows -> Keys.scan(rows, request, host.sizes())));
     }
 
     void changes(Address from, ToCollection.ListChanges request) {

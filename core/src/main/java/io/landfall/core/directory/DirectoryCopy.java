@@ -1,18 +1,21 @@
 package io.landfall.core.directory;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.landfall.core.group.Replica;
 import io.landfall.core.group.Rows;
+import io.landfall.core.group.Sizes;
 import io.landfall.core.wire.Decoder;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 
 /// The rows of a member of the directory and the entries after them, outside any cluster.
 public final class DirectoryCopy {
-    private final List<Catalog.Event> events;
+    private final CatalogHistory history;
     private long index;
 
     public DirectoryCopy(Rows.View saved) {
-        events = new ArrayList<>(EventRows.load(saved));
+        history = EventRows.load(saved, Sizes.USUAL);
         index = Replica.appliedIndex(saved.get(Rows.Table.STATE, Replica.APPLIED_ROW.array()));
     }
 
@@ -20,7 +23,7 @@ public final class DirectoryCopy {
     public void apply(long entryIndex, byte[] entry) {
         if (entryIndex == index + 1) {
             for (Decoder decisions = new Decoder(entry); decisions.hasMore(); ) {
-                events.addAll(decisions.list(Catalog.Event::read));
+                history.add(decisions.list(Catalog.Event::read));
             }
             index = entryIndex;
         }
@@ -29,10 +32,13 @@ public final class DirectoryCopy {
     /// The last entries may never have committed, and a later leader may have given their IDs to other names. But a
     /// birth is recorded only after the group has had a leader, so its creation has committed.
     public List<Catalog.Group> bornGroups() {
-        return events.stream()
+        return history.from(0).stream()
                 .filter(Catalog.Group.class::isInstance)
                 .map(Catalog.Group.class::cast)
                 .filter(group -> group.birth().recorded())
+                .collect(toMap(Catalog.Group::id, group -> group, (_, later) -> later, LinkedHashMap::new))
+                .values()
+                .stream()
                 .toList();
     }
 }

@@ -10,27 +10,35 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.wire.Decoder;
-import java.util.List;
 import java.util.function.Consumer;
 
 /// The directory as its log leaves it: every event since the cluster was formed.
 public final class DirectoryReplica extends Replica {
-    private final Catalog founded;
     private final Balancing balancing;
     private final CatalogHistory history;
+    /// At most a stretch behind the history, so that a term begins as quickly in an old cluster as in a new one.
+    private Catalog recent;
+
     private int savedEvents;
 
     public DirectoryReplica(Host host, Rows.View saved, Catalog founded, Balancing balancing) {
         super(host, saved);
-        this.founded = founded;
         this.balancing = balancing;
-        history = new CatalogHistory(EventRows.load(saved));
+        history = EventRows.load(saved, host.sizes());
+        recent = founded.with(history.from(0));
         savedEvents = history.end().version();
     }
 
     @Override
     protected void applyDecision(Decoder entry) {
         history.add(entry.list(Catalog.Event::read));
+        if (history.end().version() - recent.version() >= Stretch.MOST_EVENTS) {
+            recent = catalog();
+        }
+    }
+
+    private Catalog catalog() {
+        return recent.with(history.from(recent.version()));
     }
 
     @Override
@@ -42,8 +50,7 @@ public final class DirectoryReplica extends Replica {
 
     @Override
     protected Leader lead(Rounds rounds) {
-        List<Catalog.Event> events = history.from(0);
-        return new DirectoryLeader(host, rounds, founded.with(events), new CatalogHistory(events), balancing);
+        return new DirectoryLeader(host, rounds, catalog(), history.copy(), balancing);
     }
 
     /// A cold start can wait for a member that only this log names, and then no leader can say where it is.

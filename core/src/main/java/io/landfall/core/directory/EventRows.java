@@ -1,9 +1,9 @@
 package io.landfall.core.directory;
 
 import io.landfall.core.group.Rows;
+import io.landfall.core.group.Sizes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -13,23 +13,25 @@ public final class EventRows {
 
     private EventRows() {}
 
-    public static List<Catalog.Event> load(Rows.View rows) {
-        List<Catalog.Event> events = new ArrayList<>();
-        rows.scan(
-                Rows.Table.STATE,
-                key(0),
-                (key, row) -> key[0] == PREFIX && events.add(Catalog.Event.read(new Decoder(row))));
-        return events;
+    public static CatalogHistory load(Rows.View rows, Sizes sizes) {
+        CatalogHistory history = new CatalogHistory(sizes.eventsInAPage());
+        rows.scan(Rows.Table.STATE, key(0), (key, row) -> {
+            if (key[0] == PREFIX) {
+                history.add(List.of(Catalog.Event.read(new Decoder(row))));
+            }
+            return key[0] == PREFIX;
+        });
+        return history;
     }
 
-    /// Writes the events that come after the first `version`.
-    public static Consumer<Rows.Writer> save(int version, List<Catalog.Event> events) {
-        List<Catalog.Event> copy = List.copyOf(events);
+    /// Writes the events that come after the first `version`, as [CatalogHistory#from] gave them.
+    public static Consumer<Rows.Writer> save(int version, Iterable<Catalog.Event> events) {
         return rows -> {
-            for (int i = 0; i < copy.size(); i++) {
+            int next = version;
+            for (Catalog.Event event : events) {
                 Encoder row = new Encoder();
-                copy.get(i).write(row);
-                rows.put(Rows.Table.STATE, key(version + i), row.toArray());
+                event.write(row);
+                rows.put(Rows.Table.STATE, key(next++), row.toArray());
             }
         };
     }

@@ -2,13 +2,12 @@ package io.landfall.core.group;
 
 /// Ends a page of an answer at a number of items, or sooner if they are large.
 public final class PageBudget {
-    private static final int FULL_BYTES = 1 << 20;
-
     private int items;
-    private int bytes = FULL_BYTES;
+    private int bytes;
 
-    public PageBudget(int items) {
+    public PageBudget(int items, Sizes sizes) {
         this.items = items;
+        bytes = sizes.fullBytes();
     }
 
     public void spend(int itemBytes) {

@@ -143,7 +143,7 @@ public final class Ledger {
     }
 
     public void listPartials(Address from, ToLedger.ListPartials request) {
-        rounds.hold(() -> replica.answerFromRows(from, rows -> PartialRows.open(rows, request)));
+        rounds.hold(() -> replica.answerFromRows(from, rows -> PartialRows.open(rows, request, host.sizes())));
     }
 
     /// How many partials the applied state has recorded.
@@ -156,7 +156,7 @@ public final class Ledger {
             if (request.after() == replica.partials()) {
                 host.reply(from, new ToGateway.PartialFeed(List.of(), request.after(), false));
             } else {
-                replica.answerFromRows(from, rows -> PartialRows.feed(rows, request));
+                replica.answerFromRows(from, rows -> PartialRows.feed(rows, request, host.sizes()));
             }
         });
     }

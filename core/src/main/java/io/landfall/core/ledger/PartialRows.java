@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.group.PageBudget;
 import io.landfall.core.group.Rows;
+import io.landfall.core.group.Sizes;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Closure;
@@ -60,10 +61,10 @@ final class PartialRows {
         return rows -> taken.forEach(write -> write.accept(rows));
     }
 
-    static ToGateway.Partials open(Rows.View rows, ToLedger.ListPartials request) {
+    static ToGateway.Partials open(Rows.View rows, ToLedger.ListPartials request, Sizes sizes) {
         List<Bytes> ids = new ArrayList<>();
         List<Outcome> outcomes = new ArrayList<>();
-        PageBudget budget = new PageBudget(request.limit());
+        PageBudget budget = new PageBudget(request.limit(), sizes);
         rows.scan(Rows.Table.KEYS, openKey(request.after()), (key, _) -> {
             if (key[0] != OPEN) {
                 return false;
@@ -91,14 +92,14 @@ final class PartialRows {
         });
     }
 
-    static ToGateway feed(Rows.View rows, ToLedger.FeedPartials request) {
+    static ToGateway feed(Rows.View rows, ToLedger.FeedPartials request, Sizes sizes) {
         long count = count(rows);
         if (request.after() > count) {
             return new ToGateway.Declined(
                     ToGateway.Declined.Why.INVALID, "the cursor is not from this cluster; start again without it");
         }
         List<Partial> partials = new ArrayList<>();
-        PageBudget budget = new PageBudget(request.limit());
+        PageBudget budget = new PageBudget(request.limit(), sizes);
         long position = request.after();
         while (position < count && !budget.isSpent()) {
             Partial partial = at(rows, ++position, budget);
@@ -113,7 +114,7 @@ final class PartialRows {
         TransactionId id =
                 TransactionId.read(new Decoder(requireNonNull(rows.get(Rows.Table.KEYS, feedKey(position)))));
         IdRow own = load(rows, id.bytes(), budget);
-        IdRow name = id.attempt() == 1 ? own : load(rows, id.name(), new PageBudget(1));
+        IdRow name = id.attempt() == 1 ? own : load(rows, id.name(), new PageBudget(1, Sizes.USUAL));
         return new Partial(position, id, requireNonNull(own.outcome), requireNonNull(name.closure));
     }
 

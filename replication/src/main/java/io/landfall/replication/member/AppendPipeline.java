@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 /// handlers would. So either path may take the next step at any moment, and no state is handed over. What is kept here
 /// decides only who sends. `spec/fast-path.pml` checks that.
 final class AppendPipeline {
-    /// MicroRaft limits a request by its entries, and this limits its bytes.
-    private static final int MAX_REQUEST_BYTES = 1 << 20;
-
     /// A streaming voter that has entries to acknowledge, and acknowledges none for this long, may have missed some.
     private static final int STALL_TICKS = 3;
 
@@ -290,12 +287,13 @@ final class AppendPipeline {
         return voter != null;
     }
 
-    /// What to send in place of MicroRaft's request. A follower that has gone silent is sent no entries.
+    /// What to send in place of MicroRaft's request, which it limits only by its entries. A follower that has gone
+    /// silent is sent none.
     RaftMessage limit(Peer to, AppendEntriesRequest request) {
         List<LogEntry> entries = request.getLogEntries();
         int end = 0;
         if (followers.answeredWithin(to, Ticks.SILENCE)) {
-            for (long bytes = 0; end < entries.size() && bytes < MAX_REQUEST_BYTES; end++) {
+            for (long bytes = 0; end < entries.size() && bytes < host.fullMessageBytes(); end++) {
                 bytes += Wire.payload(entries.get(end)).length;
             }
         }

@@ -28,8 +28,8 @@ final class LinkBatches {
     private static final int BATCH = 0;
     static final int ACKNOWLEDGEMENT = 1;
 
-    /// A batch of this size is sent without waiting for the end of the turn.
-    private static final int FULL_BYTES = 256 << 10;
+    /// A batch's buffer shrinks to this once it is sent.
+    private static final int USUAL_BYTES = 256 << 10;
 
     /// A loop that is this far behind with the batches that other loops have passed to it loses further ones.
     private static final long MAX_PASSED_BYTES = 8 << 20;
@@ -126,7 +126,8 @@ final class LinkBatches {
         link.rows
                 .writeBytes(preparedHead.array(), 0, preparedHead.writerIndex())
                 .writeBytes(preparedEntry);
-        if (link.rows.writerIndex() >= FULL_BYTES) {
+        // A large batch does not wait for the end of the turn.
+        if (link.rows.writerIndex() >= host.fullMessageBytes() / 4) {
             send(link);
         }
     }
@@ -145,8 +146,8 @@ final class LinkBatches {
                     Network.Channel.RAFT_BATCH,
                     host.loop().index(),
                     out -> out.writeByte(BATCH).writeLong(link.run).writeBytes(link.rows));
-            if (link.rows.clear().capacity() > FULL_BYTES) {
-                link.rows.capacity(FULL_BYTES);
+            if (link.rows.clear().capacity() > USUAL_BYTES) {
+                link.rows.capacity(USUAL_BYTES);
             }
         }
     }

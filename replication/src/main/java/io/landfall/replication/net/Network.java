@@ -39,6 +39,11 @@ public interface Network {
     /// @param key picks the receiving loop; usually a group
     void send(Loop from, int toNode, Channel channel, int key, Consumer<ByteBuf> writer);
 
+    /// A longer message is dropped, however often it is sent. So whatever fills a message stops at a share of this.
+    default int maxMessageBytes() {
+        return Frames.MAX_MESSAGE_BYTES;
+    }
+
     /// A hint that messages from this loop reach the node. Asking about one that is silent tries it again.
     default boolean isAnswering(Loop from, int node) {
         return true;

@@ -67,6 +67,10 @@ public final class Post {
         return self;
     }
 
+    public int maxMessageBytes() {
+        return network.maxMessageBytes();
+    }
+
     public Loop loop() {
         return loop;
     }

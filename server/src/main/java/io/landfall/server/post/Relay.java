@@ -63,6 +63,11 @@ public final class Relay implements Network {
         }
     }
 
+    @Override
+    public int maxMessageBytes() {
+        return network.maxMessageBytes();
+    }
+
     /// ```
     /// relayed = from:4 to:4 channel:1 nextStop:1 bytes | ping or pong:1
     /// ```

@@ -136,7 +136,8 @@ public final class Surveyor {
                                 from.node(),
                                 INBOX,
                                 new Address(post.self(), INBOX, from.call()),
-                                new ToGateway.Surveyed(new Bytes(found.toByteArray()))));
+                                new ToGateway.Surveyed(
+                                        new Bytes(Surveys.fitted(found).toByteArray()))));
             }
         });
     }

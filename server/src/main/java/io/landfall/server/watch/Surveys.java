@@ -11,7 +11,22 @@ import org.HdrHistogram.Histogram;
 final class Surveys {
     static final int MOST_PENDING = 200;
 
+    /// A group's contended keys take up to 2.5 KiB, and one answer may speak of every group.
+    private static final int MOST_GROUPS_WITH_KEYS = 1000;
+
     private Surveys() {}
+
+    /// Leaves out the keys of all but the most contended groups, so that the survey fits in a message.
+    static Survey fitted(Survey survey) {
+        Survey.Builder fitted = survey.toBuilder();
+        fitted.getGroupsBuilderList().stream()
+                .filter(group -> group.getOverview().getContendedKeysCount() > 0)
+                .sorted(Comparator.comparingDouble(
+                        group -> -group.getOverview().getContendedKeys(0).getConflicts()))
+                .skip(MOST_GROUPS_WITH_KEYS)
+                .forEach(group -> group.getOverviewBuilder().clearContendedKeys());
+        return fitted.build();
+    }
 
     static Survey join(List<Survey> parts) {
         Survey.Builder all = Survey.newBuilder();

@@ -9,6 +9,7 @@ import io.landfall.replication.Groups.Whereabouts;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /// Whom a cold start with a lost disk must hear from, besides the members that it knows.
 class DeparturesTest {
@@ -50,6 +51,17 @@ class DeparturesTest {
 
         log(new Catalog.Settled(Catalog.DIRECTORY));
         assertThat(whereabouts().dropped()).isEmpty();
+    }
+
+    /// It takes about a second. Work that grew with the cube of the swaps would take minutes.
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aLongHistoryInWhichAGroupNeverSettledIsSoonGoneThrough() {
+        for (int fresh = 6; fresh < 6000; fresh++) {
+            log(node(fresh));
+            place(0, 1, 2, 3, fresh);
+        }
+        assertThat(whereabouts().dropped()).hasSize(5994).endsWith(new Departure(5998, true, List.of(5999)));
     }
 
     @Test

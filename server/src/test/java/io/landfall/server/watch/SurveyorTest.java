@@ -62,6 +62,7 @@ class SurveyorTest {
     private final Set<Integer> emptied = new HashSet<>();
     private final Set<Integer> silent = new HashSet<>();
     private final Set<Integer> stalled = new HashSet<>();
+    private final Set<Integer> contended = new HashSet<>();
     private final List<Peer> peers =
             IntStream.range(0, NODES).mapToObj(Peer::new).toList();
 
@@ -155,6 +156,15 @@ class SurveyorTest {
                 .noneMatch(each -> each.getId().equals("at-999"));
     }
 
+    @Test
+    void aNodeWithThousandsOfContendedCollectionsIsStillHeard() {
+        contended.add(70);
+
+        ClusterOverview overview = overview();
+
+        assertThat(nodesThatAre(SERVING, overview)).hasSize(NODES);
+    }
+
     private ClusterOverview overview() {
         CompletableFuture<ClusterOverview> overview = peers.get(ASKED).surveyor.overview();
         loop.run(SECONDS.toNanos(10));
@@ -221,6 +231,13 @@ class SurveyorTest {
                             .setLeader(id)
                             .addContendedKeysBuilder()
                             .setKey("key-of-" + group.name()));
+            for (int i = 0; contended.contains(id) && i < 10_000; i++) {
+                CollectionOverview.Builder overview =
+                        survey.addGroupsBuilder().setId(5000 + i).getOverviewBuilder();
+                for (int key = 0; key < 5; key++) {
+                    overview.addContendedKeysBuilder().setKey("鍵".repeat(120)).setConflicts(i);
+                }
+            }
             return survey.build();
         }
 
@@ -237,7 +254,7 @@ class SurveyorTest {
             talkedTo.add(toNode);
             ByteBuf bytes = Unpooled.buffer();
             writer.accept(bytes);
-            if (!dead.contains(toNode)) {
+            if (!dead.contains(toNode) && bytes.readableBytes() <= maxMessageBytes()) {
                 Peer to = peers.get(toNode);
                 loop.execute(() -> to.receive(to.post.open(bytes)));
             }

@@ -1,5 +1,6 @@
 package io.landfall.simulator.world;
 
+import io.landfall.core.group.Sizes;
 import io.landfall.replication.loop.Halt;
 import io.landfall.storage.Store;
 import java.time.Duration;
@@ -46,6 +47,8 @@ public final class World {
 
     Function<SimulatedProcess, ProcessWatcher> processWatchers = _ -> ProcessWatcher.NOBODY;
 
+    int maxMessageBytes = Sizes.USUAL.maxMessageBytes();
+
     public World(long seed) {
         random = new SplittableRandom(seed);
     }
@@ -65,6 +68,15 @@ public final class World {
     /// Gives each process that starts from now on a watcher.
     public void watchProcesses(Function<SimulatedProcess, ProcessWatcher> watchers) {
         processWatchers = watchers;
+    }
+
+    /// Call before any process starts. A longer message fails the run.
+    public void limitMessages(int bytes) {
+        maxMessageBytes = bytes;
+    }
+
+    public boolean hasSmallMessages() {
+        return maxMessageBytes < Sizes.USUAL.maxMessageBytes();
     }
 
     public Wires wires() {
