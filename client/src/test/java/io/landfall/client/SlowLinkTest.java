@@ -97,7 +97,8 @@ class SlowLinkTest {
             upload(landfall.withDeadline(Duration.ofMinutes(1)), 200);
             long began = System.nanoTime();
 
-            catchThrowable(() -> landfall.withDeadline(Duration.ofSeconds(1)).read("c", "small"));
+            var unused = catchThrowable(
+                    () -> landfall.withDeadline(Duration.ofSeconds(1)).read("c", "small"));
 
             assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(6));
         }
