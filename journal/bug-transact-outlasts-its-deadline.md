@@ -1,6 +1,6 @@
 # `transact` outlasted its deadline
 
-**How it showed.** A call with a deadline of 4 s took 6.4 s, in both clients. One that had to follow many earlier attempts took 2 s more for each, without bound.
+**How it showed.** A review found it. A call with a deadline of 4 s took 6.4 s, in both clients. One that had to follow many earlier attempts took 2 s more for each, without bound.
 
 **Cause.** Before it reports a timeout, a decline or an error, `transact` [asks the ledger](bug-hidden-commit.md) whether the name has landed. Each question put the deadline off until it had 2 s.
 
