@@ -13,7 +13,7 @@ whose median wait is 3.0 s without the second change and 2.0 s with it.
 **What it cost.** Such a key refuses its excess sooner. With these two changes the median wait was 1.7 to 2.1 s on a busy machine, but the longest was still 5.1 s.
 
 **The longest wait.** A forecast is made once, and is wrong while the pace is still being learnt, or when retries go ahead. Each pass now makes it again for those who wait, and refuses a reader as soon as it would be
-served too late (`Turns.refuseIfLate`). On real nodes the longest waits were then 2.03 and 2.08 s. The test is `HotKeyOverloadTest.noReaderWaitsMuchOverTwoSecondsFromTheStartOfAnOverload`.
+served too late (`Turns.refuseIfLate`). In three runs on real nodes of a busy machine, the longest waits were then 2.1, 2.2 and 2.5 s. The test is `HotKeyOverloadTest.noReaderWaitsMuchOverTwoSecondsFromTheStartOfAnOverload`.
 The cost is that a refusal may come after a wait. A short line that has merely stood still refuses nobody, since it may drain at once.
 
 **A bug in that fix.** It also refused the tail of a burst that would have drained by itself, so on a busy machine `OutcomesTest.rivalsThatReadThenWriteAllGetThroughAndLoseNoUpdate` failed.
