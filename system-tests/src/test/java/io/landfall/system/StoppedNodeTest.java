@@ -106,6 +106,29 @@ class StoppedNodeTest {
         });
     }
 
+    /// A start cuts a damaged log back to an intact one.
+    @Test
+    void anExportWarnsOfDamageThatAStartHasFound(@TempDir Path copy) throws IOException {
+        put(orders, "k", "early");
+        var _ = flushedCopy(orders, copy);
+        nodes.killAll();
+        try (Stream<Path> files = Files.list(nodes.data(0).resolve("log"))) {
+            Path newest = files.filter(file -> file.toString().endsWith(".log"))
+                    .max(Path::compareTo)
+                    .orElseThrow();
+            Files.write(newest, new byte[(int) Files.size(newest)]);
+        }
+        nodes.launch(0);
+        Await.until(
+                "it has started",
+                () -> nodes.status(0)
+                        .filter(status -> status.getGroupsCatchingUp() > 0)
+                        .isPresent());
+        nodes.stop(0);
+
+        assertThat(landfall("export", nodes.data(0), orders).err()).contains("may lack later writes");
+    }
+
     private static void forget(Path data, int group) throws IOException {
         try (RocksStore store = RocksStore.open(data.resolve("state"), _ -> {})) {
             store.startImport(group).finish().join();

@@ -37,7 +37,12 @@ final class LogFolder {
         return folder;
     }
 
-    /// The same, after moving the log if it must.
+    /// Whether the newest files have left that folder.
+    static boolean isMoving(Path folder) {
+        return Files.isDirectory(folder.resolve(MOVING));
+    }
+
+    /// Where the log lives, after moving it if it must.
     static Path prepare(Path first) throws IOException {
         return prepare(first, (from, to) -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
     }

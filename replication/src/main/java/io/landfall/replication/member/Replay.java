@@ -161,6 +161,13 @@ public final class Replay implements SharedLog.BlockReader {
         return groups.getOrDefault(group, new Found()).index.last();
     }
 
+    /// Whether the group's member has found that it lost entries, and has not got them back.
+    public boolean hasLostData(int group) {
+        Found found = groups.getOrDefault(group, new Found());
+        HardState state = found.hardState;
+        return state != null && state.lostData() && found.index.end().isBelow(state.floor());
+    }
+
     public List<Integer> groupIds() {
         return List.copyOf(groups.keySet());
     }

@@ -9,13 +9,13 @@ import java.util.function.LongSupplier;
 /// Whether this node's catalog has lately been checked well enough to tell an empty node who it is. A node that was
 /// down while an address changed hands would give it the ID of the address's former owner. Any thread may call.
 ///
-/// Two peers will do in place of the directory, since a group that can start at all has three members with data.
+/// Two peers will do in place of the directory. With fewer, a group can neither start nor say why until its empty
+/// members know who they are. So the check is waived once four nodes run, or the operator has said to go on.
 final class SecondOpinions {
     private static final long LATELY_NANOS = SECONDS.toNanos(10);
     private static final int DIRECTORY = -1;
     private static final int ENOUGH_PEERS = 2;
-    /// So many may be most of a group, which can only say that it refuses work once they know who they are.
-    private static final int TOO_MANY_EMPTY = 3;
+    private static final int ENOUGH_WITH_THE_EMPTY = 3;
     /// A node that is starting says that it is empty too, until it has read its folder.
     private static final long EMPTY_FOR_NANOS = SECONDS.toNanos(4);
 
@@ -29,12 +29,20 @@ final class SecondOpinions {
     private final Map<Integer, Long> agreedNanos = new HashMap<>();
     private final Map<Integer, Emptiness> emptyNodes = new HashMap<>();
 
+    private boolean isWaived;
+
     SecondOpinions(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
     }
 
-    void directoryAgreed() {
+    synchronized void directoryAgreed() {
+        isWaived = false;
         peerAgreed(DIRECTORY);
+    }
+
+    /// Until the directory answers.
+    synchronized void waive() {
+        isWaived = true;
     }
 
     /// This catalog now has all that the peer's has.
@@ -48,8 +56,10 @@ final class SecondOpinions {
         emptyNodes.values().removeIf(seen -> now - seen.lastNanos > LATELY_NANOS);
         emptyNodes.merge(empty, new Emptiness(now, now), (seen, _) -> new Emptiness(seen.firstNanos, now));
         agreedNanos.values().removeIf(nanos -> now - nanos > LATELY_NANOS);
-        return agreedNanos.containsKey(DIRECTORY)
+        long empties = emptyNodes.values().stream().filter(Emptiness::hasLasted).count();
+        return isWaived
+                || agreedNanos.containsKey(DIRECTORY)
                 || agreedNanos.size() >= ENOUGH_PEERS
-                || emptyNodes.values().stream().filter(Emptiness::hasLasted).count() >= TOO_MANY_EMPTY;
+                || agreedNanos.size() + empties >= ENOUGH_WITH_THE_EMPTY;
     }
 }

@@ -58,7 +58,7 @@ public final class StoppedNode implements AutoCloseable {
 
         /// Whether the member once held later entries that cannot be read now.
         public boolean isCutShort() {
-            return isLogDamaged || rows.index() < replay.lastIndex(group);
+            return isLogDamaged || replay.hasLostData(group) || rows.index() < replay.lastIndex(group);
         }
 
         /// In the order of the keys.
