@@ -119,6 +119,7 @@ final class Reporter {
                             millis,
                             describe(led),
                             mostGroups));
+            catalog.reported();
             reportedNanos = now;
             reportedVoters = voters;
         }
