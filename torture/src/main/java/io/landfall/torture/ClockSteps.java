@@ -147,7 +147,7 @@ final class ClockSteps {
         try {
             var _ = landfall.transact(name, tx -> tx.put(collection, name, 1));
         } catch (LandfallException e) {
-            nothingExpires.require(false, "the fresh name %s was refused: %s", name, e.getMessage());
+            nothingExpires.require(false, "the fresh name %s was refused: %s", name, e);
         }
         return name;
     }
@@ -161,7 +161,7 @@ final class ClockSteps {
                     name,
                     fate);
         } catch (LandfallException e) {
-            nothingExpires.require(false, "%s is no longer known: %s", name, e.getMessage());
+            nothingExpires.require(false, "%s is no longer known: %s", name, e);
         }
     }
 }
