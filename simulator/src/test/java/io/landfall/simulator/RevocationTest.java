@@ -32,4 +32,21 @@ class RevocationTest {
 
         assertThat(node.front().isRevoked("token")).isTrue();
     }
+
+    @Test
+    void aNodeThatWasNotAskedSavesItAtOnce() {
+        cluster.members().forEach(Host::start);
+        world.runFor(Duration.ofSeconds(12));
+        Host other = cluster.host(1);
+        var _ = cluster.host(0).front().revoke("token");
+        assertThat(world.runUntil(() -> other.front().isRevoked("token"), Duration.ofSeconds(10)))
+                .isTrue();
+        world.runFor(Duration.ofMillis(150));
+
+        cluster.members().forEach(host -> host.machine.losePower());
+        other.start();
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(other.front().isRevoked("token")).isTrue();
+    }
 }
