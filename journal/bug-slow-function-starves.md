@@ -6,7 +6,8 @@
 
 **The fix.** A collection's leader notes how long a reader's last run took, from its first read to its part (`EarlierTurns`). From the third run on, the turn lasts twice that, up to 10 s.
 A first run earns nothing, since it may only have stood in another key's line. Such a late reader also goes ahead of younger writers that were waiting already, and wounds a younger one that holds its key.
-It needs no word from the caller, so it holds for both clients and over HTTP. Slow readers that would wait over their patience for each other are refused as saturated.
+It needs no word from the caller, so it holds for both clients and over HTTP. Slow readers that pile up behind each other are refused as saturated.
+This fix [caused three bugs](bug-idle-name-holds-a-key.md), which are mended.
 
 **The tests.** `HotKeyOverloadTest.aFunctionThatIsSlowerThanATurnGetsThroughBesideBlindWriters`, which was expected to fail, now runs functions of 0.5 to 8 s, with and without an age.
 `LastingOverloadTest` has slow functions beside each kind of writer, and in an overload of their own.

@@ -6,6 +6,7 @@ import static io.landfall.core.Rivals.check;
 import static io.landfall.core.Rivals.put;
 import static io.landfall.core.Rivals.update;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToLedger;
@@ -21,6 +22,7 @@ class BoundedWaitsTest {
     private static final Bytes HOT = Bytes.of("hot");
     private static final Bytes COLD = Bytes.of("cold");
     private static final int USUAL_TURN_MILLIS = 5;
+    private static final long STALE_REVISION = 77;
 
     private final Rivals rivals = new Rivals();
     private final Rig rig = rivals.rig;
@@ -110,10 +112,7 @@ class BoundedWaitsTest {
     @Test
     void aReaderWoundsAYoungerWriterOnlyOnceItsFunctionHasRunTwiceInVain() {
         var wound = new Rig.Sent(1, new ToLedger.Wound(Rivals.ticket(9)));
-        for (int run = 0; run < 2; run++) {
-            rivals.takeTurn(1, COLD);
-            rig.pass(300);
-        }
+        runTwiceInVain(300);
         rivals.pend(9, addOne(HOT), addOne(COLD));
         rivals.takeTurn(2, HOT);
         rig.pass(100);
@@ -122,6 +121,96 @@ class BoundedWaitsTest {
         rivals.takeTurn(1, COLD);
         rig.pass(100);
         assertThat(rig.sent).contains(wound);
+    }
+
+    @Test
+    void aNameThatOnlyReadsEarnsNoLongTurn() {
+        for (int read = 0; read < 5; read++) {
+            rivals.takeTurn(1, COLD);
+            rig.pass(1_000);
+        }
+        assertThatItsNextTurnIsShort();
+    }
+
+    @Test
+    void aLongTurnThatRunsOutUnusedIsNotGivenAgain() {
+        runTwiceInVain(1_000);
+        rivals.takeTurn(1, COLD);
+        rivals.pend(8, addOne(COLD));
+        rig.pass(1_500);
+        assertThat(rivals.standing(8)).isEqualTo(Standing.absent());
+        rig.pass(1_000);
+        rivals.step(Verb.COMMIT, 8);
+
+        assertThatItsNextTurnIsShort();
+    }
+
+    @Test
+    void aLongTurnThatIsReleasedIsNotGivenAgain() {
+        runTwiceInVain(1_000);
+        rivals.takeTurn(1, COLD);
+        rivals.releaseTurn(1);
+
+        assertThatItsNextTurnIsShort();
+    }
+
+    @Test
+    void theTimeForWhichANamePolledAKeyIsNotTakenForARun() {
+        for (int read = 0; read < 5; read++) {
+            rivals.takeTurn(1, COLD);
+            rig.pass(1_000);
+        }
+        rivals.takeTurn(1, COLD);
+        rivals.pendAttempt(1, 2, update(COLD, STALE_REVISION, 1));
+
+        assertThatItsNextTurnIsShort();
+    }
+
+    @Test
+    void aRunThatReadsAnotherKeyAfterItsTurnRanOutIsTimedFromItsFirstRead() {
+        rivals.takeTurn(1, COLD);
+        rig.pass(1_000);
+        rivals.takeTurn(1, HOT);
+        rivals.pendAttempt(1, 2, update(COLD, STALE_REVISION, 1));
+
+        rivals.takeTurn(1, COLD);
+        rivals.pend(9, addOne(COLD));
+        rig.pass(1_500);
+        assertThat(rivals.standing(9)).isEqualTo(Standing.absent());
+    }
+
+    /// Expected to fail: see "A `transact` function that takes over 10 s" in the README's known issues. The reads of a
+    /// function that gives up are checked by a transaction of another name.
+    @Test
+    void theReadsOfASlowFunctionThatGivesUpAreConfirmedInItsThirdRun() {
+        for (int run = 1; run <= 3; run++) {
+            rivals.takeTurn(1, HOT, COLD);
+            long revision = rivals.reads().getLast().revision();
+            rivals.pend(10 + run, addOne(HOT));
+            rig.pass(500);
+            if (rivals.standing(10 + run).equals(Standing.staged())) {
+                rivals.step(Verb.COMMIT, 10 + run);
+            }
+            rivals.pend(1 + run, Rivals.check(HOT, revision), Rivals.check(COLD, 0));
+        }
+        assertThat(rivals.standing(3)).isEqualTo(new Standing.Refused(Reason.STALE, HOT));
+        assertThatThrownBy(() -> assertThat(rivals.standing(4)).isEqualTo(Standing.staged()))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private void runTwiceInVain(int millis) {
+        for (int attempt = 1; attempt <= 2; attempt++) {
+            rivals.takeTurn(1, COLD);
+            rig.pass(millis);
+            rivals.pendAttempt(1, attempt, update(COLD, STALE_REVISION, 1));
+        }
+    }
+
+    private void assertThatItsNextTurnIsShort() {
+        rivals.takeTurn(1, COLD);
+        rivals.pend(9, addOne(COLD));
+        rig.pass(300);
+        assertThat(rivals.standing(9)).isEqualTo(Standing.staged());
     }
 
     /// The write that it waits for may be waiting, elsewhere, for the transaction that it holds back.

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Mixes of readers, blind writers and adds on a hot key in each of two collections, in simulated time. The keys serve
 /// about 22 exclusive transactions a second.
@@ -159,6 +160,19 @@ class LastingOverloadTest {
 
         assertThat(commitsBetween(30, 90) * slow.workMillis()).isGreaterThan(30_000);
         assertThatNobodyStarved();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 5_000})
+    void neitherOfTwoSlowFunctionsIsRefused(int workMillis) {
+        Kind slow = new Kind(TRANSACT, READ_AND_PUT, List.of(1), workMillis);
+        leaders.after(1_000, () -> start(slow));
+        leaders.after(1_500, () -> start(slow));
+        offer(List.of(kind(SUBMIT, ADD, 1)), 5, 35);
+
+        assertThat(calls.stream().filter(call -> call.kind.equals(slow)))
+                .extracting(call -> call.end)
+                .containsExactly(End.COMMITTED, End.COMMITTED);
     }
 
     /// The last assertion is expected to fail, as part of the same known issue.

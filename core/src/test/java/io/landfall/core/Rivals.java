@@ -70,6 +70,18 @@ final class Rivals {
         return new ToCollection.Pend(ticket(number), header, body.toArray(), TIMEOUT_MILLIS, patienceMillis, 0);
     }
 
+    /// One of several attempts, each with a ticket of its own.
+    void pendAttempt(int number, int attempt, Part.Touch... touches) {
+        Header header = new Header(new TransactionId(name(number), attempt), 7, since(number), HOLD_MILLIS);
+        byte[] body = pendOf(number, PATIENCE_MILLIS, touches).body();
+        Ticket ticket = new Ticket(1, 1, 100_000L * (attempt + 1) - number);
+        rig.receive(new ToCollection.Pend(ticket, header, body, TIMEOUT_MILLIS, PATIENCE_MILLIS, 0));
+    }
+
+    void releaseTurn(int number) {
+        rig.receive(new ToCollection.EndTurn(new ToCollection.Read(List.of()), name(number)));
+    }
+
     void last(int number) {
         rig.receive(new ToCollection.Last(ticket(number)));
     }

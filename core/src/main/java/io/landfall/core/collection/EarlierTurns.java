@@ -4,6 +4,7 @@ import io.landfall.core.group.Host;
 import io.landfall.core.group.RecentReaders;
 import io.landfall.core.group.RecentReaders.Note;
 import io.landfall.core.wire.Bytes;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /// What a leader has seen of the readers that may have to try again: how old each is, and how long it takes from
@@ -25,40 +26,41 @@ final class EarlierTurns {
         return noteOf(name) instanceof Note note ? Math.min(givenMicros, note.sinceMicros()) : givenMicros;
     }
 
-    /// How long its function took last time, or has taken so far. 0 unless it has run twice in vain.
+    /// How long its function took last time. 0 unless that run ended in the part of a second or later attempt, and no
+    /// turn has run out since. So each long turn takes an attempt, and a name that only reads earns none.
     long neededNanos(Bytes name) {
-        Note note = noteOf(name);
-        if (note == null || note.runs() < RUNS_IN_VAIN) {
-            return 0;
-        }
-        return Math.max(1, note.running() ? host.nanoTime() - note.nanos() : note.nanos());
+        return noteOf(name) instanceof Note note && note.attempts() >= RUNS_IN_VAIN ? Math.max(1, note.nanos()) : 0;
     }
 
-    /// The turn ran out before its part came. A function that reads again may outlast several turns in one run.
+    /// The turn ended without a part. Its function may still be running, or its reader may have gone. An age outlasts
+    /// one short turn of that kind, and after that only a part brings it back.
     void ranOut(Turn turn) {
         Note note = noteOf(turn.name);
-        note(turn.name, turn.sinceMicros, note == null ? 1 : note.runs() + 1, true, runBeganNanos(note, turn));
+        boolean keepsAge = note != null && !note.awaitsPart() && !turn.isLate();
+        boolean sameRun = note != null && isSameRun(note, turn);
+        readers.put(
+                host.group(),
+                turn.name,
+                new Note(
+                        keepsAge ? turn.sinceMicros : Long.MAX_VALUE,
+                        0,
+                        sameRun ? note.firstKeyHash() : firstKeyHash(turn),
+                        sameRun ? note.nanos() : turn.firstBeganNanos,
+                        host.nanoTime()));
     }
 
     /// The turn's part has come, and may yet lose. Most are first attempts that bring their own age, and need no note.
     void used(Turn turn, LivePart part) {
         Note note = noteOf(turn.name);
         if (note != null || part.header.id().attempt() > 1 || part.sinceMicros != turn.sinceMicros) {
-            note(part, note, runBeganNanos(note, turn));
+            note(part, note != null && isSameRun(note, turn) ? note.nanos() : turn.firstBeganNanos);
         }
     }
 
     /// A part has come that has no turn, perhaps because that ran out.
     void cameLate(LivePart part) {
-        if (noteOf(part.name) instanceof Note note && note.running()) {
-            note(part, note, note.nanos());
-        }
-    }
-
-    /// The function has returned, and will submit nothing.
-    void gaveUp(Bytes name) {
-        if (noteOf(name) instanceof Note note && note.running()) {
-            note(name, note.sinceMicros(), note.runs(), false, host.nanoTime() - note.nanos());
+        if (noteOf(part.name) instanceof Note note && note.awaitsPart()) {
+            note(part, note.nanos());
         }
     }
 
@@ -66,8 +68,15 @@ final class EarlierTurns {
         readers.remove(host.group(), name);
     }
 
-    private static long runBeganNanos(@Nullable Note note, Turn turn) {
-        return note != null && note.running() ? note.nanos() : turn.firstBeganNanos;
+    /// A function that reads further keys may outlast several turns. One that reads its first key again has restarted.
+    private static boolean isSameRun(Note note, Turn turn) {
+        return note.awaitsPart() && note.firstKeyHash() != firstKeyHash(turn);
+    }
+
+    private static int firstKeyHash(Turn turn) {
+        return turn.slots.isEmpty()
+                ? 0
+                : Arrays.hashCode(turn.slots.getFirst().key.array());
     }
 
     private @Nullable Note noteOf(Bytes name) {
@@ -75,12 +84,9 @@ final class EarlierTurns {
     }
 
     /// It takes the part's age even if the turn's was greater. Only the part's is the same in all collections.
-    private void note(LivePart part, @Nullable Note before, long beganNanos) {
-        int runs = Math.max(part.header.id().attempt(), before == null ? 0 : before.runs());
-        note(part.name, part.sinceMicros, runs, false, host.nanoTime() - beganNanos);
-    }
-
-    private void note(Bytes name, long sinceMicros, int runs, boolean running, long nanos) {
-        readers.put(host.group(), name, new Note(sinceMicros, runs, running, nanos, host.nanoTime()));
+    private void note(LivePart part, long beganNanos) {
+        long now = host.nanoTime();
+        int attempts = Math.max(1, part.header.id().attempt());
+        readers.put(host.group(), part.name, new Note(part.sinceMicros, attempts, 0, now - beganNanos, now));
     }
 }

@@ -114,14 +114,16 @@ final class Turns {
     }
 
     /// What a slow reader must wait for another. A line's pace misses that, and slow readers would pile up until each
-    /// got its turn just before its deadline. Others only wait it out, since they add little to the line.
+    /// got its turn just before its deadline. The first slow one only waits it out, and so do fast ones, since they
+    /// add little to the line.
     private long restOfSlowTurn(Slot slot, Turn waiter) {
         Turn holder = slot.turn;
         if (holder == null || !holder.begun || waiter.neededNanos <= turnNanos || waiter.isOlderThan(holder)) {
             return 0;
         }
         long heldNanos = host.nanoTime() - holder.firstBeganNanos;
-        return heldNanos < turnNanos ? 0 : Math.max(0, holder.neededNanos - turnNanos - heldNanos);
+        boolean piledUp = heldNanos >= turnNanos && requireNonNull(slot.line).hasSlowReaderAhead(waiter, turnNanos);
+        return piledUp ? Math.max(0, holder.neededNanos - turnNanos - heldNanos) : 0;
     }
 
     /// Adds a read, whose slots are loaded, to its transaction's turn. Null if its client has no room for that.
@@ -335,14 +337,17 @@ final class Turns {
     void end(Bytes name) {
         Turn turn = byName.isEmpty() ? null : byName.remove(name);
         if (turn != null) {
+            if (turn.begun) {
+                earlier.ranOut(turn);
+            }
             release(turn);
         }
     }
 
     /// The transaction will submit nothing on what it has read.
     void giveUp(Bytes name) {
-        earlier.gaveUp(name);
         end(name);
+        earlier.forget(name);
     }
 
     void committing(Bytes name) {

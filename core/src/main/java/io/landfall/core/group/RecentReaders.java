@@ -12,9 +12,14 @@ public final class RecentReaders {
     private static final int MOST_NOTES = 16_384;
     private static final long KEPT_NANOS = MINUTES.toNanos(1);
 
-    /// @param runs how often its function is known to have run
-    /// @param nanos when its first turn began if its function is still running, or else how long that took
-    public record Note(long sinceMicros, int runs, boolean running, long nanos, long notedNanos) {}
+    /// @param attempts the number of the attempt whose part ended its last run, or 0 if no part has
+    /// @param firstKeyHash while it awaits a part, stands for the key that the run read first
+    /// @param nanos while it awaits a part, when the run began, and otherwise how long the run took
+    public record Note(long sinceMicros, int attempts, int firstKeyHash, long nanos, long notedNanos) {
+        public boolean awaitsPart() {
+            return attempts == 0;
+        }
+    }
 
     private final LinkedHashMap<Long, Note> notes = new LinkedHashMap<>();
 
