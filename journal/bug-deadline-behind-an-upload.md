@@ -9,3 +9,6 @@ link up, so nothing else freed them. And a large call's deadline was put off onl
 **Fix.** Every waiting call is checked at each tick, and a small one tries another link once. A large call's deadline is put off until it is first sent.
 
 **Tests.** `SlowLinkTest.aCallThatWaitsBehindAnUploadEndsAtItsDeadline` and `anUploadUsesUpNoDeadlineWhileItWaitsAtItsLink`. Both failed before.
+
+**A second tester** imported 27 MB at 2 Mbit/s. Up to 9 of 30 uploads timed out in their connections' buffers, and a stream ended behind them. Small calls now go ahead of the uploads that wait
+(`aSmallCallGoesAheadOfTheUploadsThatWait`). An upload's deadline is also put off while its link makes progress and other uploads are answered, which only that tester's script shows.

@@ -9,3 +9,6 @@ A tester found these. Only the last needs a fault.
 | `submit --id ""` committed under a random ID, so running it again applied it twice | Empty stood for not given | `--id`, `--fingerprint` and a token's `--ids` refuse an empty value | `RepairTest.theCommandLineDropsAndChangesNothing` |
 | By reading: under a retention, the transactions that confirm a function's reads were kept for ever | Their IDs had no time | They are UUIDv7s with the name's time, unless the token refuses that | "the checks of a name that can expire" in `retry-cases.json` |
 | The manual's worker credited an invoice that had not landed | It did not look at what had landed | It does | none |
+
+**A second tester** found that `expectCollection(c, 0)`, and a stale `expect` of a key that was read with checks of whole collections, still ran to the deadline. And the checks of a UUID in mixed case expired,
+although that name does not. All three are mended, and the first and the last have tests.

@@ -127,6 +127,14 @@ class ChecksByHandTest {
     }
 
     @Test
+    void soDoesOneOnACollectionThatWasToBeUntouched() {
+        Outcome.Lost loss =
+                (Outcome.Lost) transact(tx -> tx.expectCollection("c", 0).put("c", "k", 9));
+        assertThat(loss.reason()).isEqualTo(Reason.STALE);
+        assertThat(runs).hasValue(2);
+    }
+
+    @Test
     void aWriteOnARevisionThatIsReadAnewGoesOn() {
         assertCommitsInRun(4, tx -> {
             tx.expect("c", "k", revision("k")).put("c", "k", 9);

@@ -150,8 +150,12 @@ class RetryCasesTest {
                 "read " + read.getCollection() + "/" + read.getKeys(0) + (read.hasTurn() ? " turn" : "")
                         + (read.getTentative() ? " tentative" : "");
             case SUBMIT ->
-                "submit " + call.getSubmit().getId().replaceFirst("(/check|-7abc)-[0-9a-f-]{16,}$", "$1") + " "
-                        + describe(call.getSubmit().getPartsList());
+                "submit "
+                        + call.getSubmit()
+                                .getId()
+                                .replaceFirst("(/check)-\\p{XDigit}{16}$", "$1")
+                                .replaceFirst("(-7abc)-(?!8d9e-0f1a2b3c4d5e)[89ab][0-9a-f]{3}-[0-9a-f]{12}$", "$1")
+                        + " " + describe(call.getSubmit().getPartsList());
             case LOOKUP -> "lookup " + call.getLookup().getId();
             case RESOLVE -> "resolve " + call.getResolve().getId();
             case DECLINE ->
@@ -188,8 +192,10 @@ class RetryCasesTest {
             if (e.getCause() instanceof LandfallException refusal) {
                 return "throws " + refusal.code();
             }
-            if (e.getCause() instanceof IllegalStateException) {
-                return "throws a misuse";
+            if (e.getCause() instanceof IllegalStateException misuse) {
+                return String.valueOf(misuse.getMessage()).contains("cannot insert")
+                        ? "throws on the insert"
+                        : "throws a misuse";
             }
             return e.getCause() instanceof OwnError ? "throws its own error" : e.toString();
         }

@@ -94,7 +94,7 @@ class SlowLinkTest {
     void aCallThatWaitsBehindAnUploadEndsAtItsDeadline() {
         try (Landfall landfall = Landfall.connect(slowAddress)) {
             landfall.read("c", "small");
-            upload(landfall.withDeadline(Duration.ofMinutes(1)), 200);
+            upload(landfall.withDeadline(Duration.ofMinutes(1)), 200, 70_000);
             long began = System.nanoTime();
 
             var unused = catchThrowable(
@@ -108,15 +108,26 @@ class SlowLinkTest {
     void anUploadUsesUpNoDeadlineWhileItWaitsAtItsLink() {
         try (Landfall landfall = Landfall.connect(slowAddress)) {
             landfall.read("c", "small");
-            var outcomes = upload(landfall.withDeadline(Duration.ofSeconds(12)), 120);
+            var outcomes = upload(landfall.withDeadline(Duration.ofSeconds(12)), 120, 70_000);
             assertThat(outcomes.get(119).join()).isInstanceOf(Outcome.Committed.class);
         }
     }
 
-    /** Each takes a seventh of a second. */
-    private static List<CompletableFuture<Outcome>> upload(Landfall landfall, int transactions) {
+    @Test
+    void aSmallCallGoesAheadOfTheUploadsThatWait() {
+        try (Landfall landfall = Landfall.connect(slowAddress)) {
+            landfall.read("c", "small");
+            var outcomes = upload(landfall.withDeadline(Duration.ofMinutes(1)), 50, 300_000);
+            outcomes.get(0).join();
+            landfall.withDeadline(Duration.ofMinutes(1)).read("c", "small");
+            assertThat(outcomes.stream().filter(CompletableFuture::isDone).count())
+                    .isLessThan(30);
+        }
+    }
+
+    private static List<CompletableFuture<Outcome>> upload(Landfall landfall, int transactions, int bytes) {
         return IntStream.range(0, transactions)
-                .mapToObj(i -> new Draft().put("c", "k", new byte[70_000]).build("upload-" + i))
+                .mapToObj(i -> new Draft().put("c", "k", new byte[bytes]).build("upload-" + i))
                 .map(landfall.async()::submit)
                 .toList();
     }

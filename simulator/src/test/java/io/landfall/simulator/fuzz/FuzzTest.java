@@ -37,7 +37,13 @@ class FuzzTest {
     }
 
     private static void fuzz(Class<?> target, int runs) throws Exception {
+        // Through a shell that forks. A direct child would inherit this process's peak of memory, and libFuzzer
+        // would hold that against its limit.
         Process jazzer = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "\"$@\"; exit $?",
+                        "sh",
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx512m",
                         "-XX:+UseSerialGC",
