@@ -54,7 +54,7 @@ final class Resizings {
     private void drain(int node) {
         run.note("drain " + node);
         findings.require(
-                run.await(() -> tryToDrain(node)),
+                run.awaitVoters(nodes.cluster().settings(), () -> tryToDrain(node)),
                 "node %d was not drained: %s",
                 node,
                 run.watch().describe());

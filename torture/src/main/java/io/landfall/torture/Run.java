@@ -8,6 +8,7 @@ import io.landfall.checker.Findings;
 import io.landfall.checker.Report;
 import io.landfall.local.ClusterException;
 import io.landfall.local.Poll;
+import io.landfall.local.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 
 /// One torture: its history, and what it finds beside the history.
 final class Run implements AutoCloseable {
-    private static final Duration LONGEST_LEASE_AND_A_TENTH = Duration.ofMinutes(11);
+    private static final Duration LONGEST_LEASE = Duration.ofMinutes(10);
 
     private final String name = "t" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
     private final Plan plan;
@@ -93,16 +94,29 @@ final class Run implements AutoCloseable {
 
     /// Whether something that must happen did so within the plan's patience.
     boolean await(BooleanSupplier condition) {
-        return Poll.until(plan.patience(), condition) || (outwaitsALease() && Poll.until(plan.patience(), condition));
+        return Poll.until(plan.patience(), condition);
     }
 
-    /// A group may keep a sixth voter for one lease, but only on account of two nodes that do not answer.
-    private boolean outwaitsALease() {
+    /// The same for something that needs a voter to leave its group, which may take a lease more.
+    ///
+    /// @param settings those of the cluster's nodes
+    boolean awaitVoters(Settings settings, BooleanSupplier condition) {
+        return await(condition) || (outwaits(leaseOf(settings)) && await(condition));
+    }
+
+    private static Duration leaseOf(Settings settings) {
+        int option = settings.nodeOptions().lastIndexOf("--replace-after");
+        long seconds = option < 0 ? 0 : Long.parseLong(settings.nodeOptions().get(option + 1));
+        return seconds > 0 && seconds < LONGEST_LEASE.toSeconds() ? Duration.ofSeconds(seconds) : LONGEST_LEASE;
+    }
+
+    /// A group may keep a voter for one lease, but only on account of two nodes that do not answer.
+    private boolean outwaits(Duration lease) {
         if (!watch.keepsAVoterForTheDead()) {
             return false;
         }
         note("a group keeps a voter until the lease of two dead nodes has run out");
-        return Poll.until(LONGEST_LEASE_AND_A_TENTH, () -> !watch.keepsAVoterForTheDead());
+        return Poll.until(lease.multipliedBy(11).dividedBy(10), () -> !watch.keepsAVoterForTheDead());
     }
 
     /// Waits until a node other than `except` leads the group.

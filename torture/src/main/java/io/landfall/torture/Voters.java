@@ -14,7 +14,9 @@ final class Voters {
                 .map(node -> nodes.cluster().node(node).id())
                 .toList();
         findings.require(
-                run.await(() -> run.watch().allServe() && areInEveryGroup(run.watch(), Set.copyOf(members))),
+                run.awaitVoters(
+                        nodes.cluster().settings(),
+                        () -> run.watch().allServe() && areInEveryGroup(run.watch(), Set.copyOf(members))),
                 "not every group has the voters %s: %s",
                 members,
                 run.watch().describe());

@@ -56,11 +56,12 @@ final class Swaps {
             List<Node> leaving = layout.membersOf(group).stream()
                     .filter(node -> node.state() == state)
                     .toList();
-            // One that never arrived is not waited for.
+            // One that never arrived is not waited for. Nor is one that keeps the group from settling for a lease.
             List<Node> free = layout.sightings.isSettled(group)
                     ? leaving
                     : leaving.stream()
-                            .filter(node -> layout.sightings.isWithout(group, node.id()))
+                            .filter(node -> layout.sightings.isWithout(group, node.id())
+                                    || layout.keepsWitnessesFor(group, node))
                             .toList();
             if (!free.isEmpty()) {
                 best(group, free)

@@ -2,6 +2,7 @@ package io.landfall.server.gateway;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.directory.Catalog;
 import io.landfall.replication.Groups.Departure;
@@ -62,6 +63,16 @@ class DeparturesTest {
             place(0, 1, 2, 3, fresh);
         }
         assertThat(whereabouts().dropped()).hasSize(5994).endsWith(new Departure(5998, true, List.of(5999)));
+    }
+
+    /// See "The first start after an upgrade" among the README's known issues. Format 5 has no event for a move
+    /// that has settled, so node 5 may have left years ago.
+    @Test
+    void knownIssueAHistoryOfFormat5StillNamesANodeThatLeftLongAgo() {
+        place(1, 2, 3, 4, 5);
+        place(0, 1, 2, 3, 4);
+        List<Departure> dropped = whereabouts().dropped();
+        assertThatThrownBy(() -> assertThat(dropped).isEmpty()).isInstanceOf(AssertionError.class);
     }
 
     @Test
