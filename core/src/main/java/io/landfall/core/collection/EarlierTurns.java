@@ -37,15 +37,15 @@ final class EarlierTurns {
     void ranOut(Turn turn) {
         Note note = noteOf(turn.name);
         boolean keepsAge = note != null && !note.awaitsPart() && !turn.isLate();
-        boolean sameRun = note != null && isSameRun(note, turn);
+        Note ofSameRun = note != null && isSameRun(note, turn) ? note : null;
         readers.put(
                 host.group(),
                 turn.name,
                 new Note(
                         keepsAge ? turn.sinceMicros : Long.MAX_VALUE,
                         0,
-                        sameRun ? note.firstKeyHash() : firstKeyHash(turn),
-                        sameRun ? note.nanos() : turn.firstBeganNanos,
+                        ofSameRun != null ? ofSameRun.firstKeyHash() : firstKeyHash(turn),
+                        ofSameRun != null ? ofSameRun.nanos() : turn.firstBeganNanos,
                         host.nanoTime()));
     }
 
