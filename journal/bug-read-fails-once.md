@@ -11,3 +11,6 @@ So the node reads that file itself, and if it can within 2.5 s, it restarts with
 **The test.** `FalteringDiskTest`. Each of its cases fails with the retries taken out. The restart without a mark has no test of its own.
 
 **The cost.** A bad sector is acted on up to 5 s later, and its reader waits meanwhile. A salvage waits 2.5 s for each stretch of groups that it cannot read. An error that lasts longer is still damage.
+
+**A bug that this brought.** The reproduction of an earlier bug, a sector that cannot be read, failed again: the node's own reading of the file did not meet the error, so it restarted until it gave up, and never healed.
+It now reads by position, as RocksDB does, and a second error within the hour is damage. `DamagedDisksTest.aSectorThatCannotBeReadIsHealedLikeAnyDamage` has that scene.

@@ -33,10 +33,15 @@ final class Restart {
 
     private Restart() {}
 
+    /// How many restarts have led to this process.
+    static int inARow() {
+        boolean wasHealthy = ManagementFactory.getRuntimeMXBean().getUptime() > HEALTHY.toMillis();
+        return wasHealthy ? 0 : Integer.getInteger(COUNT, 0);
+    }
+
     /// Returns only if it cannot restart, and says why. The process must then end.
     static String because(String reason) {
-        boolean wasHealthy = ManagementFactory.getRuntimeMXBean().getUptime() > HEALTHY.toMillis();
-        int inARow = wasHealthy ? 0 : Integer.getInteger(COUNT, 0);
+        int inARow = inARow();
         if (inARow >= MOST_IN_A_ROW) {
             return "it has restarted " + inARow + " times in a row, so check its disk";
         }
