@@ -12,7 +12,7 @@ A review of `630ad18` listed every place where a check excused something, or whe
 | Nothing compared the failures that `status` says the cluster can take with the truth. | `SickNodesTest` does, with whole nodes and every pair of ailments. |
 | No test in the suite offered lasting overload to real collections. | `HotKeyOverloadTest` does, in simulated time. |
 | The simulated operator repeated a `replace` that a late cancel had undone, and finished a drain that had been cancelled. | It does neither. A seed fails if a node is retired after its cancel, or goes on draining. |
-| The simulator's last write to each collection could fail twice, for any reason. | It is tried again only if it was `INTERRUPTED`, as a leader that moves home may cause. Any other answer fails the seed. |
+| The simulator's last write to each collection could fail twice, for any reason. | It is tried again only if it was `INTERRUPTED`, as a leader that moves home may cause, or once after [the longest turn](test-changes.md#the-last-write-behind-a-slow-reader). Any other answer fails the seed. |
 | `RightDisksTest` no longer ran its case with one reboot. | It runs with one and with two. |
 | The audit missed the planted bug `tentative-sold-out-before-other-checks`. | `true-reasons` now asks that each part's checks held at some moment, if the loss is final. With that bug planted, a `--short` run broke it seven times. |
 | The operators of the torture and the audit gave `proceed-without --unlisted` to any group that asked. | A group that asks with no spoiled disk breaks a promise. While the directory has a leader, no order is given. |
