@@ -294,7 +294,7 @@ final class AppendPipeline {
         int end = 0;
         if (followers.answeredWithin(to, Ticks.SILENCE)) {
             for (long bytes = 0; end < entries.size() && bytes < host.fullMessageBytes(); end++) {
-                bytes += Wire.payload(entries.get(end)).length;
+                bytes += Wire.size(entries.get(end));
             }
         }
         if (end > 0 && request.getPreviousLogIndex() + end >= state.commitIndex()) {

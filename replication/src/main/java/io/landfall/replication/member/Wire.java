@@ -4,6 +4,7 @@ import io.landfall.replication.Groups;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.LogEntry;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -154,6 +155,16 @@ final class Wire {
                 .setTerm(term)
                 .setOperation(operation)
                 .build();
+    }
+
+    /// What an entry counts for in a message. Fences grow with every node that the group has had.
+    static int size(LogEntry entry) {
+        if (entry.getOperation() instanceof byte[] bytes) {
+            return bytes.length;
+        }
+        ByteBuf out = Unpooled.buffer();
+        writeEntry(out, entry);
+        return out.writerIndex();
     }
 
     /// What a state machine gets of an entry: nothing, if it is Raft's own.

@@ -25,6 +25,15 @@ class MessagesTest {
         samples().forEach(bytes -> assertThat(readAndWrite(bytes)).isEqualTo(bytes));
     }
 
+    @Test
+    void fencesCountTowardsTheSizeOfAMessage() {
+        Fences fences = Fences.NONE;
+        for (int node = 0; node < 100; node++) {
+            fences = fences.withRun(node, 1L << 40);
+        }
+        assertThat(Wire.size(Wire.entry(1, 1, fences))).isGreaterThan(600);
+    }
+
     /// The host drops a message that throws one of these two. Anything else would stop the node.
     @Test
     void damagedMessagesAreOnlyEverMalformed() {
