@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.DrainRequest;
 import io.landfall.api.NodeStatus;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -67,6 +69,25 @@ class SickNodePlacementTest {
         assertThat(cluster.host(0).status().getNodes(SICK).getAbsent()).isFalse();
         assertThat(cluster.host(SICK).status().getGroupsHeld()).isPositive();
         assertThat(health().failuresTolerated()).isEqualTo(2);
+    }
+
+    /// A known issue, so the first wait is expected to fail. The node reports, and the directory keeps sending it a
+    /// group
+    /// whose leader cannot call it.
+    @Test
+    void knownIssueADrainWaitsForANodeThatOnlySomePeersCanCall() {
+        form(Duration.ZERO);
+        IntStream.range(0, 4).forEach(other -> world.wires().barConnections(other, SICK));
+        BooleanSupplier retired =
+                () -> cluster.host(0).status().getNodes(DRAINED).getRetired();
+
+        var _ = cluster.host(0)
+                .front()
+                .drain(DrainRequest.newBuilder().setNode(DRAINED).build());
+
+        assertThatThrownBy(() -> await("retired", retired)).isInstanceOf(AssertionError.class);
+        cluster.host(SICK).machine.crash();
+        await("retired once that node is stopped", retired);
     }
 
     private void form(Duration replaceAfter) {

@@ -20,6 +20,9 @@ final class Handover {
     private final List<Runnable> waiters = new ArrayList<>();
     private @Nullable Peer successor;
     private boolean windingDown;
+    private boolean ranOutOfTime;
+    private int timeoutTicks;
+    private int patienceTicks = TIMEOUT_TICKS;
     private long giveUpAt;
     private long toldAtIndex;
 
@@ -39,10 +42,27 @@ final class Handover {
     }
 
     void begin(int to) {
+        begin(to, TIMEOUT_TICKS);
+    }
+
+    /// For a leader that must go. With slow logs the last entries take longer to commit than a handover may usually
+    /// hold new ones back. So each try that ran out of time before the successor was told doubles the next one's.
+    void beginPatiently(int to) {
         if (successor == null) {
+            if (ranOutOfTime) {
+                patienceTicks = Math.min(2 * patienceTicks, Ticks.SLOW_QUORUM_TIMEOUT);
+            }
+            begin(to, patienceTicks);
+        }
+    }
+
+    private void begin(int to, int ticks) {
+        if (successor == null) {
+            timeoutTicks = ticks;
+            ranOutOfTime = false;
             host.count(Event.HANDOVERS);
             successor = new Peer(to);
-            giveUpAt = host.now() + TIMEOUT_TICKS;
+            giveUpAt = host.now() + timeoutTicks;
             toldAtIndex = 0;
             windingDown = machine.hasFragileWork();
         }
@@ -66,6 +86,10 @@ final class Handover {
         long index = last.getIndex();
         if (toldAtIndex != index && state.commitIndex() == index && followers.holds(successor, index)) {
             toldAtIndex = index;
+            if (timeoutTicks > TIMEOUT_TICKS) {
+                // Its candidacy waits for the same slow logs, and a new entry meanwhile would cost it the election.
+                giveUpAt = host.now() + timeoutTicks;
+            }
             node.send(
                     successor,
                     Codec.MODELS
@@ -84,6 +108,7 @@ final class Handover {
             if (windingDown) {
                 endWindingDown();
             } else {
+                ranOutOfTime = toldAtIndex == 0;
                 finish();
             }
         }
@@ -92,7 +117,7 @@ final class Handover {
     void endWindingDown() {
         if (windingDown) {
             windingDown = false;
-            giveUpAt = host.now() + TIMEOUT_TICKS;
+            giveUpAt = host.now() + timeoutTicks;
         }
     }
 

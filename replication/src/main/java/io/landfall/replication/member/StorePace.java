@@ -47,6 +47,7 @@ final class StorePace {
     private final AtomicBoolean gaveUpAGroup = new AtomicBoolean();
     private final Mostly backlogged = new Mostly(Ticks.DISK_TIMEOUT);
     private final Mostly slow = new Mostly(2 * Ticks.DISK_TIMEOUT);
+    private final Mostly slowLog = new Mostly(2 * Ticks.DISK_TIMEOUT);
     private double exactMeanWait;
     private volatile int meanWait;
     private int restTicks = Ticks.SHORTEST_REST;
@@ -80,7 +81,16 @@ final class StorePace {
         } else if (wasBacklogged && !backlogged.holds) {
             LOG.info("This node's disk keeps up again.");
         }
+        warnOfASlowLog(logTicks > 2 * LONG_TASK_TICKS && !host.isStalled());
         rest(host);
+    }
+
+    private void warnOfASlowLog(boolean waitsLong) {
+        boolean wasSlow = slowLog.holds;
+        slowLog.sample(waitsLong);
+        if (slowLog.holds && !wasSlow) {
+            LOG.warn("This node's log is slow to sync. Groups that need it commit and move slowly. Check its disk.");
+        }
     }
 
     /// A follower reads nothing and holds less, so a store may look sound as soon as its node has ceased to lead. The

@@ -92,7 +92,7 @@ class MessagesTest {
                                 new Groups.Birth(List.of(0, 300), List.of(0L, 1L << 50), true),
                                 new LogEnd(2, 9))::write,
                         new Note.FenceExchange(true)::write,
-                        new Note.Stalled()::write,
+                        new Note.Stalled(true)::write,
                         new Note.Slow(1500)::write,
                         new Note.Faster()::write,
                         new Note.Pause(20)::write,

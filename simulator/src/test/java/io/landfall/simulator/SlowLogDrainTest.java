@@ -1,0 +1,123 @@
+package io.landfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.api.Call;
+import io.landfall.api.DrainRequest;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.Put;
+import io.landfall.api.Transaction;
+import io.landfall.checker.Conditions;
+import io.landfall.checker.History;
+import io.landfall.local.Health;
+import io.landfall.server.NodeSettings;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A log that is slow, and has not stalled, makes a drain take longer. It must not keep it from ending.
+///
+/// A simulated log that is delayed makes progress twice in each delay.
+class SlowLogDrainTest {
+    private static final List<String> COLLECTIONS =
+            IntStream.range(0, 8).mapToObj(i -> "c" + i).toList();
+    private static final int DRAINED = 3;
+    private static final Duration A_WHILE = Duration.ofSeconds(300);
+
+    private final World world = new World(1);
+    private Cluster cluster = new Cluster(world, Plans.idle(1, List.of()));
+    private Calls calls = newCalls();
+    private int names;
+
+    @AfterEach
+    void switchOff() {
+        cluster.switchOff();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6000, 8000})
+    void aDrainEndsBesideOneSlowLog(int delayMillis) {
+        formUnderLoad(7);
+        cluster.host(6).machine.delayLog(Duration.ofMillis(delayMillis));
+
+        assertThatADrainEnds();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1500, 2000, 4000, 6000})
+    void aDrainEndsIfEveryLogIsSlow(int delayMillis) {
+        formUnderLoad(6);
+        cluster.members().forEach(host -> host.machine.delayLog(Duration.ofMillis(delayMillis)));
+
+        assertThatADrainEnds();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 6000})
+    void leadersStayIfEveryLogIsAsSlow(int delayMillis) {
+        formUnderLoad(5);
+        long elections = health().count("elections_won");
+        long handovers = health().count("handovers");
+
+        cluster.members().forEach(host -> host.machine.delayLog(Duration.ofMillis(delayMillis)));
+        world.runFor(Duration.ofSeconds(60));
+
+        assertThat(health().count("elections_won")).isEqualTo(elections);
+        assertThat(health().count("handovers")).isEqualTo(handovers);
+    }
+
+    private void assertThatADrainEnds() {
+        world.runFor(Duration.ofSeconds(3));
+        var _ = cluster.host(0)
+                .front()
+                .drain(DrainRequest.newBuilder().setNode(DRAINED).build());
+
+        boolean retired = world.runUntilSeen(
+                () -> cluster.host(0).status().getNodes(DRAINED).getRetired(), A_WHILE);
+        assertThat(retired).as("retired%n%s", cluster).isTrue();
+    }
+
+    private void formUnderLoad(int nodes) {
+        NodeSettings settings = NodeSettings.defaults();
+        Plan plan = new Plan(
+                nodes, 2, COLLECTIONS, 0, 0, 0, List.of(), Duration.ZERO, Duration.ZERO, 1 << 20, settings, false);
+        cluster = new Cluster(world, plan);
+        calls = newCalls();
+        Workload workload = new Workload(world, plan, calls);
+        cluster.members().forEach(Host::start);
+        COLLECTIONS.forEach(workload::create);
+        assertThat(world.runUntilSeen(
+                        () -> cluster.isWhole() && workload.collections().size() == COLLECTIONS.size(), A_WHILE))
+                .isTrue();
+        world.runFor(Duration.ofSeconds(10));
+        keepWriting();
+    }
+
+    private void keepWriting() {
+        String id = "t" + names++;
+        Transaction.Builder transaction = Transaction.newBuilder().setId(id);
+        transaction
+                .addPartsBuilder()
+                .setCollection(world.pick(COLLECTIONS))
+                .addActionsBuilder()
+                .setPut(Put.newBuilder().setKey(id).setText("x"));
+        calls.send(cluster.host(0), Call.newBuilder().setDeadlineMillis(20_000).setSubmit(transaction), _ -> {});
+        world.after(Duration.ofMillis(40).toNanos(), this::keepWriting);
+    }
+
+    private Calls newCalls() {
+        return new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));
+    }
+
+    private Health health() {
+        Map<String, NodeStatus> answers = new TreeMap<>();
+        cluster.running().forEach(host -> answers.put(host.info().getApi(), host.status()));
+        return new Health(answers);
+    }
+}
