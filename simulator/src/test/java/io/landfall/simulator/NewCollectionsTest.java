@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
@@ -43,6 +44,36 @@ class NewCollectionsTest {
                 .hasSize(20)
                 .flatMap(group -> group.birth().founders())
                 .noneMatch(node -> catalog.nodes().get(node).cell() == deadCell);
+    }
+
+    /// The node knows that it has stalled, and the directory has yet to miss its reports.
+    @Test
+    void aStalledNodeDoesNotMakeUpACellsMajority() {
+        assertThat(createBesideTwoDeadNodesAndAHungOne(Duration.ofSeconds(8)))
+                .hasSize(6)
+                .allMatch(Answer::hasCollection);
+    }
+
+    /// A known issue, so this is expected to fail: the node has yet to find that it has stalled.
+    @Test
+    void knownIssueADiskThatHasOnlyJustHungDoes() {
+        List<Answer> answers = createBesideTwoDeadNodesAndAHungOne(Duration.ofSeconds(1));
+        assertThatThrownBy(() -> assertThat(answers).hasSize(6).allMatch(Answer::hasCollection))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private List<Answer> createBesideTwoDeadNodesAndAHungOne(Duration afterTheFaults) {
+        Cluster cluster = started(10);
+        Catalog catalog = catalogOf(cluster.host(0));
+        Catalog.Group directory = catalog.groups().getFirst();
+        List<Host> cell = catalog.nodes().stream()
+                .filter(node -> node.cell() != directory.cell())
+                .map(node -> cluster.host(node.id()))
+                .toList();
+        cell.subList(0, 2).forEach(host -> host.machine.losePower());
+        cell.get(2).machine.hangLog(Duration.ofMinutes(5));
+        world.runFor(afterTheFaults);
+        return create(cluster.host(directory.home()), 0, 6);
     }
 
     @Test

@@ -10,6 +10,7 @@ final class CopyReceiver {
     private final Member member;
     private final Host host;
     private @Nullable Copy copy;
+    private @Nullable Copy installing;
     private boolean flushing;
 
     CopyReceiver(Member member) {
@@ -60,6 +61,17 @@ final class CopyReceiver {
             abandon();
         } else if (host.now() - copy.askedAt >= Ticks.RESEND) {
             copy.ask();
+        }
+    }
+
+    /// Raft does not run during an install. So a request for the page after the last is what tells the sender that its
+    /// writers still have someone to wait for. They do not wait for a sick disk.
+    void tickWhileReplacingState() {
+        boolean sick = host.isStalled()
+                || Math.max(host.writer().beatsWithoutProgress(), host.writer().beatsOfLastWrite())
+                        >= Member.SLOW_LOG_BEATS;
+        if (installing != null && !sick && host.now() - installing.askedAt >= Ticks.RESEND) {
+            installing.ask();
         }
     }
 
@@ -123,7 +135,12 @@ final class CopyReceiver {
             } else if (page.bytes().length == 0) {
                 copy = null;
                 host.count(Event.CATCH_UPS_BY_COPY);
-                member.install(pages, point, page.term(), host.copySlots()::release);
+                installing = this;
+                next++;
+                member.install(pages, point, page.term(), () -> {
+                    installing = null;
+                    host.copySlots().release();
+                });
             } else {
                 adding = true;
                 host.await(pages.add(page.bytes()), _ -> added());

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /// from the start of a copy that follows one which was outrun.
 ///
 /// From then on the writers give way too, by a [WritePause] whenever the log is ahead of its [LogRation]. They do not
-/// for a receiver that has stopped asking, or while this node has stalled.
+/// for a receiver that has stopped asking, has stalled or has a slow log, or while this node has stalled.
 final class CopySender {
     private static final Logger LOG = LoggerFactory.getLogger(CopySender.class);
 
@@ -27,6 +27,9 @@ final class CopySender {
     private final Map<Long, Copy> copies = new TreeMap<>();
     /// By receiver, if its last copy was outrun a moment ago.
     private final Map<Integer, Outrun> outrun = new TreeMap<>();
+
+    /// By receiver, when it last counted as stalled.
+    private final Map<Integer, Long> stalledAt = new TreeMap<>();
 
     CopySender(Member member) {
         this.member = member;
@@ -66,12 +69,21 @@ final class CopySender {
         List.copyOf(copies.values()).forEach(Copy::end);
     }
 
+    /// A slow log shows only while it has work, and a member that waits for a copy gives it little.
+    private boolean hasStalledLately(int receiver) {
+        if (member.leadsAStalledFollower(receiver)) {
+            stalledAt.put(receiver, host.now());
+        }
+        Long at = stalledAt.get(receiver);
+        return at != null && host.now() - at <= Ticks.DISK_TIMEOUT;
+    }
+
     private final class Copy {
         final long id;
         final int receiver;
         final long begunAt = host.now();
         long askedAt = host.now();
-        /// When the latest page was first sent.
+        /// When the latest page was first sent, or the receiver last said that it is installing the copy.
         long movedAt = host.now();
 
         @Nullable
@@ -117,8 +129,9 @@ final class CopySender {
             if (ration == null && free < 0.5) {
                 ration = new LogRation(host.now(), ageTicks(), free);
             }
+            boolean sick = hasStalledLately(receiver);
             long ticks = ration == null ? 0 : ration.ticksAhead(free, host.now());
-            if (ticks > 0 && isMoving() && !host.isStalled()) {
+            if (ticks > 0 && isMoving() && !sick && !host.isStalled()) {
                 host.pauseWrites((int) Math.min(ticks, Ticks.LONGEST_PAUSE) + 1);
                 if (!warned) {
                     warned = true;
@@ -131,12 +144,14 @@ final class CopySender {
             }
         }
 
-        /// A receiver repeats its request while it waits for this node. After the last page it is silent while it
-        /// installs the copy, and needs the pinned log until it has begun to take entries.
+        /// A receiver repeats its request while it waits for this node. After the last page it needs the pinned
+        /// log until it has begun to take entries. It says so while it installs the copy, and then it answers
+        /// its leader.
         private boolean isMoving() {
             return hasPagesLeft()
                     ? host.now() - (busy ? askedAt : movedAt) <= 2 * Ticks.RESEND
-                    : member.leadsAFollowerWithout(receiver, pinnedAfter + 1);
+                    : member.leadsAFollowerWithout(receiver, pinnedAfter + 1)
+                            && (host.now() - movedAt <= 2 * Ticks.RESEND || member.leadsAFollowerThatAnswers(receiver));
         }
 
         private boolean hasPagesLeft() {
@@ -181,6 +196,10 @@ final class CopySender {
         }
 
         void requested(int number) {
+            if (latest != null && !hasPagesLeft() && number > latest.number()) {
+                movedAt = host.now();
+                return;
+            }
             askedAt = host.now();
             if (busy || latest == null) {
                 return;

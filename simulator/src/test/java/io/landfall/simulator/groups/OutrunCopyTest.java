@@ -3,7 +3,9 @@ package io.landfall.simulator.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.replication.RaftSettings;
+import io.landfall.simulator.world.Machine;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /// Node 4 needs a copy of a busy group, and its sender may pin less log than is written during a copy at the set rate.
@@ -67,6 +69,42 @@ class OutrunCopyTest {
         cluster.world.runFor(Duration.ofSeconds(4));
         long pauses = cluster.count("write_pauses");
         cluster.world.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.count("write_pauses")).isEqualTo(pauses);
+    }
+
+    @Test
+    void norDoesOneThatDiesAfterTheLastPage() {
+        assertThatNobodyPausesSoonAfterTheLastPage(Machine::crash, Duration.ofSeconds(4));
+    }
+
+    @Test
+    void norOneWhoseStoreHangsThen() {
+        assertThatNobodyPausesSoonAfterTheLastPage(machine -> machine.hangStore(A_WHILE), Duration.ofSeconds(9));
+    }
+
+    @Test
+    void norOneWhoseLogIsSlow() {
+        beginACopyThatNeverEnds();
+        cluster.machine(4).delayLog(Duration.ofSeconds(3));
+        cluster.world.runFor(Duration.ofSeconds(8));
+        long pauses = cluster.count("write_pauses");
+        cluster.world.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.count("write_pauses")).isEqualTo(pauses);
+    }
+
+    private void assertThatNobodyPausesSoonAfterTheLastPage(Consumer<Machine> fault, Duration toNotice) {
+        fallBehind();
+        cluster.pageDelay = Duration.ofSeconds(10);
+        cluster.boot(4);
+        assertThat(cluster.world.runUntil(() -> cluster.count("catch_ups_by_copy") > 0, A_WHILE))
+                .isTrue();
+        assertThat(cluster.count("write_pauses")).isPositive();
+
+        fault.accept(cluster.machine(4));
+        cluster.world.runFor(toNotice);
+
+        long pauses = cluster.count("write_pauses");
+        cluster.world.runFor(Duration.ofSeconds(30));
         assertThat(cluster.count("write_pauses")).isEqualTo(pauses);
     }
 
