@@ -10,4 +10,7 @@ And a leader does not pause for a follower that has said in the last 7 s that it
 
 **The tests.** The three in `OutrunCopyTest` whose names begin with `nor`.
 
-**The cost.** One small message a second during an install. A receiver with a slow log gets no help, so it may not catch up on a busy group until its disk is mended. A hung disk still slows the writers for up to 7 s.
+**The cost.** One small message a second during an install. A receiver with a slow log gets no help, so it may not catch up on a busy group until its disk is mended. A hung disk still slows the writers until its node finds that it has stalled.
+
+**What is left.** On real nodes the dead and the slow receiver no longer slow the writers. One whose store's fsyncs alone hang still does, for up to 30 s: its node is not found stalled in that time, and it says that it is installing.
+A shorter limit would let a large and sound copy be outrun during its install. That is a known issue, with an expected failure in `OutrunCopyTest`.

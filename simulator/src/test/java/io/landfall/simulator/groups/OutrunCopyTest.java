@@ -1,6 +1,7 @@
 package io.landfall.simulator.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.RaftSettings;
 import io.landfall.simulator.world.Machine;
@@ -82,6 +83,14 @@ class OutrunCopyTest {
         assertThatNobodyPausesSoonAfterTheLastPage(machine -> machine.hangStore(A_WHILE), Duration.ofSeconds(9));
     }
 
+    /// A known issue, so this is expected to fail. An install that hangs looks like one that takes long.
+    @Test
+    void knownIssueOneWhoseInstallAloneHangsDoes() {
+        cluster.installsHang = true;
+        assertThatThrownBy(() -> assertThatNobodyPausesSoonAfterTheLastPage(_ -> {}, Duration.ofSeconds(9)))
+                .hasMessageContaining("later pauses");
+    }
+
     @Test
     void norOneWhoseLogIsSlow() {
         beginACopyThatNeverEnds();
@@ -105,7 +114,7 @@ class OutrunCopyTest {
 
         long pauses = cluster.count("write_pauses");
         cluster.world.runFor(Duration.ofSeconds(30));
-        assertThat(cluster.count("write_pauses")).isEqualTo(pauses);
+        assertThat(cluster.count("write_pauses")).as("later pauses").isEqualTo(pauses);
     }
 
     private void beginACopyThatNeverEnds() {
