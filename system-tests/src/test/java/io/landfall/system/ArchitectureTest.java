@@ -19,6 +19,9 @@ import java.util.Timer;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
 import org.junit.jupiter.api.Test;
 
 /// The arrows of ARCHITECTURE.md.
@@ -90,7 +93,13 @@ class ArchitectureTest {
                                 "java.util.function",
                                 "java.util.stream",
                                 "org.jspecify..")
-                        .or(belongToAnyOf(Duration.class, TimeUnit.class, MessageDigest.class)))
+                        .or(belongToAnyOf(
+                                Duration.class,
+                                TimeUnit.class,
+                                MessageDigest.class,
+                                Deflater.class,
+                                Inflater.class,
+                                DataFormatException.class)))
                 .check(LANDFALL);
         noClasses()
                 .that()

@@ -2,14 +2,11 @@ package io.landfall.core.directory;
 
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.DeflaterInputStream;
-import java.util.zip.InflaterInputStream;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
 
 /// Consecutive events of a [CatalogHistory], and the digest of the history before and after each.
 final class Stretch {
@@ -19,15 +16,25 @@ final class Stretch {
     static final class Packed {
         private final long firstDigest;
         private final byte[] bytes;
+        private final int plainLength;
 
-        private Packed(long firstDigest, byte[] bytes) {
+        private Packed(long firstDigest, byte[] bytes, int plainLength) {
+            this.plainLength = plainLength;
             this.firstDigest = firstDigest;
             this.bytes = bytes;
         }
 
         List<Catalog.Event> events() {
-            return new Decoder(drain(new InflaterInputStream(new ByteArrayInputStream(bytes))))
-                    .list(Catalog.Event::read);
+            byte[] plain = new byte[plainLength];
+            try (Inflater inflater = new Inflater()) {
+                inflater.setInput(bytes);
+                if (inflater.inflate(plain) != plainLength) {
+                    throw new IllegalStateException("a stretch is shorter than when it was packed");
+                }
+            } catch (DataFormatException e) {
+                throw new IllegalStateException(e);
+            }
+            return new Decoder(plain).list(Catalog.Event::read);
         }
 
         Stretch open() {
@@ -70,14 +77,14 @@ final class Stretch {
 
     Packed pack() {
         byte[] plain = new Encoder().list(events, Catalog.Event::write).toArray();
-        return new Packed(digests.getFirst(), drain(new DeflaterInputStream(new ByteArrayInputStream(plain))));
-    }
-
-    private static byte[] drain(InputStream in) {
-        try (in) {
-            return in.readAllBytes();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        Encoder packed = new Encoder();
+        try (Deflater deflater = new Deflater()) {
+            deflater.setInput(plain);
+            deflater.finish();
+            for (byte[] chunk = new byte[1 << 12]; !deflater.finished(); ) {
+                packed.raw(chunk, 0, deflater.deflate(chunk));
+            }
         }
+        return new Packed(digests.getFirst(), packed.toArray(), plain.length);
     }
 }
