@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Call;
 import io.landfall.api.DrainRequest;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,6 +72,20 @@ class SlowLogDrainTest {
 
         assertThat(health().count("elections_won")).isEqualTo(elections);
         assertThat(health().count("handovers")).isEqualTo(handovers);
+    }
+
+    /// See "An election that needs a very slow member" among the README's known issues.
+    @Test
+    void knownIssueFastMembersSpoilTheElectionsThatNeedASlowVote() {
+        formUnderLoad(5);
+        List.of(3, 4).forEach(node -> cluster.host(node).machine.delayLog(Duration.ofSeconds(8)));
+        world.runFor(Duration.ofSeconds(10));
+        cluster.host(0).machine.losePower();
+        world.runFor(Duration.ofSeconds(40));
+
+        int led = cluster.groupsWithALeader().size();
+        assertThatThrownBy(() -> assertThat(led).isEqualTo(COLLECTIONS.size() + 3))
+                .isInstanceOf(AssertionError.class);
     }
 
     private void assertThatADrainEnds() {

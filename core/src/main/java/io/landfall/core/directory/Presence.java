@@ -42,10 +42,6 @@ final class Presence {
         return heardNanos.containsKey(node.id()) && !isSilent(node);
     }
 
-    boolean wasHeardInThisTerm(Node node) {
-        return heardNanos.containsKey(node.id());
-    }
-
     boolean isSilent(Node node) {
         return silenceOf(node) > SILENT_AFTER_PERIODS * settings.periodNanos();
     }
@@ -84,7 +80,7 @@ final class Presence {
         return nodes.stream().filter(node -> node.zone().equals(zone)).count();
     }
 
-    long silenceOf(Node node) {
+    private long silenceOf(Node node) {
         Long heard = heardNanos.get(node.id());
         return nowNanos - (heard != null ? heard : awaitedNanos.computeIfAbsent(node.id(), _ -> nowNanos));
     }

@@ -2,7 +2,6 @@ package io.landfall.core.directory;
 
 import io.landfall.core.directory.Catalog.Group;
 import io.landfall.core.directory.Catalog.Missed;
-import io.landfall.core.directory.Catalog.Node;
 import io.landfall.core.message.ToDirectory.Report;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,17 +16,22 @@ import java.util.stream.Stream;
 /// missed the change has saved a later catalog, or once its [Balancing#lease] has run out: a cold start with a lost
 /// disk then waits for the newer nodes, or for an order.
 final class Witnesses {
-    private final Presence presence;
+    private final long startNanos;
     /// Somewhat longer than the lease, which a node counts from its last answer and by its own clock.
     private final long patienceNanos;
 
     private final Map<Integer, Integer> savedVersions = new HashMap<>();
+    private final Map<Integer, Long> fetchedNanos = new HashMap<>();
     /// When this term first saw each record that keeps anyone, by the version that the record made.
     private final Map<Integer, Long> seenNanos = new HashMap<>();
 
-    Witnesses(Balancing settings, Presence presence) {
-        this.presence = presence;
+    Witnesses(Balancing settings, long startNanos) {
+        this.startNanos = startNanos;
         patienceNanos = Balancing.lease(settings.replaceAfter()).toNanos() * 11 / 10 + settings.periodNanos();
+    }
+
+    void fetched(int node, long nowNanos) {
+        fetchedNanos.put(node, nowNanos);
     }
 
     /// The records that the report's leaders need before they may remove a voter.
@@ -63,8 +67,7 @@ final class Witnesses {
             boolean expired = nowNanos - seenNanos.computeIfAbsent(version, _ -> nowNanos) > patienceNanos;
             long unaware = missed.unaware().stream()
                     .filter(id -> savedVersions.getOrDefault(id, 0) < version)
-                    .filter(id -> id >= catalog.nodes().size()
-                            || !isLongGone(catalog.nodes().get(id)))
+                    .filter(id -> !hasNoLease(id, nowNanos))
                     .count();
             if (expired || unaware <= 1) {
                 // The unaware stay on record, so that the leader need not ask again. But not for a later move.
@@ -75,9 +78,9 @@ final class Witnesses {
         return records;
     }
 
-    private boolean isLongGone(Node node) {
-        return presence.silenceOf(node) > patienceNanos
-                || (node.state() == Node.State.ABSENT && !presence.wasHeardInThisTerm(node));
+    /// Only the answer to a fetch renews a lease. An earlier leader may have given one until this term began.
+    private boolean hasNoLease(int node, long nowNanos) {
+        return nowNanos - fetchedNanos.getOrDefault(node, startNanos) > patienceNanos;
     }
 
     private static List<Integer> union(List<Integer> some, List<Integer> more) {
