@@ -1,6 +1,7 @@
 package io.landfall.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status.Code;
 import java.util.ArrayList;
@@ -94,6 +95,35 @@ class WindowTest {
             windows.add(new Window(host, 400_000));
         }
         overloadAndRecover(windows);
+    }
+
+    /** See "Nodes that are very short of CPU" among the README's known issues. */
+    @Test
+    void knownIssueNothingIsInTimeIfTheAllowanceTakesLongerThanTheDeadline() {
+        int ceiling = 200;
+        allowance = 2_560;
+        for (int i = 0; i < 10 * ceiling * 40; i++) {
+            enter(window, 10 * SECOND, call -> serveUntilTheDeadline(call, ceiling));
+            pass(SECOND / (10 * ceiling));
+        }
+
+        long served = succeededIn(35);
+        assertThatThrownBy(() -> assertThat(served).isGreaterThan(ceiling / 2)).isInstanceOf(AssertionError.class);
+    }
+
+    private void serveUntilTheDeadline(Call call, int ceiling) {
+        busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + SECOND / ceiling;
+        long delayNanos = busyUntilNanos - nowNanos;
+        long leftNanos = call.dueNanos + 10 * SECOND - nowNanos;
+        host.after(Math.min(delayNanos, leftNanos), () -> {
+            call.endNanos = nowNanos;
+            window.observe(1, delayNanos, delayNanos);
+            if (delayNanos < leftNanos) {
+                call.result.complete(null);
+            } else {
+                call.result.completeExceptionally(new LandfallException(Code.DEADLINE_EXCEEDED, "late"));
+            }
+        });
     }
 
     private void overloadAndRecover(List<Window> windows) {
