@@ -1,3 +1,5 @@
+import { ThroughputCap } from "./throughput-cap.js";
+
 /** Enough queueing to keep every node busy, and little enough that no turn runs out. */
 const TARGET_MS = 30;
 const BACKLOG_MS = 1000;
@@ -49,8 +51,14 @@ export class Limit {
 interface Waiter {
   readonly since: number;
   readonly giveUp: number;
-  readonly decide: (admitted: boolean) => void;
+  readonly deadline: number;
+  readonly decide: (leave: Leave | undefined) => void;
 }
+
+/** Gives a call's place back. */
+export type Leave = () => void;
+
+const threeQuarters = (now: number, deadline: number) => now + (deadline - now) * 0.75;
 
 /**
  * Limits how many of the application's calls run at once, by the delays that their answers report. A whole `transact`
@@ -63,6 +71,7 @@ export class Window {
   /** How many calls the node says are too few to be the cause of a delay. */
   allowance = 0;
   readonly #limit = new Limit(TARGET_MS);
+  #cap = new ThroughputCap(performance.now());
   /** Those before `#oldest` have been started. Each tick drops them, since shifting a long array is slow. */
   #waiting: Waiter[] = [];
   #oldest = 0;
@@ -78,19 +87,22 @@ export class Window {
   #samples = 0;
   #distanceMs = 0;
 
-  /** Resolves to false if the call would have less than a quarter of its time left. After true, call `leave`. */
-  async enter(deadline: number): Promise<boolean> {
-    this.#timer ??= setInterval(() => this.#tick(), REVIEW_MS);
-    if (this.#running < this.#limit.size) {
-      this.#countStart();
-      return true;
+  /** Resolves to nothing if the call would have less than a quarter of its time left. */
+  async enter(deadline: number): Promise<Leave | undefined> {
+    const since = performance.now();
+    if (this.#timer === undefined) {
+      this.#cap = new ThroughputCap(since); // Nothing was open, so any overload has ended.
+      this.#timer = setInterval(() => this.#tick(), REVIEW_MS);
+    }
+    if (this.#hasRoom()) {
+      return this.#admit(deadline);
     }
     this.#lost = this.#oldest === this.#waiting.length ? 0 : this.#lost;
-    const since = performance.now();
-    return new Promise((decide) => this.#waiting.push({ since, giveUp: since + (deadline - since) * 0.75, decide }));
+    const giveUp = threeQuarters(since, deadline);
+    return new Promise((decide) => this.#waiting.push({ since, giveUp, deadline, decide }));
   }
 
-  leave(): void {
+  #leave(): void {
     this.#running--;
     this.#admitNext();
     if (this.#running === 0 && this.#oldest === this.#waiting.length) {
@@ -101,21 +113,38 @@ export class Window {
     }
   }
 
-  /** Takes in one answer's time, and how much of that it spent in queues. A refusal is a delay without end. */
+  /** Takes in one answer's time, and how much of that it spent in queues. */
   observe(tookMs: number, delayMs: number): void {
     this.#limit.observe(delayMs);
+    this.#cap.observe(tookMs);
     this.#samples++;
     this.#distanceMs += Math.max(0, tookMs - delayMs);
   }
 
-  #countStart(): void {
+  /** A refusal counts as a delay without end. */
+  refused(): void {
+    this.#limit.observe(Infinity);
+    this.#samples++;
+  }
+
+  #hasRoom(): boolean {
+    return this.#running < this.#limit.size && this.#cap.hasRoom();
+  }
+
+  #admit(deadline: number): Leave {
     this.#running++;
     this.#startsSinceOldest++;
     this.#peak = Math.max(this.#peak, this.#running);
+    const startedIn = this.#cap.started();
+    const late = threeQuarters(performance.now(), deadline);
+    return () => {
+      this.#cap.ended(startedIn, performance.now() < late);
+      this.#leave();
+    };
   }
 
   #admitNext(): boolean {
-    if (this.#oldest === this.#waiting.length || this.#running >= this.#limit.size) {
+    if (this.#oldest === this.#waiting.length || !this.#hasRoom()) {
       return false;
     }
     const oldestsTurn = this.#startsSinceOldest >= STARTS_PER_OLDEST;
@@ -125,19 +154,20 @@ export class Window {
       return false;
     }
     this.#startsSinceOldest = oldestsTurn ? 0 : this.#startsSinceOldest;
-    this.#countStart();
-    (oldestsTurn || onlyBacklog ? this.#waiting[this.#oldest++] : this.#waiting.pop())!.decide(true);
+    const next = (oldestsTurn || onlyBacklog ? this.#waiting[this.#oldest++] : this.#waiting.pop())!;
+    next.decide(this.#admit(next.deadline));
     return true;
   }
 
   #tick(): void {
     this.#review();
     const now = performance.now();
+    this.#cap.review(now, this.allowance, this.#running);
     const waiting = this.#waiting.slice(this.#oldest);
     this.#waiting = waiting.filter((waiter) => now < waiter.giveUp);
     this.#oldest = 0;
     this.#lost += waiting.length - this.#waiting.length;
-    waiting.filter((waiter) => now >= waiter.giveUp).forEach((waiter) => waiter.decide(false));
+    waiting.filter((waiter) => now >= waiter.giveUp).forEach((waiter) => waiter.decide(undefined));
     while (this.#admitNext());
   }
 

@@ -147,25 +147,32 @@ public final class AsyncLandfall {
     }
 
     private CompletableFuture<Answer> call(Call.Builder call) {
-        return admit(deadline -> cluster.call(call, deadline, until));
+        boolean isLongPoll =
+                call.getChanges().hasWait() || call.getPartialFeed().hasWait();
+        return admit(isLongPoll, deadline -> cluster.call(call, deadline, until));
+    }
+
+    private <T> CompletableFuture<T> admit(LongFunction<CompletableFuture<T>> call) {
+        return admit(false, call);
     }
 
     /** Starts the call, which is given its deadline, once the window has room for it. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private <T> CompletableFuture<T> admit(LongFunction<CompletableFuture<T>> call) {
+    private <T> CompletableFuture<T> admit(boolean isLongPoll, LongFunction<CompletableFuture<T>> call) {
         long deadline = deadline();
         CompletableFuture<T> result = new CompletableFuture<>();
-        cluster.window()
-                .enter(
-                        result,
-                        deadline,
-                        () -> call.apply(deadline).whenComplete((value, error) -> {
-                            if (error == null) {
-                                result.complete(value);
-                            } else {
-                                result.completeExceptionally(LandfallException.unwrap(error));
-                            }
-                        }));
+        Runnable start = () -> call.apply(deadline).whenComplete((value, error) -> {
+            if (error == null) {
+                result.complete(value);
+            } else {
+                result.completeExceptionally(LandfallException.unwrap(error));
+            }
+        });
+        if (isLongPoll) {
+            cluster.window().enterLongPoll(result, deadline, start);
+        } else {
+            cluster.window().enter(result, deadline, start);
+        }
         return result;
     }
 

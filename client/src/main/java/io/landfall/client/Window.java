@@ -31,6 +31,10 @@ final class Window {
 
         boolean isClosed();
 
+        boolean isConnected();
+
+        boolean hasBulkCallsWaiting();
+
         boolean waitsOutOverload();
 
         /** How many calls the nodes say are too few to be the cause of a delay. */
@@ -51,12 +55,22 @@ final class Window {
 
     private static final int SHED_BATCH = 128;
 
-    private record Waiter(CompletableFuture<?> result, Runnable start, long sinceNanos, long giveUpNanos) {}
+    private record Waiter(
+            CompletableFuture<?> result,
+            Runnable start,
+            long sinceNanos,
+            long giveUpNanos,
+            long deadline,
+            boolean isCapped) {}
+
+    /** @param lateNanos if it ends after this, it is taken to have run out of time */
+    private record Admitted(Waiter call, ThroughputCap.@Nullable Second startedIn, long lateNanos) {}
 
     private final Host host;
     private final int mostCalls;
     private final Deque<Waiter> waiting = new ArrayDeque<>();
     private final Limit limit = new Limit();
+    private ThroughputCap cap;
     private int allowance;
     private int running;
     private long starts;
@@ -78,6 +92,7 @@ final class Window {
     Window(Host host, int mostCalls) {
         this.host = host;
         reviewedNanos = host.nanoTime();
+        cap = new ThroughputCap(reviewedNanos);
         this.mostCalls = mostCalls;
     }
 
@@ -86,25 +101,37 @@ final class Window {
      * if it would have less than a quarter of its time left.
      */
     void enter(CompletableFuture<?> result, long deadline, Runnable start) {
+        enter(result, deadline, start, true);
+    }
+
+    /** For a call that asks to wait for news. How long it runs says nothing of the cluster, so the cap ignores it. */
+    void enterLongPoll(CompletableFuture<?> result, long deadline, Runnable start) {
+        enter(result, deadline, start, false);
+    }
+
+    private void enter(CompletableFuture<?> result, long deadline, Runnable start, boolean isCapped) {
         boolean startsTicking;
         boolean isFull;
-        boolean startsNow;
+        Admitted admitted = null;
+        long now = host.nanoTime();
+        Waiter call = new Waiter(result, start, now, threeQuarters(now, deadline), deadline, isCapped);
         synchronized (this) {
             startsTicking = !ticking;
+            if (startsTicking) {
+                cap = new ThroughputCap(now); // Nothing was open, so any overload has ended.
+            }
             ticking = true;
             isFull = running + waiting.size() >= mostCalls;
-            startsNow = !isFull && running < limit.size();
-            if (startsNow) {
-                countStart();
+            if (!isFull && hasRoom(isCapped)) {
+                admitted = admit(call, now);
             } else if (!isFull) {
-                long now = host.nanoTime();
-                add(new Waiter(result, start, now, now + (deadline - now) / 4 * 3));
+                add(call);
             } else {
                 lost++;
             }
         }
-        if (startsNow) {
-            start(result, start);
+        if (admitted != null) {
+            start(admitted);
         } else if (isFull) {
             result.completeExceptionally(new LandfallException(
                     Status.Code.RESOURCE_EXHAUSTED,
@@ -118,13 +145,23 @@ final class Window {
     /** Takes in the mean time of some answers, and how much of that they spent in queues. */
     synchronized void observe(int count, long tookNanos, long delayNanos) {
         limit.observe(delayNanos, count);
+        cap.observe(count, tookNanos);
         samples += count;
         distanceNanos += count * Math.max(0, tookNanos - delayNanos);
     }
 
     /** A refusal counts as a delay without end. */
-    void refused() {
-        observe(1, 0, Long.MAX_VALUE);
+    synchronized void refused() {
+        limit.observe(Long.MAX_VALUE, 1);
+        samples++;
+    }
+
+    private static long threeQuarters(long nowNanos, long deadline) {
+        return nowNanos + (deadline - nowNanos) / 4 * 3;
+    }
+
+    private boolean hasRoom(boolean isCapped) {
+        return running < limit.size() && (!isCapped || cap.hasRoom());
     }
 
     private void add(Waiter waiter) {
@@ -134,58 +171,67 @@ final class Window {
         waiting.add(waiter);
     }
 
-    private void countStart() {
+    private Admitted admit(Waiter call, long nowNanos) {
         running++;
         starts++;
         peak = Math.max(peak, running);
+        return new Admitted(call, call.isCapped ? cap.started() : null, threeQuarters(nowNanos, call.deadline));
     }
 
-    private void start(CompletableFuture<?> result, Runnable start) {
-        result.whenComplete((value, error) -> leave());
+    private void start(Admitted admitted) {
+        CompletableFuture<?> result = admitted.call.result;
+        result.whenComplete((value, error) -> leave(admitted));
         try {
             if (!result.isDone()) {
-                start.run();
+                admitted.call.start.run();
             }
         } catch (RuntimeException | Error e) {
             result.completeExceptionally(e);
         }
     }
 
-    private void leave() {
-        Waiter next;
+    private void leave(Admitted ended) {
+        Admitted next;
+        long now = host.nanoTime();
         synchronized (this) {
             running--;
-            next = admitNext();
+            if (ended.startedIn != null) {
+                cap.ended(ended.startedIn, now - ended.lateNanos < 0);
+            }
+            next = admitNext(now);
         }
         if (next != null) {
             // Not by a direct call, which would recurse through a queue of cancelled ones.
-            host.soon(() -> start(next.result, next.start));
+            host.soon(() -> start(next));
         }
     }
 
-    private @Nullable Waiter admitNext() {
-        if (waiting.isEmpty() || running >= limit.size() || host.isClosed()) {
+    private @Nullable Admitted admitNext(long nowNanos) {
+        if (waiting.isEmpty() || !hasRoom(true) || host.isClosed()) {
             return null;
         }
         boolean oldestsTurn = starts - startsAtOldest >= STARTS_PER_OLDEST;
-        boolean onlyBacklog = host.nanoTime() - waiting.getLast().sinceNanos >= BACKLOG_NANOS;
+        boolean onlyBacklog = nowNanos - waiting.getLast().sinceNanos >= BACKLOG_NANOS;
         boolean isCatchingUp = lost * WAITING_PER_SHED <= waiting.size();
         if (!oldestsTurn && onlyBacklog && !isCatchingUp && running > allowance / BACKLOG_SHARE_OF_ALLOWANCE) {
             return null;
         }
         startsAtOldest = oldestsTurn ? starts : startsAtOldest;
-        countStart();
-        return oldestsTurn || onlyBacklog ? waiting.removeFirst() : waiting.removeLast();
+        return admit(oldestsTurn || onlyBacklog ? waiting.removeFirst() : waiting.removeLast(), nowNanos);
     }
 
     /** Runs for as long as any call is open. */
     private void tick() {
         List<Waiter> shed = new ArrayList<>();
-        List<Waiter> admitted = new ArrayList<>();
+        List<Admitted> admitted = new ArrayList<>();
         boolean again;
         synchronized (this) {
             long now = host.nanoTime();
             boolean shedsAll = (review(now) && !host.waitsOutOverload()) || host.isClosed();
+            cap.review(now, host.allowance(), host.isConnected());
+            if (host.hasBulkCallsWaiting()) {
+                cap.lift(); // An import's calls run long because they wait for each other, which must shed none.
+            }
             while (!waiting.isEmpty() && (shedsAll || now - waiting.getFirst().giveUpNanos >= 0)) {
                 shed.add(waiting.removeFirst());
             }
@@ -193,13 +239,13 @@ final class Window {
                 waiting.removeIf(waiter -> now - waiter.giveUpNanos >= 0 && shed.add(waiter));
             }
             lost += shed.size();
-            for (Waiter next; (next = admitNext()) != null; ) {
+            for (Admitted next; (next = admitNext(now)) != null; ) {
                 admitted.add(next);
             }
             again = (running > 0 || !waiting.isEmpty()) && !host.isClosed();
             ticking = again;
         }
-        admitted.forEach(waiter -> host.soon(() -> start(waiter.result, waiter.start)));
+        admitted.forEach(next -> host.soon(() -> start(next)));
         if (!shed.isEmpty()) {
             var overloaded = new LandfallException(
                     Status.Code.RESOURCE_EXHAUSTED,

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Time is counted, not measured. The cluster is one queue that serves 10,000 calls a second, some distance away. */
@@ -62,6 +63,16 @@ class WindowTest {
         }
 
         @Override
+        public boolean isConnected() {
+            return connected;
+        }
+
+        @Override
+        public boolean hasBulkCallsWaiting() {
+            return importing;
+        }
+
+        @Override
         public int allowance() {
             return allowance;
         }
@@ -75,6 +86,8 @@ class WindowTest {
     private long nowNanos;
     private long order;
     private boolean closed;
+    private boolean connected = true;
+    private boolean importing;
     private long distanceNanos = 5 * MS;
     private long foreignDelayNanos;
 
@@ -97,33 +110,151 @@ class WindowTest {
         overloadAndRecover(windows);
     }
 
-    /** See "Nodes that are very short of CPU" among the README's known issues. */
     @Test
-    void knownIssueNothingIsInTimeIfTheAllowanceTakesLongerThanTheDeadline() {
-        int ceiling = 200;
-        allowance = 2_560;
-        for (int i = 0; i < 10 * ceiling * 40; i++) {
-            enter(window, 10 * SECOND, call -> serveUntilTheDeadline(call, ceiling));
-            pass(SECOND / (10 * ceiling));
-        }
-
-        long served = succeededIn(35);
-        assertThatThrownBy(() -> assertThat(served).isGreaterThan(ceiling / 2)).isInstanceOf(AssertionError.class);
+    void aClusterGoesOnServingThoughItsAllowanceIsMoreWorkThanFitsInADeadline() {
+        overloadASlowCluster(List.of(window));
     }
 
-    private void serveUntilTheDeadline(Call call, int ceiling) {
+    @Test
+    void thirtyClientsLetItGoOnToo() {
+        overloadASlowCluster(
+                Stream.generate(() -> new Window(host, 400_000)).limit(30).toList());
+    }
+
+    /** Expected to fail: see "A sudden flood" among the README's known issues. */
+    @Test
+    void knownIssueASlowClusterCommitsInEverySecondFromTheStartOfAFlood() {
+        allowance = 2_560;
+        offerToASlowCluster(List.of(window), 100, 4_000, 20);
+
+        long served = succeededIn(15);
+        assertThatThrownBy(() -> assertThat(served).isGreaterThan(50)).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void itRecoversFromAFloodOfWhichNoAnswerIsTimed() {
+        allowance = 2_560;
+        busyUntilNanos = 2 * SECOND;
+        offerToASlowCluster(List.of(window), 200, 1_000, 100);
+        assertThat(succeededIn(95)).isGreaterThan(100);
+    }
+
+    @Test
+    void callsThatRunOutOfTimeHoldNoneBackWhileOthersAreFast() {
+        for (int millis = 0; millis < 30_000; millis++) {
+            enter(window, 10 * SECOND, call -> host.after(10 * SECOND, () -> call.result.cancel(false)));
+            if (millis % 3_000 == 0) {
+                enter(window, 10 * SECOND, this::serve);
+            }
+            pass(MS);
+        }
+        assertThat(calls.subList(10_000, calls.size())).allMatch(call -> call.startNanos == call.dueNanos);
+    }
+
+    @Test
+    void anImportIsTakenWholeThoughItsCallsRunLong() {
+        importing = true;
+        assertThatNoneIsShedOfManyCallsThatGetNoAnswer();
+    }
+
+    @Test
+    void longPollsAreNotTakenForStuckCalls() {
+        for (int i = 0; i < 300; i++) {
+            window.enterLongPoll(new CompletableFuture<>(), 30 * SECOND, () -> {});
+        }
+        pass(20 * SECOND);
+        fill();
+        assertThat(calls).allMatch(call -> call.starts == 1);
+    }
+
+    @Test
+    void aClusterThatIsDownIsNotCalledOverloaded() {
+        connected = false;
+        assertThatNoneIsShedOfManyCallsThatGetNoAnswer();
+    }
+
+    private void assertThatNoneIsShedOfManyCallsThatGetNoAnswer() {
+        for (int i = 0; i < 50_000; i++) {
+            enter(window, 30 * SECOND, unanswered -> {});
+        }
+        pass(30 * SECOND);
+        assertThat(calls.stream().filter(call -> call.starts == 0).count()).isZero();
+    }
+
+    private void overloadASlowCluster(List<Window> windows) {
+        int ceiling = 200;
+        allowance = 2_560 / windows.size();
+        offerToASlowCluster(windows, ceiling, 10 * ceiling, 50);
+        offerToASlowCluster(windows, ceiling, ceiling / 2, 20);
+        pass(10 * SECOND);
+
+        for (long second = 30; second < 50; second++) {
+            assertThat(succeededIn(second)).as("second %d", second).isGreaterThan(ceiling / 2);
+        }
+        assertThat(slowestPercentileOfThoseDueIn(65)).isLessThan(100 * MS);
+    }
+
+    private void offerToASlowCluster(List<Window> windows, int ceiling, int rate, int seconds) {
+        for (int i = 0; i < rate * seconds; i++) {
+            Window of = windows.get(i % windows.size());
+            enter(of, 10 * SECOND, call -> serveUntilTheDeadline(of, call, ceiling));
+            pass(SECOND / rate);
+        }
+    }
+
+    /** The cluster does the work even if the caller has gone. A call that takes 2 s is sent again, and is not timed. */
+    private void serveUntilTheDeadline(Window of, Call call, int ceiling) {
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + SECOND / ceiling;
         long delayNanos = busyUntilNanos - nowNanos;
         long leftNanos = call.dueNanos + 10 * SECOND - nowNanos;
         host.after(Math.min(delayNanos, leftNanos), () -> {
             call.endNanos = nowNanos;
-            window.observe(1, delayNanos, delayNanos);
+            if (delayNanos < 2 * SECOND) {
+                of.observe(1, delayNanos, delayNanos);
+            }
             if (delayNanos < leftNanos) {
                 call.result.complete(null);
             } else {
                 call.result.completeExceptionally(new LandfallException(Code.DEADLINE_EXCEEDED, "late"));
             }
         });
+    }
+
+    @Test
+    void commitsThatTakeOverASecondByThemselvesAreNotTakenForOverload() {
+        distanceNanos = 1_800 * MS;
+        offer(List.of(window), 400, 30);
+        calls.clear();
+        offer(List.of(window), 400, 5);
+        pass(10 * SECOND);
+        assertThat(calls).allMatch(call -> call.succeeded() && call.startNanos == call.dueNanos);
+    }
+
+    @Test
+    void aPauseOfOverASecondHoldsNoCallBackOnceItIsCaughtUpOn() {
+        offer(List.of(window), CEILING / 2, 5);
+        busyUntilNanos = nowNanos + 1_500 * MS;
+        offer(List.of(window), CEILING / 2, 6);
+        pass(SECOND);
+        assertThat(calls).allMatch(Call::succeeded);
+        assertThat(slowestPercentileOfThoseDueIn(9)).isLessThan(25 * MS);
+    }
+
+    @Test
+    void callsThatGetNoAnswerDoNotShutTheOthersOutAfterASlowAnswerEither() {
+        enter(window, 60 * SECOND, unanswered -> {});
+        window.observe(1, 1_500 * MS, 1_500 * MS);
+        pass(200 * MS);
+        for (int millis = 0; millis < 15_000; millis++) {
+            for (int i = 0; i < 4; i++) {
+                enter(window, 60 * SECOND, unanswered -> {});
+            }
+            if (millis >= 1_000) {
+                enter(window, 60 * SECOND, this::serve);
+            }
+            pass(MS);
+        }
+        assertThat(succeededIn(14)).isGreaterThanOrEqualTo(990);
     }
 
     private void overloadAndRecover(List<Window> windows) {
