@@ -1,7 +1,6 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Call;
 import io.landfall.api.DrainRequest;
@@ -74,18 +73,39 @@ class SlowLogDrainTest {
         assertThat(health().count("handovers")).isEqualTo(handovers);
     }
 
-    /// See "An election that needs a very slow member" among the README's known issues.
-    @Test
-    void knownIssueFastMembersSpoilTheElectionsThatNeedASlowVote() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 8, 12})
+    void fastMembersDoNotSpoilTheElectionsThatNeedASlowVote(int delaySeconds) {
         formUnderLoad(5);
-        List.of(3, 4).forEach(node -> cluster.host(node).machine.delayLog(Duration.ofSeconds(8)));
+        List.of(3, 4).forEach(node -> cluster.host(node).machine.delayLog(Duration.ofSeconds(delaySeconds)));
         world.runFor(Duration.ofSeconds(10));
         cluster.host(0).machine.losePower();
         world.runFor(Duration.ofSeconds(40));
 
-        int led = cluster.groupsWithALeader().size();
-        assertThatThrownBy(() -> assertThat(led).isEqualTo(COLLECTIONS.size() + 3))
-                .isInstanceOf(AssertionError.class);
+        assertThat(cluster.groupsWithALeader()).hasSize(COLLECTIONS.size() + 3);
+        assertThat(health().count("quorums_lost"))
+                .as("leaders that gave up on slow voters")
+                .isZero();
+        long elections = health().count("elections_won");
+        world.runFor(Duration.ofSeconds(40));
+        assertThat(health().count("elections_won")).isEqualTo(elections);
+    }
+
+    /// The group is without a leader for a whole slow sync at each handover.
+    @Test
+    void aLeaderDoesNotGoHomeWhileThatWouldNeedASlowVote() {
+        formUnderLoad(5);
+        cluster.host(1).machine.crash();
+        world.runFor(Duration.ofSeconds(5));
+        List.of(2, 3, 4).forEach(node -> cluster.host(node).machine.delayLog(Duration.ofSeconds(2)));
+        world.runFor(Duration.ofSeconds(5));
+        cluster.host(1).start();
+        world.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.host(1).status().getGroupsLed()).isZero();
+
+        cluster.members().forEach(host -> host.machine.delayLog(Duration.ZERO));
+        world.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.host(1).status().getGroupsLed()).isPositive();
     }
 
     private void assertThatADrainEnds() {

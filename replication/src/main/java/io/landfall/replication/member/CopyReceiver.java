@@ -67,9 +67,7 @@ final class CopyReceiver {
     /// Raft does not run during an install. So a request for the page after the last is what tells the sender that its
     /// writers still have someone to wait for. They do not wait for a sick disk.
     void tickWhileReplacingState() {
-        boolean sick = host.isStalled()
-                || Math.max(host.writer().beatsWithoutProgress(), host.writer().beatsOfLastWrite())
-                        >= Member.SLOW_LOG_BEATS;
+        boolean sick = host.isStalled() || host.writer().isSlow();
         if (installing != null && !sick && host.now() - installing.askedAt >= Ticks.RESEND) {
             installing.ask();
         }

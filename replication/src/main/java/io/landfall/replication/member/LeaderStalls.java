@@ -17,6 +17,8 @@ final class LeaderStalls {
     private final Handover handover;
     private int backloggedTicks;
     private int heldUpTicks;
+    /// The highest sum of their match indexes since the last commit.
+    private long mostHeldByStalledVoters;
     private boolean triedToHandOver;
 
     LeaderStalls(Member member, Followers followers, Handover handover) {
@@ -40,11 +42,16 @@ final class LeaderStalls {
     }
 
     /// Call at each heartbeat. A follower whose store has stalled answers, and takes no entries. If the leader has a
-    /// majority only with those, the sound voters may have one among themselves.
+    /// majority only with those, the sound voters may have one among themselves. One that does take entries
+    /// may need several syncs to catch up, and a new leader would only begin that again.
     boolean isHeldUpByStalledVoters(Configuration members, boolean hasUncommitted) {
-        heldUpTicks = hasUncommitted && followers.committedInLastBeat() == 0 && lacksSoundVoters(members)
-                ? heldUpTicks + Ticks.HEARTBEAT
-                : 0;
+        long held = members.voters().stream()
+                .filter(followers::isStalled)
+                .mapToLong(followers::heldBy)
+                .sum();
+        boolean moved = followers.committedInLastBeat() > 0 || held > mostHeldByStalledVoters;
+        mostHeldByStalledVoters = followers.committedInLastBeat() > 0 ? held : Math.max(held, mostHeldByStalledVoters);
+        heldUpTicks = hasUncommitted && !moved && lacksSoundVoters(members) ? heldUpTicks + Ticks.HEARTBEAT : 0;
         return heldUpTicks > Ticks.SLOW_QUORUM_TIMEOUT;
     }
 
