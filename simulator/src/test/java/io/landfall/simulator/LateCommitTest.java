@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.Durations;
 import io.landfall.api.Answer;
@@ -143,6 +144,33 @@ class LateCommitTest {
     @Test
     void aCommitThatIsLostForLongerLetsTheRivalIn() {
         assertThat(afterCommitsAreLost(0, 11_600)).isEqualTo(Outcome.Kind.PARTIAL);
+    }
+
+    /// See "A rival that only checks a key can make a late commit partial" among the README's known issues.
+    @Test
+    void knownIssueARivalThatChecksAKeyAndIsThenLostKeepsALatePartFromLanding() {
+        form(5, false);
+        String other = COLLECTIONS.stream()
+                .filter(name -> !name.equals(lanes) && !name.equals(orders))
+                .findFirst()
+                .orElseThrow();
+        stallCommits(lanes, other);
+        book();
+        Transaction.Builder rival = transaction("rival", other).setTimeout(Durations.fromSeconds(60));
+        rival.addPartsBuilder().setCollection(lanes).addChecksBuilder().setKey("k");
+        submit(rival);
+        world.runFor(Duration.ofSeconds(15));
+        stallCommits(other);
+        submit(transaction("third", other).setTimeout(Durations.fromSeconds(60)));
+        world.runFor(Duration.ofSeconds(20));
+        stallCommits();
+        world.runFor(WELL_WITHIN_THE_HOLD);
+        assertThat(lookUp("rival").getOutcome()).isEqualTo(Outcome.Kind.LOST);
+        Outcome.Kind booking = lookUp().getOutcome();
+        assertThat(booking).isNotEqualTo(Outcome.Kind.PENDING);
+
+        assertThatThrownBy(() -> assertThat(booking).isEqualTo(Outcome.Kind.COMMITTED))
+                .isInstanceOf(AssertionError.class);
     }
 
     enum Delay {
@@ -295,9 +323,13 @@ class LateCommitTest {
     }
 
     private Outcome lookUp() {
+        return lookUp("booking");
+    }
+
+    private Outcome lookUp(String id) {
         List<Answer> answers = new ArrayList<>();
         Call.Builder call =
-                Call.newBuilder().setLookup(OutcomeRequest.newBuilder().setId("booking"));
+                Call.newBuilder().setLookup(OutcomeRequest.newBuilder().setId(id));
         calls.send(leaderOf(SHARD), call.setDeadlineMillis(1_000), result -> answers.add(result.heard()));
         world.runUntil(() -> !answers.isEmpty(), WELL_WITHIN_THE_HOLD);
         return answers.getFirst().getOutcome();
@@ -308,6 +340,14 @@ class LateCommitTest {
         Faults.Builder faults = Faults.newBuilder();
         for (Step step : steps) {
             faults.addStallsBuilder().setStep(step).setCollection(collection);
+        }
+        cluster.members().forEach(host -> host.front().setFaults(faults.build()));
+    }
+
+    private void stallCommits(String... collections) {
+        Faults.Builder faults = Faults.newBuilder();
+        for (String collection : collections) {
+            faults.addStallsBuilder().setStep(Step.COMMIT).setCollection(collection);
         }
         cluster.members().forEach(host -> host.front().setFaults(faults.build()));
     }
