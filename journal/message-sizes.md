@@ -16,7 +16,7 @@ A *transaction* below is 1 MiB at most, by [the limits](../docs/reference/limits
 | `Events`, `SharedCatalog` | 5,000 events of under 3 KiB |
 | `Report` | About 25 bytes for each of at most 20,257 groups |
 | `Surveyed` | The same groups, for 32 nodes, in under 3 MB; 200 pending transactions, 3.3 MB; keys, 2.5 MB. The keys [had no bound](bug-survey-too-large.md) |
-| `OtherHistory`, `OtherCatalog` | **No fixed bound:** 11 bytes for each term in which the directory changed something, so 1.5 million terms. It is sent only to a node with another or a longer history |
+| `OtherHistory`, `OtherCatalog` | The last million terms in which the directory changed something, 13 MB. They [had no bound](bug-two-unbounded-messages.md) |
 | Every other message of the protocol, and members' notes | A few numbers, and at most two IDs, three keys, a note, two addresses or a list of nodes |
 | A log entry | Full, and one decision. A leader stops its node sooner than log more than 12 MiB |
 | A collection's decision | One transaction or one watermark. Overtakings are spread over entries |
@@ -28,7 +28,7 @@ A *transaction* below is 1 MiB at most, by [the limits](../docs/reference/limits
 | A page of a copy | 512 KiB, and one row |
 | A key's row, a staged part's, a receipt with a body, an outcome's | One transaction |
 | A row of changes | 16 KiB, and one commit |
-| A collection's shared row of receipts | 4 MiB, and each shard's watermark. **No fixed bound on their sum:** it would take over a million transactions open in one collection. Only its copy would wait, until they close |
+| A collection's shared row of receipts | 4 MiB, and the shards' watermarks, which list 524,288 tickets in all, at most 8 MiB. Their sum [had no bound](bug-two-unbounded-messages.md) |
 | A collection's ages, a shard's horizon, an event's row | Numbers, one for each step of the retention, or one event |
 | A hello | 1 MiB, of which 1,000 founders with the longest host names take 0.7 |
 
@@ -43,5 +43,5 @@ Each also begins by revoking tokens until the catalog's history is longer than a
 
 **Why 4 KiB.** With the usual values, one transaction passed it. With short ones, 60 seeds passed at 2 KiB, and at 1 KiB single entries and rows were too long.
 
-**What it does not see.** The limits on a request, a read's answer and a watermark do not shrink, and the simulator takes no survey. Whether it would see the other two bugs was not tried. `EntrySizeTest` and
+**What it does not see.** The limits on a request, a read's answer, one watermark and a lineage do not shrink, and the simulator takes no survey. Whether it would see the other two bugs was not tried. `EntrySizeTest` and
 `DroppedBodiesTest` have those at their real sizes.

@@ -15,7 +15,7 @@ Applications think in names. The same review found that `giveUp` left no trace, 
 So `retryable` and the message are advice, and no longer part of the outcome that never changes. The session's `other_attempt` had
 said some of this, but only in sessions, and the clients had hidden the gap from us by using it.
 
-The submit that commits has no fate. It is answered before the ledger has it, and it is the hot path.
+The submit that commits has no fate. It is answered before the ledger has it, and it is the hot path. [A repair](bug-repaired-partial-shown-open.md) waits, and has one.
 
 ## Listing the attempts
 

@@ -24,9 +24,11 @@ leader in one log:
 
 1. A repair begins only if its partial is recorded and open. Its BEGIN follows the partial's record in the log.
 2. The entry that records a repair as committed or partial also closes the partial. There is no moment between.
-3. An acknowledgement is refused (`ABORTED`) while a repair is open. "Committed" can be answered before the ledger has
-   it, so an open repair may have landed already. A successor inherits the ticket, and with it the refusal. A repair whose
+3. An acknowledgement is refused (`ABORTED`) while a repair is open. Its parts commit before the ledger has
+   that, so an open repair may have landed already. A successor inherits the ticket, and with it the refusal. A repair whose
    BEGIN was not durable has sent no COMMIT, and never can.
+
+[A later rule](bug-repaired-partial-shown-open.md) answers a repair only once that entry has committed.
 
 So a partial is closed once, by one of the two. A repair after an acknowledgement is lost, with `PARTIAL_CLOSED`. A repair of
 something that is not a partial is an error and records nothing, since a pending transaction may yet become one.

@@ -76,9 +76,10 @@ def partials_listed(record):
 @promise
 def closed_once(record):
     """A partial is closed by one acknowledgement or by the one repair that landed, and that never changes."""
-    repairs, notes = defaultdict(list), defaultdict(list)
+    repairs, notes, repaired = defaultdict(list), defaultdict(list), {}
     for tx in record.ended("COMMITTED", "PARTIAL"):
         repairs[name_of(tx.id)].append({"repair": tx.id})
+        repaired[tx.id] = tx.known
     for line in record.calls["acknowledge"]:
         notes[line["request"]["id"]].append({"acknowledged": line["request"]["note"]})
         if line["status"] == 200:
@@ -92,6 +93,7 @@ def closed_once(record):
         closure = first[1]["closure"]
         yield expect(landed == [closure] or not landed and closure in notes[tx.id],
                      f"{tx.id} is closed by {closure}, and its repairs that landed are {landed}", first[0])
+        known = min(end_of(first[0]), repaired.get(closure.get("repair"), float("inf")))
         for line, outcome in tx.finals:
-            if "closure" in outcome or line.get("start", 0) > end_of(first[0]):
+            if "closure" in outcome or line.get("start", 0) > known:
                 yield expect(outcome.get("closure") == closure, f"the closure of {tx.id} changed", first[0], line)

@@ -60,8 +60,12 @@ final class ClosedOnce extends Promise {
                                 && call.call().getAcknowledge().getNote().equals(closure.getAcknowledged())
                                 && call.startNanos() <= closed.by().endNanos());
         findings.require(isPartial(dossier) && wasSo, "nothing closed %s", closed.outcome());
+        long knownNanos = repairs.stream()
+                .filter(repair -> repair.id().equals(closure.getRepair()))
+                .mapToLong(Dossier::finalNanos)
+                .reduce(closed.by().endNanos(), Math::min);
         for (Dossier.Told told : dossier.told()) {
-            boolean mustKnow = told.by().startNanos() > closed.by().endNanos() && !isSilence(told);
+            boolean mustKnow = told.by().startNanos() > knownNanos && !isSilence(told);
             if (mustKnow || told.outcome().hasClosure()) {
                 findings.require(
                         told.outcome().getClosure().equals(closure),
@@ -114,9 +118,7 @@ final class ClosedOnce extends Promise {
     }
 
     private static boolean mayHaveBeenOpen(Dossier repair, Operation during) {
-        boolean alreadyLost =
-                repair.outcome().getOutcome() == Outcome.Kind.LOST && repair.finalNanos() < during.startNanos();
-        return !alreadyLost
+        return repair.finalNanos() >= during.startNanos()
                 && repair.calls().stream()
                         .anyMatch(call -> call.call().hasSubmit() && call.startNanos() <= during.endNanos());
     }

@@ -14,6 +14,19 @@ final class Watermarks {
         byShard.merge(watermark.floor().shard(), watermark, Watermark::and);
     }
 
+    /// Lowered so far that, once it is raised here, all shards together list at most so many open tickets, or no more
+    /// than before. They are saved in one row. A lower watermark only keeps receipts for longer.
+    Watermark loweredToFit(Watermark watermark, int mostListed) {
+        if (watermark.open().isEmpty()) {
+            return watermark;
+        }
+        int ofOthers = byShard.values().stream()
+                .filter(other -> other.floor().shard() != watermark.floor().shard())
+                .mapToInt(other -> other.open().size())
+                .sum();
+        return watermark.listingAtMost(Math.max(0, mostListed - ofOthers));
+    }
+
     boolean cover(Ticket ticket) {
         Watermark watermark = byShard.get(ticket.shard());
         return watermark != null && watermark.covers(ticket);

@@ -91,12 +91,13 @@ final class Callers {
     }
 
     /// "Committed everywhere" need not wait for the ledger, since any successor would find the same. The rest must,
-    /// and so must a name's fate.
+    /// and so must a name's fate. So must a repair: until its record has closed the partial, a successor would
+    /// show that as open.
     void answerAll(Outcome outcome) {
         boolean committed = outcome.kind() == Outcome.Kind.COMMITTED;
         host.mark(committed ? Mark.COMMITTED : outcome.kind() == Outcome.Kind.LOST ? Mark.LOST : Mark.PARTIAL);
         for (Caller caller : callers) {
-            if (committed && caller.submitted) {
+            if (committed && caller.submitted && !entry.isRepair()) {
                 host.reply(caller.address, new ToGateway.Verdict(outcome, false, null, caller.address.equals(timed)));
             } else if (caller.instead == null) {
                 rounds.answer(caller.address, new ToGateway.Verdict(outcome, false, entry.fate()));

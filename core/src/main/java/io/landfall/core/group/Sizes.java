@@ -15,6 +15,11 @@ public record Sizes(int maxMessageBytes) {
         return maxMessageBytes / 4;
     }
 
+    /// How many open tickets a collection's watermarks list in all. None takes over 16 bytes, so half a message.
+    public int listedTickets() {
+        return maxMessageBytes / 32;
+    }
+
     /// How many of the catalog's events go in a message. None takes 3 KiB, and none of the simulator's 100 bytes.
     public int eventsInAPage() {
         return (int) Math.max(16, 5000L * maxMessageBytes / USUAL.maxMessageBytes);

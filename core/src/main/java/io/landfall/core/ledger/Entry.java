@@ -115,6 +115,10 @@ public final class Entry {
         return own.outcome != null && own.outcome.kind() == Outcome.Kind.PARTIAL ? name.closure : null;
     }
 
+    public boolean isRepair() {
+        return repaired != null;
+    }
+
     /// Whether this is a repair, of a name that has no partial.
     public boolean hasNothingToRepair() {
         return repaired != null && repaired.closure == null;
