@@ -134,6 +134,22 @@ class ChecksByHandTest {
         assertThat(runs).hasValue(2);
     }
 
+    /** The read adds no check of the key then, so only the node can find the one by hand stale. */
+    @Test
+    void soDoesOneOnAKeyThatWasReadWithAWholeCollectionsCheck() {
+        revisions.remove(WHOLE_COLLECTION);
+        Settings whole = Settings.defaults().withChecks(Settings.Checks.WHOLE_COLLECTION);
+        try (Landfall naive = Landfall.connect(node.address(), whole)) {
+            Outcome.Lost loss = (Outcome.Lost) naive.transact("b", tx -> {
+                runs.incrementAndGet();
+                tx.read("c", "k");
+                tx.expect("c", "k", 5).put("c", "k", 9);
+            });
+            assertThat(runs).hasValue(2);
+            assertThat(loss.reason()).isEqualTo(Reason.STALE);
+        }
+    }
+
     @Test
     void aWriteOnARevisionThatIsReadAnewGoesOn() {
         assertCommitsInRun(4, tx -> {

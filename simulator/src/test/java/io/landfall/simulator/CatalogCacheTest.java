@@ -7,13 +7,23 @@ import io.landfall.api.NodeStatus;
 import io.landfall.api.Retention;
 import io.landfall.checker.Conditions;
 import io.landfall.checker.History;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.Messages;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.wire.Decoder;
+import io.landfall.replication.net.Network;
+import io.landfall.simulator.world.ProcessWatcher;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogCacheTest {
     private static final Duration A_WHILE = Duration.ofSeconds(10);
+    private static final int GROUPS = 300;
 
     /// The history goes in pages, here three of them.
     @Test
@@ -38,6 +48,48 @@ class CatalogCacheTest {
         assertThat(world.runUntil(() -> fresh.status().getState() == NodeStatus.State.SERVING, A_WHILE))
                 .isTrue();
         assertThat(fresh.status().getCatalogVersion()).isGreaterThan(11_000);
+    }
+
+    /// Each group's leader wants a fresh catalog before it changes its members, and a replacement moves them all.
+    @Test
+    void theGroupsOfANodeShareTheirFetches() {
+        World world = new World(1);
+        Plan plan = Plans.idle(1, List.of());
+        Cluster cluster = new Cluster(world, plan);
+        Set<List<Long>> fetches = new HashSet<>();
+        world.watchProcesses(_ -> new ProcessWatcher() {
+            @Override
+            public void sent(int toNode, Network.Channel channel, int key, byte[] message) {
+                if (channel == Network.Channel.APPLICATION && key == Catalog.DIRECTORY) {
+                    Decoder in = new Decoder(message);
+                    List<Long> asker = List.of(in.number(), in.signed(), in.number(), in.number());
+                    var _ = in.flag();
+                    if (Messages.read(in) instanceof ToDirectory.Fetch) {
+                        fetches.add(asker);
+                    }
+                }
+            }
+        });
+        Diary diary = new Diary(world, History.builder(Conditions.ANY_FAULTS), null);
+        Workload workload = new Workload(world, plan, new Calls(world, cluster, diary));
+        cluster.members().forEach(Host::start);
+        assertThat(world.runUntil(cluster::isWhole, A_WHILE)).isTrue();
+        IntStream.range(0, GROUPS).forEach(number -> workload.create("c" + number));
+        world.runFor(A_WHILE);
+        assertThat(workload.collections()).as("the scene").hasSize(GROUPS);
+        Host dead = cluster.host(4);
+        dead.machine.losePower();
+        world.runFor(A_WHILE);
+
+        fetches.clear();
+        assertThat(new Operator(world, plan, cluster, new FaultBudget(cluster), diary).replace(dead))
+                .isTrue();
+        assertThat(world.runUntilSeen(
+                        () -> cluster.host(0).status().getGroupsList().stream()
+                                .allMatch(group -> group.getVotersList().contains(5)),
+                        A_WHILE.multipliedBy(6)))
+                .isTrue();
+        assertThat(fetches).hasSizeBetween(1, GROUPS / 3);
     }
 
     @Test

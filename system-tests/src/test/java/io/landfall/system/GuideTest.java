@@ -5,7 +5,6 @@ import static io.landfall.system.Command.landfall;
 import static io.landfall.system.TestCluster.seconds;
 import static io.landfall.system.TestCluster.stall;
 import static org.assertj.core.api.Assertions.assertThat;
-/// Runs the repair worker of `docs/building.md` as it is printed there.
 
 import io.landfall.client.Draft;
 import io.landfall.client.Landfall;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
+/// Runs the repair worker of `docs/building.md` as it is printed there.
 class GuideTest {
     @RegisterExtension
     static final TestCluster cluster = new TestCluster(5);
@@ -31,7 +31,7 @@ class GuideTest {
             int saved;
 
             void save(String cursor) {
-                if (++saved == 4) System.exit(0);
+                if (++saved == 5) System.exit(0);
             }
 
             void main(String[] args) {
@@ -42,13 +42,15 @@ class GuideTest {
             """;
 
     @Test
-    void theWorkerCreditsEveryPartialThatARedoCannotFinishAndOversellsNothing(@TempDir Path temp) throws IOException {
+    void theWorkerCreditsEveryInvoiceThatARedoCannotFinishButNoOtherAndOversellsNothing(@TempDir Path temp)
+            throws IOException {
         Landfall landfall = cluster.client();
         List.of("invoices", "capacity").forEach(landfall::createCollection);
         Stranded.bookings(cluster, "invoices", "capacity", 1);
         strand(landfall, "checks", new Draft().expect("capacity", "checks", 0));
         strand(landfall, "puts", new Draft().put("capacity", "puts", 7));
         strand(landfall, "adds", new Draft().expect("capacity", "adds", 0).add("capacity", "adds", -3));
+        strand(landfall, "unbilled", new Draft().put("invoices", "unbilled", 950), "capacity", "invoices");
         Map.of("checks", "only checked", "puts", "would overwrite", "adds", "what it checked has changed")
                 .forEach((id, why) -> assertThat(
                                 landfall("partials", "repair", id, "--redo", "--cluster", cluster.addresses())
@@ -61,7 +63,7 @@ class GuideTest {
                 temp.resolve("Worker.java"), PROGRAM.formatted(guide.substring(start, guide.indexOf("```", start))));
         landfall("java", worker, cluster.addresses()).succeeded();
 
-        assertThat(landfall.partials()).isEmpty();
+        assertThat(landfall.partials()).map(Outcome::id).containsExactly("unbilled");
         assertThat(landfall.read("invoices", "owed/17").getInt()).isEqualTo(-4 * 950);
         assertThat(landfall.read("capacity", List.of("checks", "puts", "adds")).getEntriesList())
                 .allMatch(entry -> entry.getTransaction().startsWith("rival-"));
@@ -69,20 +71,23 @@ class GuideTest {
 
     /// The invoice lands, and then a rival writes the key of this ID in `capacity`.
     private static void strand(Landfall landfall, String id, Draft capacity) {
-        cluster.setFaults(stall("capacity", COMMIT));
+        strand(landfall, id, capacity, "invoices", "capacity");
+    }
+
+    private static void strand(Landfall landfall, String id, Draft draft, String lands, String misses) {
+        cluster.setFaults(stall(misses, COMMIT));
         var victim = landfall.async()
-                .submit(capacity.add("invoices", id, 950).toBuilder(id)
+                .submit(draft.add(lands, id, 950).toBuilder(id)
                         .setHold(seconds(1))
                         .build());
-        Await.until("its invoice lands", () -> landfall.read("invoices", id).getInt() == 950);
+        Await.until("one part lands", () -> landfall.read(lands, id).getInt() == 950);
         String rival = "rival-" + id;
         var overtaking = landfall.async()
                 .submit(new Draft()
-                        .add("invoices", id, 1).put("capacity", id, 1).toBuilder(rival)
+                        .add(lands, id, 1).put(misses, id, 1).toBuilder(rival)
                                 .setTimeout(seconds(30))
                                 .build());
-        Await.until(
-                "a rival has taken the key", () -> landfall.read("invoices", id).getInt() == 951);
+        Await.until("a rival has taken the key", () -> landfall.read(lands, id).getInt() == 951);
         cluster.heal();
         assertThat(overtaking.join()).isInstanceOf(Outcome.Committed.class);
         assertThat(victim.join()).isInstanceOf(Outcome.Partial.class);

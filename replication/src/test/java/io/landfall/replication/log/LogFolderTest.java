@@ -62,6 +62,19 @@ class LogFolderTest {
         assertThat(replayed).containsExactly(1, 2);
     }
 
+    /// What is left in the old folder is a sound log that ends early, and an export must not pass for whole.
+    @Test
+    void aLogThatIsHalfMovedIsReadAsDamaged() throws IOException {
+        ruined.add(segment(0));
+        movesUntilACrash = 1;
+        assertThatThrownBy(() -> runAndAppend(4)).hasMessage("crash");
+
+        replayed.clear();
+        assertThat(FileSharedLog.inspect(folder, (_, block) -> replayed.add(block.readInt())))
+                .isEqualTo(DAMAGED);
+        assertThat(replayed).containsExactly(1, 2);
+    }
+
     @Test
     void aRuinedSpareCostsNothing() throws IOException {
         ruined.add(Files.createFile(folder.resolve("new.spare")));
