@@ -7,7 +7,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksIterator;
 
 /// Slowly reads every row, at start and then daily, so that RocksDB checks every checksum. Otherwise rows that nobody
-/// reads could rot on one member after another, until no good copy was left.
+/// reads could rot on one member after another, until no good copy was left. So could the [Manifest].
 final class Scrubber implements Runnable {
     private static final int STEP_BYTES = 1 << 20;
     private static final int BYTES_CHARGED_PER_ROW = 256;
@@ -30,10 +30,18 @@ final class Scrubber implements Runnable {
                     }
                 }
                 Thread.sleep(BETWEEN_PASSES);
+                checkManifest();
             }
         } catch (InterruptedException | StoreFailure _) {
             // The store is closing, or has already reported the failure.
         }
+    }
+
+    void checkManifest() {
+        var _ = database.read(rocks -> {
+            Manifest.check(rocks, database.folder());
+            return true;
+        });
     }
 
     /// Returns the key to go on from, or an empty one at the end of the family.

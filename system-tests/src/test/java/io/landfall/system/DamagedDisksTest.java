@@ -78,6 +78,26 @@ class DamagedDisksTest {
     }
 
     @Test
+    void aRunningNodeFindsAndHealsFlippedBitsInItsLogAndItsIdentity() throws IOException {
+        keepTheVictimsLogInOneSegment();
+        Path oldest = files("log").stream()
+                .filter(file -> file.toString().endsWith(".log"))
+                .findFirst()
+                .orElseThrow();
+        String identity = read(data.resolve("identity"));
+
+        flipBit(oldest, 20);
+        flipBit(data.resolve("identity"), 7);
+
+        Await.until("the damaged segment is gone", () -> Files.notExists(oldest));
+        assertThat(read(data.resolve("identity"))).isEqualTo(identity);
+        assertThat(latestOutput()).contains("is damaged").doesNotContain("is restarting");
+        nodes.kill(VICTIM);
+        nodes.start(VICTIM);
+        assertThat(latestOutput()).doesNotContain("damaged");
+    }
+
+    @Test
     void aFlippedBitInStoredRowsIsHealedWithoutHelp() throws IOException {
         try (Load load = new Load(cluster, 4)) {
             load.awaitMore(500);

@@ -25,6 +25,9 @@ public interface Disk {
     /// Makes creations, renames and deletions durable.
     void syncFolder() throws IOException;
 
+    /// Asks that the next read of the file's first bytes come from the disk itself, and not from a cache.
+    default void evict(String name, long bytes) {}
+
     interface File extends AutoCloseable {
         long size() throws IOException;
 

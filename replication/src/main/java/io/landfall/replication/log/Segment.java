@@ -113,6 +113,20 @@ record Segment(Disk.File file, long base, long salt, long historyBefore) {
         throw new IOException("the log has no intact block at position " + position);
     }
 
+    /// Fails unless intact blocks follow each other from that position, for about that many bytes or up to the limit.
+    /// Returns the position after them.
+    long checkBlocks(long from, long limit, int bytes) throws IOException {
+        ByteBuffer piece = ByteBuffer.allocate((int) Math.min(bytes, limit - from));
+        file.read(from - base, piece);
+        long position = from;
+        while (position < from + piece.limit()) {
+            Block block = decode(piece, (int) (position - from), position);
+            // The last block may reach beyond the piece.
+            position += BLOCK_HEADER_BYTES + (block == null ? readBlock(position).length : block.length());
+        }
+        return position;
+    }
+
     private static int checksum(long salt, ByteBuffer bytes, int offset, int length) {
         CRC32C crc = new CRC32C();
         crc.update(ByteBuffer.allocate(8).putLong(salt).array());

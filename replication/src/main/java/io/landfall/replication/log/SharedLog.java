@@ -34,6 +34,10 @@ public interface SharedLog extends AutoCloseable {
     /// Reads a durable block in the background. Fails if it was trimmed or is corrupt.
     CompletableFuture<byte[]> read(long position);
 
+    /// How far the log must be trimmed to be rid of the damage that has been found since the replay, or 0 if it keeps
+    /// none. A replay stops at damage, and would lose all that follows it.
+    long damageEnd();
+
     /// From now on, tells how many nanoseconds each fsync took. One thread calls at a time.
     void timeSyncs(LongConsumer nanos);
 

@@ -32,6 +32,11 @@ record WatchedLog(SharedLog log, ProcessWatcher watcher) implements SharedLog {
     }
 
     @Override
+    public long damageEnd() {
+        return log.damageEnd();
+    }
+
+    @Override
     public void timeSyncs(LongConsumer nanos) {
         log.timeSyncs(nanos);
     }
