@@ -16,3 +16,7 @@ This fix [caused three bugs](bug-idle-name-holds-a-key.md), which are mended.
 Each loop keeps up to 2 MiB of notes. A change of leader loses them, which costs a reader one more run.
 
 **What is left.** A function that takes over 10 s, or that has no time for three runs. That is a known issue: without a limit, one caller could keep a key for as long as it liked.
+
+**What was tried for that.** With a longest turn of 15 s, a function of 12 s gets through. But that only moves the limit, and a caller that dies would hold its keys longer than a stuck part does.
+A long turn from the second run on passed the tests of hot keys, and would let a function take half of its deadline. It was not kept: at the default deadline the 10 s limit leaves next to no gain, and
+it needs a note for every transaction. Nothing was tried for a function that gives up. Its reads are checked under another name, so a fix must change what is sent.

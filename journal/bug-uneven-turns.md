@@ -19,6 +19,8 @@ The cost is that a refusal may come after a wait. A short line that has merely s
 **A bug in that fix.** It also refused the tail of a burst that would have drained by itself, so on a busy machine `OutcomesTest.rivalsThatReadThenWriteAllGetThroughAndLoseNoUpdate` failed.
 A line now refuses those who wait only once it has refused a newcomer. `LastingOverloadTest.aBurstOfReadersThatHasBeenLetInAllGetsThrough` fails without that. Its burst has 40 readers, since of 60 a few were refused before these changes too.
 So a burst can still wait over 2 s, which is a known issue: its readers can either all be served or all be answered in time.
+Refusing without waiting for a newcomer was run again later. It cut the longest wait of a burst of 100 from 3.0 to 2.3 s, by refusing 73, but failed the test above and `slowFunctionsGoOnCommittingAndTheirExcessIsRefused`.
+Refusing only in a line that is half as long again as its patience passed those, but refused 42 and left the longest wait at 3.0 s.
 
 **What failed.** The first change alone left a median of 4.2 s on real nodes.
 

@@ -175,7 +175,7 @@ class HotKeyOverloadTest {
     @Test
     void noReaderOfABurstWaitsMuchOverTwoSeconds() {
         for (int i = 0; i < 100; i++) {
-            new Booking().increment(57, 57);
+            leaders.after(i * 0.1, () -> new Booking().increment(57, 57));
         }
         leaders.pass(DEADLINE_MILLIS);
         assertThat(readWaits).isNotEmpty();

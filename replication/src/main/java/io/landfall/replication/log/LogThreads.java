@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 final class LogThreads implements FileSharedLog.Workers {
     private final ExecutorService writer = threads("log-writer", 1);
     private final ExecutorService background = threads("log-reader", 2);
+    private final ExecutorService upkeep = threads("log-upkeep", 1);
 
     @Override
     public Executor writer() {
@@ -22,9 +23,15 @@ final class LogThreads implements FileSharedLog.Workers {
     }
 
     @Override
+    public Executor upkeep() {
+        return upkeep;
+    }
+
+    @Override
     public void stop() {
         writer.close();
         background.close();
+        upkeep.close();
     }
 
     private static ExecutorService threads(String name, int count) {
