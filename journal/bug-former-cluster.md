@@ -30,12 +30,8 @@ and all three had forgotten it. Two of those had left the group, so they were no
 - *Formats.* A probe's answer has one more flag, there is one new message, and the cached catalog has two more rows. The directory logs one more event for each move, and two for one that two voters miss. It logs one for each term in which anything changes. A report has two more fields.
 - *A restore that was meant.* One node of the abandoned history stops the restored cluster, however old that is. `--keep-history` starts it again.
 
-**What is left.** With no disk known to be lost, three restored disks still start a former configuration. They hold just what they would after a plain
-power cut, which must need no command. `FormerClusterTest` has both scenes. With four bad disks, two restored and two empty, one unaware voter is enough, and step 4 lets that
-pass within its ten minutes. Covering it would hold up the second departure from every group after each single death. And a lease is only as good as the clocks: if those of all the intact
-nodes stood still during the outage, nothing that the five hold differs from a short power cut.
+**What is left** is in [the limits](former-cluster-limits.md). Steps 2 and 4 have since changed: [one unaware voter](bug-one-unaware-voter.md) keeps witnesses too, and [the lease](bug-leases-never-granted.md) is stricter.
 Step 3 trusts two clocks if the fork is at an election. It also stops the wrong side if the copies hold an event that a later leader overwrote, since that looks like a term that went on. `--keep-history` overrules it.
-`FormerClusterTest` has an expected failure for three restored disks, and one for four bad ones.
 
 **Five disks from before the first election** start empty if their machines are rebooted too, where `630ad18` refused. They hold what founders do that lost power before they first met, and those must start with nobody's help.
 Only a machine's note or a node that knows of a collection can tell the two apart, and both are heeded. `NodeRecoveryTest` has all the scenes, and this one as an expected failure. A limit on the disks' age would bring back the hang

@@ -14,9 +14,7 @@ Neither change touches the rule for who may leave, so no witness goes sooner. Th
 
 **What is left.** Each has an expected failure and a known issue.
 
-- If the two are down when the sixth gets its vote, a zone can still hold three of the six for the lease. The new member is a witness too, so it cannot be taken out again. Withholding its vote whenever two voters are silent would
-  leave no record and so no lease, and the drain would wait for the dead for good.
+- If members die as the sixth gets its vote, a zone can still hold three of the six for the lease. The new member is a witness too, so it cannot be taken out again. If they were down before, the record is
+  [now made first](bug-one-unaware-voter.md), and the vote is withheld.
 - A history of format 5 has no `Settled` events. The directory adds them as soon as the groups report, so only the first start after the upgrade is affected. With a lost disk, it waits for a dropped node that is not retired,
   if no disk shows that it left (`DeparturesTest`). Taking old moves as settled would be unsafe, since the last may not have ended.
-- `DirectoryContact` takes a missing row for a recent answer. Format 5 has the row, so an upgrade does not lose it, but a salvage that loses the catalog does. Such a store then vouches as a recently restored one does. One voter whose row is old still
-  makes the group wait, so this adds no scene with fewer bad disks than the known ones (`FormerClusterTest`). Taking a missing row for an old one would make a short power cut with two bad disks need a command, which is promised not to.

@@ -20,7 +20,7 @@ Five bugs had one kind of cause, a configuration that was no longer or not yet i
 | `Health`, `DrainWatch`, `Replacement` | That of the answer with the highest term | For display. A node may be switched off only once the directory has retired it. |
 | `Handshakes`, `CatalogCache.mayInvite` | The addresses in this node's catalog | It was wrong: [a stale catalog named an empty node](bug-wrong-identity.md). |
 
-Nothing else was found. What is left is in [the entry on the former cluster](bug-former-cluster.md).
+Nothing else was found. What is left is in [the limits](former-cluster-limits.md).
 
 ## The check
 

@@ -130,7 +130,8 @@ init {
     if
     :: count(wiped & voters[seen]) > 1   /* it refuses work */
 #ifndef BUG_LONG_ABSENCE_IS_IGNORED
-    /* The changes are long past, so a disk that lacks one has been out of touch for long. It waits for an order. */
+    /* The changes are long past, so a disk that lacks one has been out of touch for long, and counts as bad. With an
+     * empty one, that is more than three voters survive. It waits for an order. */
     :: (wiped & voters[seen]) && !byDirectory && seen < present
 #endif
     :: else ->

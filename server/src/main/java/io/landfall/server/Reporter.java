@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -75,6 +76,7 @@ final class Reporter {
     }
 
     private void glance() {
+        OptionalLong askedNanos = catalog.askedNanos();
         Catalog known = catalog.get();
         if (known.version() != seenVersion) {
             sayIfFull(known);
@@ -83,7 +85,7 @@ final class Reporter {
         heardNanos = heardAPeer.getAndSet(false) ? now : heardNanos;
         boolean canHoldGroups = !groups.isStalled() && now - heardNanos < DEAF_AFTER_NANOS;
         if (canHoldGroups && (moving || known.version() != seenVersion || isDue())) {
-            var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, held)));
+            var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, askedNanos, held)));
         } else {
             glanceLater();
         }
@@ -101,7 +103,11 @@ final class Reporter {
         wasFull = placed >= mostGroups;
     }
 
-    private void report(Catalog known, List<Groups.Status> held) {
+    private void report(Catalog known, OptionalLong askedNanos, List<Groups.Status> held) {
+        boolean isAware = held.stream().noneMatch(group -> hasMissedAMove(group, known));
+        if (isAware) {
+            askedNanos.ifPresent(nanos -> catalog.renewLease(nanos, post.loop()));
+        }
         List<Groups.Status> led =
                 held.stream().filter(group -> group.leader() == post.self()).toList();
         List<List<Integer>> voters = led.stream()
@@ -115,17 +121,27 @@ final class Reporter {
                     new Address(post.self(), -1, 0),
                     new Report(
                             known.version(),
-                            Math.min(known.version(), catalog.savedVersion()),
+                            isAware ? Math.min(known.version(), catalog.savedVersion()) : 0,
                             millis,
                             describe(led),
                             mostGroups));
-            catalog.reported();
             reportedNanos = now;
             reportedVoters = voters;
         }
         seenVersion = known.version();
         moving = held.stream().anyMatch(group -> StatusReport.isMoving(group, known));
         glanceLater();
+    }
+
+    /// The catalog alone does not keep a former configuration from starting: the other members may not get to see
+    /// it, and the nodes that it names may since have left and been emptied. So a node whose log lacks a move
+    /// neither renews its lease, nor tells the directory that it has saved the record of that move.
+    private boolean hasMissedAMove(Groups.Status group, Catalog known) {
+        boolean follows = group.leader() >= 0 && !group.catchingUp();
+        return group.voters().contains(post.self())
+                && known.group(group.group()) instanceof Catalog.Group placed
+                && !group.voters().containsAll(placed.members())
+                && !(follows && known.moves().isUnderWay(group.group()));
     }
 
     private List<Report.Led> describe(List<Groups.Status> led) {

@@ -17,6 +17,7 @@ import io.landfall.api.Transaction;
 import io.landfall.checker.Conditions;
 import io.landfall.checker.History;
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.group.Watchers;
 import io.landfall.core.wire.Bytes;
 import io.landfall.server.budget.ClientIds;
 import io.landfall.server.budget.Requester;
@@ -76,6 +77,8 @@ class GatewayMemoryTest {
     void aPageOfTheFeedLeavesNoRequestOpenAtTheShardsThatHadNoNews() {
         List<Answer> page = send(
                 Call.newBuilder().setPartialFeed(PartialFeedRequest.newBuilder().setWait(Durations.fromSeconds(50))));
+        // Or the partial would come just as the other shard's wait runs out, and there might be nothing to cancel.
+        world.runFor(Duration.ofMillis(Watchers.LONGEST_WAIT_MILLIS / 2));
         var _ = makePartial(1, 10);
         assertThat(page.getFirst().getPartialFeed().getEventsList()).hasSize(1);
         assertThat(cluster.members().stream()

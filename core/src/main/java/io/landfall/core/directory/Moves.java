@@ -48,10 +48,24 @@ public final class Moves {
         return latest == null ? new Missed(group, List.of(), List.of()) : latest.missed;
     }
 
-    /// Whether these nodes are on record as having missed the group's present move.
-    public boolean hasRecorded(int group, List<Integer> unaware) {
-        Recorded latest = recorded.get(group);
-        return latest != null && latest.isCurrent && latest.missed.unaware().containsAll(unaware);
+    /// Whether these voters are on record as having missed the group's present move. Another that had missed it
+    /// too, and has since caught up, must be among the witnesses by now.
+    public boolean hasRecorded(int group, List<Integer> unaware, List<Integer> voters) {
+        Missed missed = missed(group);
+        return isCurrent(group)
+                && missed.unaware().containsAll(unaware)
+                && (missed.kept().isEmpty()
+                        || missed.unaware().stream()
+                                .filter(node -> voters.contains(node) && !unaware.contains(node))
+                                .allMatch(missed.kept()::contains));
+    }
+
+    boolean isCurrent(int group) {
+        return recorded.get(group) instanceof Recorded latest && latest.isCurrent;
+    }
+
+    public boolean isUnderWay(int group) {
+        return unsettled.contains(group);
     }
 
     Map<Integer, Missed> keepingByVersion() {

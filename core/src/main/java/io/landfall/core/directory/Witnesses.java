@@ -9,12 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/// Keeps the voters that have seen a change of members in their group, while two others have missed it.
+/// Keeps the voters that have seen a change of members in their group, while others have missed it.
 ///
-/// Only three of the former five hold such a change. If one of those left, it would no longer count among the group's
-/// bad disks, so all three could forget, and the former five could start again. That danger ends once a node that
-/// missed the change has saved a later catalog, or once its [Balancing#lease] has run out: a cold start with a lost
-/// disk then waits for the newer nodes, or for an order.
+/// The former five can start again if all that hold the change forget it, and one that has left no longer counts
+/// among the group's bad disks. So three holders must stay. That danger ends once each node that missed the change
+/// has caught up, or its [Balancing#lease] has run out: it then counts as a bad disk in a cold start.
 final class Witnesses {
     private final long startNanos;
     /// Somewhat longer than the lease, which a node counts from its last answer and by its own clock.
@@ -41,9 +40,9 @@ final class Witnesses {
         for (Report.Led led : report.groups()) {
             List<Integer> unaware =
                     led.unaware().stream().filter(led.voters()::contains).toList();
-            if (unaware.size() > 1
+            if (!unaware.isEmpty()
                     && catalog.group(led.group()) instanceof Group group
-                    && !catalog.moves().hasRecorded(group.id(), unaware)) {
+                    && !catalog.moves().hasRecorded(group.id(), unaware, led.voters())) {
                 List<Integer> kept = led.voters().stream()
                         .filter(id -> !unaware.contains(id))
                         .toList();
@@ -65,17 +64,23 @@ final class Witnesses {
         List<Missed> records = new ArrayList<>();
         keeping.forEach((version, missed) -> {
             boolean expired = nowNanos - seenNanos.computeIfAbsent(version, _ -> nowNanos) > patienceNanos;
-            long unaware = missed.unaware().stream()
+            List<Integer> unaware = missed.unaware().stream()
                     .filter(id -> savedVersions.getOrDefault(id, 0) < version)
-                    .filter(id -> !hasNoLease(id, nowNanos))
-                    .count();
-            if (expired || unaware <= 1) {
+                    .toList();
+            List<Integer> leased =
+                    unaware.stream().filter(id -> !hasNoLease(id, nowNanos)).toList();
+            // Nothing is promised if a retired node starts with its data. With only one, that takes two old disks too.
+            if (expired || leased.isEmpty() || (leased.size() == 1 && isRetired(leased.getFirst(), catalog))) {
                 // The unaware stay on record, so that the leader need not ask again. But not for a later move.
-                boolean isCurrent = catalog.moves().hasRecorded(missed.group(), missed.unaware());
-                records.add(new Missed(missed.group(), isCurrent ? missed.unaware() : List.of(), List.of()));
+                boolean isCurrent = catalog.moves().isCurrent(missed.group());
+                records.add(new Missed(missed.group(), isCurrent ? unaware : List.of(), List.of()));
             }
         });
         return records;
+    }
+
+    private static boolean isRetired(int node, Catalog catalog) {
+        return node < catalog.nodes().size() && catalog.nodes().get(node).retired();
     }
 
     /// Only the answer to a fetch renews a lease. An earlier leader may have given one until this term began.

@@ -27,10 +27,10 @@ final class SuccessorSearch {
         host = member.host();
     }
 
-    /// @param anyoneWasAway whether a voter may have been replaced without hearing of it. Then the silence of other
-    ///     nodes proves nothing, since the group may live on nodes that have joined since.
-    void advance(boolean anyoneWasAway) {
-        conclusive &= !anyoneWasAway || (found != null && found.byDirectory());
+    /// @param tooManyWereAway whether voters may have been replaced without hearing of it. Then the silence of
+    ///     other nodes proves nothing, since the group may live on nodes that have joined since.
+    void advance(boolean tooManyWereAway) {
+        conclusive &= !tooManyWereAway || (found != null && found.byDirectory());
         if (searching || conclusive || host.now() < searchAgainAt) {
             return;
         }
@@ -41,7 +41,7 @@ final class SuccessorSearch {
             searching = false;
             searchAgainAt = host.now() + Ticks.HEARTBEAT;
             found = whereabouts;
-            conclusive = whereabouts.byDirectory() || !anyoneWasAway;
+            conclusive = whereabouts.byDirectory() || !tooManyWereAway;
         });
     }
 

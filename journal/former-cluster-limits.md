@@ -1,0 +1,50 @@
+# The limits of a former cluster
+
+After [the first fix](bug-former-cluster.md), five ways to start a former configuration were left. This says which of them break [a promise](../docs/promises.md), and why those that remain cannot be mended.
+P30 counts only a group's present five replicas. It has always excluded retired machines that start with their data.
+
+| Case | Within the promises? | Now |
+| --- | --- | --- |
+| Two restored disks and two empty ones, within the lease | Yes | [Mended](bug-one-unaware-voter.md), unless the fifth is a retired node with its data, which is outside them |
+| Stores whose catalogs could not be salvaged | Yes | [Mended](bug-leases-never-granted.md) |
+| One restored disk and two empty ones, with two clocks that stood still | Yes (P50) | [Mended](bug-leases-never-granted.md), but for the race below |
+| The same with three or more such clocks | No: P50 allows two | No fix exists |
+| Three restored disks, two of them of nodes that have left | Yes, if those two were not retired | No fix exists |
+| Five copies from before `init` returned | No: five replicas are bad | No fix exists |
+
+## Why no fix exists
+
+Each argument gives two executions in which the five founders start with the same disks and the same clocks, and get the same messages. So any program does the same in both. A promise makes it serve in the first.
+In the second a read then misses a confirmed write, against P14 and P30. A longer wait does not help, since the newer nodes may stay off or cut off for longer.
+
+**Three restored disks.**
+
+1. All five lose power at time *t*, and start at *T*. P33 and P37 make them serve with no command.
+2. At *t*, nodes 3 and 4 lose power, and the disks of 0, 1 and 2 are copied. Nodes join. Nodes 3 and 4 are given up, and later 0 and 1, as P45 demands. A write commits on nodes 2, 5, 6, 7 and 8.
+   The power fails, the three copies are put back, and the founders start at *T*. One replica is bad, and no node was retired.
+
+A copy of a disk is what a power cut would have left, and a reboot clears the note. So nothing that the cluster writes after *t* reaches those five. Keeping 0 and 1 as members for ever would make the second execution impossible, against P44 and P45.
+Only memory outside the nodes could tell the two apart, such as an order for every cold start. So P30 and P37 contradict each other here. We keep P37, since every power cut needs it.
+
+**Three clocks.**
+
+1. All five lose power at *t*, and start a minute later. Nodes 0 and 1 are empty, and their clocks are an hour ahead. P34 and P37 make them serve, and P50 allows those clocks.
+2. The second execution above, with an hour until the start. Nodes 0 and 1 are empty, only node 2 is restored, and the clocks of 2, 3 and 4 show *t* and a minute.
+
+With all five clocks behind, the first execution needs no wrong clock at all.
+
+**Five early copies.**
+
+1. The founders lose power after `init` has formed them, and before their first election. P33 makes them start.
+2. Their disks are copied at that moment, the cluster serves, and all five copies are put back after a reboot.
+
+`FormerClusterTest` has expected failures for three restored disks, three clocks and a retired node, and `NodeRecoveryTest` has the early copies.
+
+## What was found by reading, and not mended
+
+Each needs a restored disk and emptied ones as well, and none has a test.
+
+- A node goes by its own clock until it has compared it with its peers', which it tries every second. The search for a later configuration takes 2 s. If two nodes with wrong clocks answer a probe, and both fail before
+  they have compared, the others take their word. A node could count as away until it has compared, but then one that failed at that moment would make a short power cut need a command.
+- A founder's first lease begins when it is told who it is. If it missed `init`, and is told over a minute after the directory's first election, that lease ends later than the directory thinks, until its first fetch arrives.
+- The directory and a node must have the same `--replace-after`, as the manual says.
