@@ -7,7 +7,7 @@ This is one pass over what a request, a part or a collection leaves behind. A re
 | --- | --- | --- |
 | A collection's tables and buffers stayed as large as its busiest moment had made them: 427 KB after a burst of 3,000 parts, and 110 KB after one part with 4,000 keys. A node [reckons](bug-many-collections.md) with 32 KiB | A leader that has nothing left to do lets go of them, and so does a save | `IdleMemoryTest`, which gave those figures before |
 | One small write took a buffer of 16 KiB until it was saved | A group's buffers start small and double | the same |
-| A member that had left its group stayed in the node's table, with its open parts | It is removed when it closes | none |
+| A member that had left its group stayed in the node's table, with its open parts | It is removed when it closes | `ClosedMemberTest` |
 
 **Cost.** A collection that goes from idle to busy allocates those tables again.
 

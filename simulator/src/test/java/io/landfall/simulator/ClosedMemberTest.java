@@ -1,0 +1,74 @@
+package io.landfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.directory.Catalog;
+import io.landfall.replication.StateMachine;
+import io.landfall.replication.loop.Loop;
+import io.landfall.server.NodeSettings;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.member.Members;
+import io.landfall.server.post.Detours;
+import io.landfall.server.post.LoopServices;
+import io.landfall.server.post.Post;
+import io.landfall.server.post.Routes;
+import io.landfall.server.post.Stalls;
+import io.landfall.simulator.world.SimulatedProcess;
+import io.landfall.simulator.world.World;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClosedMemberTest {
+    private static final Catalog CATALOG = Catalog.founded(
+            IntStream.range(0, 5)
+                    .mapToObj(id -> new Catalog.Node(id, "api" + id, "peer" + id, "", ""))
+                    .toList(),
+            1);
+    private static final int COLLECTION = 2;
+
+    private final World world = new World(1);
+
+    /// Nobody is charged for its open parts any more.
+    @Test
+    void aNodeKeepsNothingOfAMemberThatHasLeftItsGroup() {
+        SimulatedProcess process = world.addMachine(0).boot(booted -> booted);
+        Members members = members(process);
+        CompletableFuture<WeakReference<StateMachine>> closed = CompletableFuture.supplyAsync(
+                () -> openAndClose(members), process.loops().getFirst());
+        world.runFor(Duration.ofMinutes(1));
+        WeakReference<StateMachine> member = closed.resultNow();
+
+        for (int i = 0; i < 10 && member.get() != null; i++) {
+            System.gc();
+        }
+        assertThat(member.get()).isNull();
+        Reference.reachabilityFence(members);
+    }
+
+    private static WeakReference<StateMachine> openAndClose(Members members) {
+        StateMachine member = members.open(COLLECTION);
+        member.close(() -> {});
+        return new WeakReference<>(member);
+    }
+
+    private static Members members(SimulatedProcess process) {
+        Loop loop = process.loops().getFirst();
+        Routes routes = new Routes(() -> CATALOG);
+        Stalls stalls = new Stalls(() -> CATALOG);
+        Detours detours = new Detours(0, loop, process.network(), process.network(), () -> CATALOG);
+        Post post = new Post(0, loop, 1, process.network(), detours, routes, stalls);
+        NodeSettings settings = NodeSettings.defaults();
+        return new Members(
+                List.of(new LoopServices(post, routes, stalls, new MemoryBudget(64 << 20))),
+                process.store(),
+                settings.protocol(),
+                settings.balancing(),
+                CATALOG,
+                process::wallMicros);
+    }
+}
