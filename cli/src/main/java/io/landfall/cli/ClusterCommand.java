@@ -156,6 +156,7 @@ final class ClusterCommand {
     @Command(description = "Starts one more node and joins it. Groups then move onto it.")
     void add(@Mixin Folder folder) throws IOException {
         try (LocalCluster cluster = LocalCluster.open(folder.dir)) {
+            cluster.requireOwnNodes();
             int fresh = cluster.join();
             folder.report(
                     "Node " + fresh + " has joined at " + cluster.node(fresh).api());
@@ -165,6 +166,7 @@ final class ClusterCommand {
     @Command(description = "Moves every group off node N, and then stops it for good.")
     void drain(@Parameters(paramLabel = "N") int index, @Mixin Folder folder) throws IOException {
         try (LocalCluster cluster = LocalCluster.open(folder.dir)) {
+            cluster.requireOwnNodes();
             cluster.drain(index, MoveProgress.NO_LIMIT, new MoveProgress());
             cluster.stop(index);
             cluster.retire(index);
@@ -175,6 +177,7 @@ final class ClusterCommand {
     @Command(description = "Replaces the dead node N for good, with a new one.")
     void replace(@Parameters(paramLabel = "N") int index, @Mixin Folder folder) throws IOException {
         try (LocalCluster cluster = LocalCluster.open(folder.dir)) {
+            cluster.requireOwnNodes();
             int fresh = cluster.replace(index, MoveProgress.NO_LIMIT, new MoveProgress());
             folder.report("Node " + fresh + " at " + cluster.node(fresh).api() + " has replaced node " + index);
         }

@@ -1,5 +1,6 @@
 package io.landfall.cli;
 
+import io.landfall.local.Admins;
 import io.landfall.local.LocalCluster;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,7 +26,9 @@ final class ClusterOption {
         if (dir == null) {
             return seeds;
         }
-        try (LocalCluster cluster = LocalCluster.open(dir)) {
+        try (LocalCluster cluster = LocalCluster.open(dir);
+                Admins admins = new Admins()) {
+            cluster.requireOwnNodes(admins);
             return cluster.addresses();
         }
     }

@@ -103,6 +103,18 @@ public final class Admins implements AutoCloseable {
         return answers;
     }
 
+    /// As [#statuses], without groups, but those that refuse the credentials are left out too.
+    Map<String, NodeStatus> statusesIfAccepted(Collection<String> addresses) {
+        try {
+            return statuses(addresses, false);
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof ClusterException) {
+                return Map.of();
+            }
+            throw e;
+        }
+    }
+
     /// Whether each of them has had such a status, at some time within the limit.
     public boolean awaitAll(Collection<String> addresses, Duration limit, Predicate<NodeStatus> wanted) {
         Set<String> awaited = new LinkedHashSet<>(addresses);

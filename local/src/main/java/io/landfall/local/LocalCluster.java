@@ -380,6 +380,30 @@ public final class LocalCluster implements AutoCloseable {
         return file.read().members().stream().map(LocalNode::api).toList();
     }
 
+    /// Fails if a member's address is answered by a node from another folder. Local clusters have the same
+    /// ports by default, and a copy of a folder has the same cluster ID too. So the ID is enough for a node that
+    /// was started by hand only while others of this folder run beside it.
+    public void requireOwnNodes(Admins asking) {
+        ClusterFile.Content content = file.read();
+        List<String> stopped = content.members().stream()
+                .filter(node -> processes.find(node).isEmpty())
+                .map(LocalNode::api)
+                .toList();
+        boolean isDown = stopped.size() == content.members().size();
+        asking.statusesIfAccepted(stopped).forEach((address, status) -> {
+            if (isDown || !status.getCluster().equals(content.cluster())) {
+                throw new ClusterException((isDown ? "the cluster in " : "a node of the cluster in ") + dir
+                        + " is not running, and another node answers at " + address
+                        + "; stop that one, or name it with --cluster if you mean it");
+            }
+        });
+    }
+
+    /// The same, as its administrator.
+    public void requireOwnNodes() {
+        requireOwnNodes(admins);
+    }
+
     public Path data(int index) {
         return file.data(index);
     }
