@@ -173,6 +173,41 @@ class NameFateTest {
         assertThat(rig.get(Rows.Table.KEYS, NAME.array())).hasSize(26);
     }
 
+    @Test
+    void aNewNameWithAControlCharacterIsRefusedAndLeavesNothing() {
+        for (Bytes name : List.of(Bytes.of("a\u007f"), Bytes.of("\u0085a"))) {
+            assertThat(requestsAbout(name))
+                    .map(request -> ask(request) instanceof ToGateway.Declined declined ? declined.why() : null)
+                    .containsOnly(ToGateway.Declined.Why.INVALID);
+            rig.pass(1_000);
+            assertThat(rig.get(Rows.Table.KEYS, name.array())).isNull();
+        }
+        assertThat(ask(new ToLedger.Lookup(new TransactionId(Bytes.of("\u00a0\u0105"), 1), true, 0)))
+                .isInstanceOf(ToGateway.Verdict.class);
+    }
+
+    @Test
+    void aStoredNameWithAControlCharacterStillGivesItsOutcome() {
+        Bytes old = Bytes.of("a\u007f");
+        finish(submit(1, FIRST_CALL), LANDED);
+        rig.pass(1_000);
+        rig.put(Rows.Table.KEYS, old.array(), requireNonNull(rig.get(Rows.Table.KEYS, NAME.array())));
+        rig.reload();
+
+        assertThat(requestsAbout(old))
+                .map(request -> ((ToGateway.Verdict) ask(request)).outcome().kind())
+                .containsOnly(Outcome.Kind.COMMITTED);
+    }
+
+    private static List<Message> requestsAbout(Bytes name) {
+        TransactionId id = new TransactionId(name, 1);
+        Header header = new Header(id, 7, 1, 10_000);
+        return List.of(
+                new ToLedger.Lookup(id, true, 0),
+                new ToLedger.Submit(header, List.of(COLLECTION), List.of(new byte[1]), 5_000, 15_000, FIRST_CALL),
+                new ToLedger.DeclineName(name, new Decline("no", Reason.NONE, List.of()), 15_000, FIRST_CALL));
+    }
+
     private void assertOtherRequest(Message request) {
         assertThat(((ToGateway.Declined) ask(request)).why()).isEqualTo(ToGateway.Declined.Why.OTHER_REQUEST);
     }

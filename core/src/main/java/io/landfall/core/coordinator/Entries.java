@@ -15,8 +15,8 @@ import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Bytes;
 import java.util.function.Consumer;
 
-/// Loads an ID's [Entry] for as long as a request needs it, and turns away IDs that have expired, and names that
-/// belong to another request.
+/// Loads an ID's [Entry] for as long as a request needs it, and turns away IDs that have expired, new names with
+/// control characters, and names that belong to another request.
 ///
 /// A task may run later, so it must look at the open runs only then.
 final class Entries {
@@ -36,10 +36,23 @@ final class Entries {
         withEntry(id, entry -> {
             if (hasExpired(id, entry)) {
                 refuseExpired(from, id, entry);
+            } else if (id.hasHighControlCharacter() && isNew(id, entry)) {
+                rounds.answer(
+                        from,
+                        new ToGateway.Declined(
+                                ToGateway.Declined.Why.INVALID, "an ID must not contain control characters"));
             } else if (!refusedAsOtherRequest(from, id.name(), origin, entry)) {
                 task.accept(entry);
             }
         });
+    }
+
+    /// Earlier builds stored names with some control characters. Those keep their outcomes, attempts and repairs, so
+    /// only the ledger can tell which to refuse.
+    private boolean isNew(TransactionId id, Entry entry) {
+        return id.repairedName() == null
+                && entry.outcome() == null
+                && runs.fateOf(id.name(), entry).isBlank();
     }
 
     /// Says whether the caller was refused because the name, or its open attempt, has another fingerprint.

@@ -47,6 +47,7 @@ final class Names {
         return group.id();
     }
 
+    /// Control characters from U+007F on pass, since stored IDs may have them. The ledger refuses them in a new name.
     static TransactionId id(ByteString text) {
         byte[] id = text.toByteArray();
         boolean hasAttempt = false;
