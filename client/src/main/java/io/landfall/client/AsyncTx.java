@@ -28,7 +28,11 @@ public final class AsyncTx extends ReadingDraft {
         return fetch(collection, List.of(key), true).thenApply(entries -> asInt(entries.get(0)));
     }
 
-    /** Reads a key that the function depends on but will not write, without queueing behind others who do the same. */
+    /**
+     * Reads a key that the function depends on but will not write, without queueing behind others who do the same. In a
+     * run that counts, its revision is real: if {@code read} has already given a provisional entry for the key, the
+     * function runs again.
+     */
     public CompletableFuture<Entry> check(String collection, String key) {
         return fetch(collection, List.of(key), false).thenApply(entries -> entries.get(0));
     }

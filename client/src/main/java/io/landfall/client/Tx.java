@@ -50,7 +50,11 @@ public final class Tx extends ReadingDraft {
         return read(collection, key).getValueCase() != Entry.ValueCase.VALUE_NOT_SET;
     }
 
-    /** Reads a key that the function depends on but will not write, without queueing behind others who do the same. */
+    /**
+     * Reads a key that the function depends on but will not write, without queueing behind others who do the same. In a
+     * run that counts, its revision is real: if {@code read} has already given a provisional entry for the key, the
+     * function runs again.
+     */
     public Entry check(String collection, String key) {
         return await(collection, List.of(key), false).get(0);
     }
