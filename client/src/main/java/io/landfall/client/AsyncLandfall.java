@@ -168,7 +168,9 @@ public final class AsyncLandfall {
                 result.completeExceptionally(LandfallException.unwrap(error));
             }
         });
-        if (isLongPoll) {
+        if (until == Until.ARRIVED) {
+            cluster.window().enterPage(result, deadline, start, isLongPoll);
+        } else if (isLongPoll) {
             cluster.window().enterLongPoll(result, deadline, start);
         } else {
             cluster.window().enter(result, deadline, start);

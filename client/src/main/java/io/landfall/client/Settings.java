@@ -118,7 +118,7 @@ public final class Settings implements Cloneable {
         return copy;
     }
 
-    /** Bounds memory: further calls fail with {@code RESOURCE_EXHAUSTED}. 400,000 by default. */
+    /** Bounds memory: further calls fail with {@code RESOURCE_EXHAUSTED}, but streams go on. 400,000 by default. */
     public Settings withMaxOpenCalls(int maxOpenCalls) {
         Settings copy = clone();
         copy.maxOpenCalls = positive(maxOpenCalls);

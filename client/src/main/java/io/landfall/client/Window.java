@@ -101,15 +101,20 @@ final class Window {
      * if it would have less than a quarter of its time left.
      */
     void enter(CompletableFuture<?> result, long deadline, Runnable start) {
-        enter(result, deadline, start, true);
+        enter(result, deadline, start, true, mostCalls);
     }
 
     /** For a call that asks to wait for news. How long it runs says nothing of the cluster, so the cap ignores it. */
     void enterLongPoll(CompletableFuture<?> result, long deadline, Runnable start) {
-        enter(result, deadline, start, false);
+        enter(result, deadline, start, false, mostCalls);
     }
 
-    private void enter(CompletableFuture<?> result, long deadline, Runnable start, boolean isCapped) {
+    /** For a page of a stream, which a refusal would end. A stream has one call open, so it needs no other bound. */
+    void enterPage(CompletableFuture<?> result, long deadline, Runnable start, boolean isLongPoll) {
+        enter(result, deadline, start, !isLongPoll, Integer.MAX_VALUE);
+    }
+
+    private void enter(CompletableFuture<?> result, long deadline, Runnable start, boolean isCapped, int mostOpen) {
         boolean startsTicking;
         boolean isFull;
         Admitted admitted = null;
@@ -121,7 +126,7 @@ final class Window {
                 cap = new ThroughputCap(now); // Nothing was open, so any overload has ended.
             }
             ticking = true;
-            isFull = running + waiting.size() >= mostCalls;
+            isFull = running + waiting.size() >= mostOpen;
             if (!isFull && hasRoom(isCapped)) {
                 admitted = admit(call, now);
             } else if (!isFull) {
