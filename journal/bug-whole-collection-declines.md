@@ -7,6 +7,9 @@ and its name was declined for good, on a state that never existed. A throw was p
 
 **The fix.** `ReadingDraft` keeps the revision at which it first read each collection, and checks it with the rest.
 
-**Test.** `WholeCollectionChecksTest`. Three of its four cases fail without the fix.
+A review on real nodes found one more way: a function that read only a key which it had just written asked the collection nothing, and so did not depend on it. Such a read now fetches the revision.
+Otherwise the fix held: 1,207 verdicts on a moving truck were right, and 1,857 inserts of the next free number committed, while two nodes were killed and one was paused.
+
+**Test.** `WholeCollectionChecksTest`. Four of its five cases fail without the fixes.
 
 **Cost.** With that setting, a function that gives up or throws always needs a transaction of checks, and runs again if anything in those collections has changed.

@@ -53,6 +53,20 @@ class WholeCollectionChecksTest {
     }
 
     @Test
+    void readingItsOwnWriteDependsOnTheCollectionToo() {
+        Outcome outcome = landfall.transact("b", tx -> {
+            tx.put("c", "k", 9);
+            assertThat(tx.readInt("c", "k")).isEqualTo(9);
+            if (runs.incrementAndGet() == 1) {
+                revision.incrementAndGet();
+                tx.giveUp("torn");
+            }
+        });
+
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
     void givingUpOnAnUnchangedCollectionDeclines() {
         Outcome outcome = landfall.transact("b", tx -> {
             runs.incrementAndGet();
