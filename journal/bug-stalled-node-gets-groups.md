@@ -22,5 +22,4 @@ Those go to every silent node, so a sound node whose four peers are dead soon re
 **The test.** Both of `SickNodePlacementTest`'s fail for `DEAF` without it.
 
 **The cost.** Such a sound node is taken for silent for a moment in each half minute, by reading. A node that some peers can call and others cannot is still taken for sound.
-The simulator has since shown that it holds a drain up, even if only one leader cannot call it. That is a known issue, with an expected failure in `SickNodePlacementTest`.
-A fix needs the leader to tell the directory of a newcomer that it cannot reach, and the directory to remember not to choose it again.
+That held a drain up, which [is mended too](bug-unreached-newcomer.md).

@@ -87,7 +87,10 @@ final class DrainWatch {
             progress.groupsLeft((int) counted);
         }
         if (!retired && counted >= before) {
-            progress.stalled(health.keptVoters().filter(_ -> health.isServing()).orElseGet(() -> obstacle(health)));
+            progress.stalled(health.keptVoters()
+                    .or(health::unreached)
+                    .filter(_ -> health.isServing())
+                    .orElseGet(() -> obstacle(health)));
         }
     }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class DrainWatchTest implements Resizing.Progress {
     private final List<String> said = new ArrayList<>();
     private List<Integer> stalled = List.of();
+    private List<Integer> unreached = List.of();
     private int seconds;
     private final DrainWatch watch = new DrainWatch(0, () -> SECONDS.toNanos(seconds), this::health, this);
 
@@ -34,6 +35,15 @@ class DrainWatchTest implements Resizing.Progress {
             watch.stillDraining(Optional.empty());
         }
         assertThat(said.getLast()).contains("not serving: node 4, node 5.");
+    }
+
+    @Test
+    void andOneThatALeaderCannotCall() {
+        unreached = List.of(4);
+        for (; seconds <= 10; seconds++) {
+            watch.stillDraining(Optional.empty());
+        }
+        assertThat(said.getLast()).contains("nodes [1] cannot call node 4", "peer port");
     }
 
     @Test
@@ -76,6 +86,7 @@ class DrainWatchTest implements Resizing.Progress {
                     .setName("directory/0")
                     .setLeader(1)
                     .addAllVoters(List.of(0, 1, 2, 3, 4))
+                    .addAllUnreached(self == 1 ? unreached : List.of())
                     .addAllSilent(stalled);
             answers.put("node" + self, status.build());
         }

@@ -111,7 +111,7 @@ final class Reporter {
         List<Groups.Status> led =
                 held.stream().filter(group -> group.leader() == post.self()).toList();
         List<List<Integer>> voters = led.stream()
-                .flatMap(group -> Stream.of(group.voters(), group.unaware()))
+                .flatMap(group -> Stream.of(group.voters(), group.unaware(), group.unreached()))
                 .toList();
         if (isDue() || !voters.equals(reportedVoters) || (seenVersion <= 0 && known.version() > 0)) {
             long now = post.loop().nanoTime();
@@ -150,8 +150,13 @@ final class Reporter {
             int messages = members.messagesLed(group.group());
             int since = messages - messagesBefore.getOrDefault(group.group(), 0);
             messagesBefore.put(group.group(), messages);
-            described.add(
-                    new Report.Led(group.group(), group.term(), group.voters(), group.unaware(), Math.max(0, since)));
+            described.add(new Report.Led(
+                    group.group(),
+                    group.term(),
+                    group.voters(),
+                    group.unaware(),
+                    group.unreached(),
+                    Math.max(0, since)));
         }
         return described;
     }

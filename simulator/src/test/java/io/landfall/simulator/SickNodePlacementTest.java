@@ -1,7 +1,6 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.DrainRequest;
 import io.landfall.api.NodeStatus;
@@ -71,23 +70,61 @@ class SickNodePlacementTest {
         assertThat(health().failuresTolerated()).isEqualTo(2);
     }
 
-    /// A known issue, so the first wait is expected to fail. The node reports, and the directory keeps sending it a
-    /// group
-    /// whose leader cannot call it.
+    /// The node reports, so the directory sends it groups whose leaders cannot call it.
     @Test
-    void knownIssueADrainWaitsForANodeThatOnlySomePeersCanCall() {
+    void aDrainDoesNotWaitForANodeThatOnlySomePeersCanCall() {
         form(Duration.ZERO);
         IntStream.range(0, 4).forEach(other -> world.wires().barConnections(other, SICK));
-        BooleanSupplier retired =
-                () -> cluster.host(0).status().getNodes(DRAINED).getRetired();
 
+        drain(DRAINED);
+
+        await("retired", () -> isRetired(DRAINED));
+    }
+
+    @Test
+    void norDoTheGroupsOfADeadNode() {
+        form(Duration.ofSeconds(20));
+        IntStream.of(1, 2).forEach(other -> world.wires().barConnections(other, SICK));
+
+        cluster.host(DRAINED).machine.crash();
+
+        await(
+                "no group counts on it",
+                () -> health().groups().stream()
+                        .noneMatch(group -> group.voters().contains(DRAINED)));
+    }
+
+    /// Once five other nodes are left, every group needs each of them.
+    @Test
+    void aDrainThatNeedsSuchANodeNamesItAndEndsOnceItCanBeCalled() {
+        form(Duration.ZERO);
+        drain(5);
+        await("six nodes are left", () -> isRetired(5));
+        world.runFor(Duration.ofSeconds(30));
+        IntStream.range(1, 5).forEach(other -> world.wires().barConnections(other, SICK));
+
+        drain(DRAINED);
+        world.runFor(Duration.ofSeconds(60));
+        int version = cluster.host(0).status().getCatalogVersion();
+        world.runFor(Duration.ofSeconds(60));
+
+        assertThat(health().unreached()).get().asString().contains("cannot call node " + SICK);
+        assertThat(cluster.host(0).status().getCatalogVersion())
+                .as("the directory is at rest")
+                .isEqualTo(version);
+        world.wires().heal();
+        await("retired", () -> isRetired(DRAINED));
+        assertThat(health().unreached()).isEmpty();
+    }
+
+    private void drain(int node) {
         var _ = cluster.host(0)
                 .front()
-                .drain(DrainRequest.newBuilder().setNode(DRAINED).build());
+                .drain(DrainRequest.newBuilder().setNode(node).build());
+    }
 
-        assertThatThrownBy(() -> await("retired", retired)).isInstanceOf(AssertionError.class);
-        cluster.host(SICK).machine.crash();
-        await("retired once that node is stopped", retired);
+    private boolean isRetired(int node) {
+        return cluster.host(0).status().getNodes(node).getRetired();
     }
 
     private void form(Duration replaceAfter) {

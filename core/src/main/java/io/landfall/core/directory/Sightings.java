@@ -5,6 +5,7 @@ import io.landfall.core.message.ToDirectory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /// What each group's leader last reported: who really votes, and how busy it is. Kept for one term only.
 final class Sightings {
@@ -16,6 +17,10 @@ final class Sightings {
         boolean current;
         int term;
         List<Integer> voters = List.of();
+        List<Integer> unreached = List.of();
+        /// The newcomers that the present move has given up because its leader could not call them.
+        List<Integer> passedOver = List.of();
+
         double load;
     }
 
@@ -41,9 +46,10 @@ final class Sightings {
             seen.term = led.term();
             seen.load += weight * (1000.0 * led.messages() / millis - seen.load);
             if (report.version() >= seen.leastVersion) {
-                news |= !seen.current || !seen.voters.equals(led.voters());
+                news |= !seen.current || !seen.voters.equals(led.voters()) || !seen.unreached.equals(led.unreached());
                 seen.current = true;
                 seen.voters = led.voters();
+                seen.unreached = led.unreached();
             }
         }
         return news;
@@ -63,6 +69,25 @@ final class Sightings {
     /// Whether the node is known to have no vote in the group.
     boolean isWithout(Group group, int node) {
         return of(group.id()).current && !of(group.id()).voters.contains(node);
+    }
+
+    /// Whether the group is on its way to that node, and its leader cannot call it.
+    boolean cannotReach(Group group, int node) {
+        return of(group.id()).unreached.contains(node) && isWithout(group, node);
+    }
+
+    void passOver(Group group, int node) {
+        Sighting seen = of(group.id());
+        seen.passedOver =
+                Stream.concat(seen.passedOver.stream(), Stream.of(node)).toList();
+    }
+
+    boolean wasPassedOver(Group group, int node) {
+        return of(group.id()).passedOver.contains(node);
+    }
+
+    void moveEnded(int group) {
+        of(group).passedOver = List.of();
     }
 
     /// As last reported, which may be before the group's members were last changed.

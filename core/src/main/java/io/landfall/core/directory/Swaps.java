@@ -100,6 +100,33 @@ final class Swaps {
         });
     }
 
+    /// Nor does a group that must leave a node wait for a newcomer that its leader cannot call. One move tries each
+    /// node once, and stays with the last.
+    void passOverTheUnreached() {
+        for (Group group : layout.groups()) {
+            for (int member : group.members()) {
+                if (layout.sightings.cannotReach(group, member)) {
+                    passOver(group, layout.node(member));
+                }
+            }
+        }
+    }
+
+    private void passOver(Group group, Node unreached) {
+        List<Node> draining = layout.drainingIn(group);
+        if (draining.isEmpty() && layout.absentIn(group).isEmpty()) {
+            return;
+        }
+        List<Node> untried = active().filter(layout.presence::isHeard)
+                .filter(node -> !layout.sightings.wasPassedOver(group, node.id()))
+                .toList();
+        bestAmong(untried, group, unreached, draining.stream().anyMatch(layout::isForcedOut))
+                .ifPresent(swap -> {
+                    layout.sightings.passOver(group, unreached.id());
+                    make(group, swap);
+                });
+    }
+
     /// The member to swap out if the group waits for a silent node: that node, if the group is already on its way
     /// there.
     private Optional<Node> heldUp(Group group, List<Node> draining) {
