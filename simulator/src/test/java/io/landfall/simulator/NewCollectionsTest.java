@@ -1,7 +1,6 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
@@ -18,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NewCollectionsTest {
     private final World world = new World(1);
@@ -54,12 +54,23 @@ class NewCollectionsTest {
                 .allMatch(Answer::hasCollection);
     }
 
-    /// A known issue, so this is expected to fail: the node has yet to find that it has stalled.
-    @Test
-    void knownIssueADiskThatHasOnlyJustHungDoes() {
-        List<Answer> answers = createBesideTwoDeadNodesAndAHungOne(Duration.ofSeconds(1));
-        assertThatThrownBy(() -> assertThat(answers).hasSize(6).allMatch(Answer::hasCollection))
-                .isInstanceOf(AssertionError.class);
+    /// The node has yet to find that it has stalled.
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4})
+    void norDoesOneWhoseDiskHasOnlyJustHung(int secondsAgo) {
+        assertThat(createBesideTwoDeadNodesAndAHungOne(Duration.ofSeconds(secondsAgo)))
+                .hasSize(6)
+                .allMatch(Answer::hasCollection);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 700", "10, 300", "10, 700"})
+    void nodesWhoseLogsAreAllSlowStillGetCollections(int nodes, int delayMillis) {
+        Cluster cluster = started(nodes);
+        cluster.members().forEach(host -> host.machine.delayLog(Duration.ofMillis(delayMillis)));
+        for (int made = 0; made < 12; made += 4) {
+            assertThat(create(cluster.host(0), made, 4)).hasSize(4).allMatch(Answer::hasCollection);
+        }
     }
 
     private List<Answer> createBesideTwoDeadNodesAndAHungOne(Duration afterTheFaults) {

@@ -99,14 +99,13 @@ public final class DiskWatch {
         probeIfIdle(host);
     }
 
-    /// The run's record says nothing new, as at a checkpoint. It is the smallest write that must reach the disk.
     private void probeIfIdle(Host host) {
         long end = host.sharedLog().end();
         idleTicks = end == logEnd && logWork.ticks == 0 ? idleTicks + 1 : 0;
         logEnd = end;
         if (idleTicks >= Ticks.DISK_PROBE) {
             idleTicks = 0;
-            host.nodeRun().write(host.writer());
+            host.probeLog(() -> {});
         }
     }
 
