@@ -12,5 +12,12 @@ And a leader does not pause for a follower that has said in the last 7 s that it
 
 **The cost.** One small message a second during an install. A receiver with a slow log gets no help, so it may not catch up on a busy group until its disk is mended. A hung disk still slows the writers until its node finds that it has stalled.
 
-**What is left.** On real nodes the dead and the slow receiver no longer slow the writers. One whose store's fsyncs alone hang still does, for up to 30 s: its node is not found stalled in that time, and it says that it is installing.
-A shorter limit would let a large and sound copy be outrun during its install. That is a known issue, with an expected failure in `OutrunCopyTest`.
+## An install that hangs
+
+The same tester's receiver whose store's fsyncs alone hung still slowed the writers for 30 s. A flush may take a minute before its node counts as stalled, and the receiver said that it was installing.
+
+**The fix.** It says so for 5 s, or for twice as long as that member's last install took, if that is more. A fixed limit would let a sound copy be outrun during each long install, for ever.
+
+**The tests.** `OutrunCopyTest.norOneWhoseInstallAloneHangs`, and `aCopyFinishesAlthoughEachInstallTakesLong`, which fails with a fixed limit.
+
+**The cost.** The writers still slow down for up to 7 s, which is what any stall takes to be noticed. A copy that has nearly used the pinned log, and whose install takes longer, may be made twice.

@@ -12,6 +12,8 @@ final class CopyReceiver {
     private @Nullable Copy copy;
     private @Nullable Copy installing;
     private boolean flushing;
+    private long installBegunAt;
+    private long lastInstallTicks;
 
     CopyReceiver(Member member) {
         this.member = member;
@@ -64,11 +66,15 @@ final class CopyReceiver {
         }
     }
 
-    /// Raft does not run during an install. So a request for the page after the last is what tells the sender that its
-    /// writers still have someone to wait for. They do not wait for a sick disk.
+    /// Raft does not run during an install. So a request for the page after the last is what tells the sender
+    /// that its writers still have someone to wait for. They do not wait for a sick disk.
+    ///
+    /// An install that hangs looks like one that takes long, so they wait only as long as for any other write.
+    /// In case the log then outruns the copy, the next install gets twice the time that this one took.
     void tickWhileReplacingState() {
         boolean sick = host.isStalled() || host.writer().isSlow();
-        if (installing != null && !sick && host.now() - installing.askedAt >= Ticks.RESEND) {
+        boolean overdue = host.now() - installBegunAt > Math.max(Ticks.DISK_TIMEOUT, 2 * lastInstallTicks);
+        if (installing != null && !sick && !overdue && host.now() - installing.askedAt >= Ticks.RESEND) {
             installing.ask();
         }
     }
@@ -134,9 +140,11 @@ final class CopyReceiver {
                 copy = null;
                 host.count(Event.CATCH_UPS_BY_COPY);
                 installing = this;
+                installBegunAt = host.now();
                 next++;
                 member.install(pages, point, page.term(), () -> {
                     installing = null;
+                    lastInstallTicks = host.now() - installBegunAt;
                     host.copySlots().release();
                 });
             } else {

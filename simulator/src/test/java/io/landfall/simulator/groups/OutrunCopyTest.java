@@ -1,7 +1,6 @@
 package io.landfall.simulator.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.RaftSettings;
 import io.landfall.simulator.world.Machine;
@@ -83,12 +82,23 @@ class OutrunCopyTest {
         assertThatNobodyPausesSoonAfterTheLastPage(machine -> machine.hangStore(A_WHILE), Duration.ofSeconds(9));
     }
 
-    /// A known issue, so this is expected to fail. An install that hangs looks like one that takes long.
     @Test
-    void knownIssueOneWhoseInstallAloneHangsDoes() {
-        cluster.installsHang = true;
-        assertThatThrownBy(() -> assertThatNobodyPausesSoonAfterTheLastPage(_ -> {}, Duration.ofSeconds(9)))
-                .hasMessageContaining("later pauses");
+    void norOneWhoseInstallAloneHangs() {
+        cluster.installDelay = Duration.ofDays(1);
+        assertThatNobodyPausesSoonAfterTheLastPage(_ -> {}, Duration.ofSeconds(9));
+    }
+
+    @Test
+    void aCopyFinishesAlthoughEachInstallTakesLong() {
+        fallBehind();
+        cluster.pageDelay = Duration.ofSeconds(10);
+        cluster.installDelay = Duration.ofSeconds(20);
+        cluster.boot(4);
+
+        cluster.world.runFor(A_WHILE.multipliedBy(2));
+
+        assertThat(cluster.count("catch_ups_by_copy")).isBetween(1L, 2L);
+        cluster.awaitConvergence();
     }
 
     @Test
