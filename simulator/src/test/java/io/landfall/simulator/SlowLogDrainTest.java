@@ -108,6 +108,25 @@ class SlowLogDrainTest {
         assertThat(cluster.host(1).status().getGroupsLed()).isPositive();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8})
+    void theStatusNamesANodeForAsLongAsItsLogIsSlow(int delaySeconds) {
+        formUnderLoad(5);
+        cluster.host(4).machine.delayLog(Duration.ofSeconds(delaySeconds));
+        world.runFor(Duration.ofSeconds(60));
+        for (int ask = 0; ask < 10; ask++) {
+            Health health = health();
+            // At the longer delay the node is now and then found stalled, and is named for that instead.
+            assertThat(health.stalled().isEmpty() ? health.slowLogs() : health.stalled())
+                    .containsExactly(4);
+            world.runFor(Duration.ofSeconds(4));
+        }
+
+        cluster.host(4).machine.delayLog(Duration.ZERO);
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(health().slowLogs()).isEmpty();
+    }
+
     private void assertThatADrainEnds() {
         world.runFor(Duration.ofSeconds(3));
         var _ = cluster.host(0)

@@ -114,6 +114,11 @@ public final class DiskWatch {
     }
 
     /// Any thread may call.
+    public boolean hasSlowLog() {
+        return pace.hasSlowLog();
+    }
+
+    /// Any thread may call.
     public boolean isStalled() {
         return stalled;
     }

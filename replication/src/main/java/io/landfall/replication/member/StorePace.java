@@ -81,14 +81,15 @@ final class StorePace {
         } else if (wasBacklogged && !backlogged.holds) {
             LOG.info("This node's disk keeps up again.");
         }
-        warnOfASlowLog(logTicks > 2 * LONG_TASK_TICKS && !host.isStalled());
+        sampleTheLog(host, logTicks > 2 * LONG_TASK_TICKS);
         rest(host);
     }
 
-    private void warnOfASlowLog(boolean waitsLong) {
+    /// It goes on through a stall, so that a log which is near that limit is always named for one or the other.
+    private void sampleTheLog(Host host, boolean waitsLong) {
         boolean wasSlow = slowLog.holds;
         slowLog.sample(waitsLong);
-        if (slowLog.holds && !wasSlow) {
+        if (slowLog.holds && !wasSlow && !host.isStalled()) {
             LOG.warn("This node's log is slow to sync. Groups that need it commit and move slowly. Check its disk.");
         }
     }
@@ -110,6 +111,10 @@ final class StorePace {
 
     boolean isBacklogged() {
         return backlogged.holds;
+    }
+
+    boolean hasSlowLog() {
+        return slowLog.holds;
     }
 
     boolean isSlow() {

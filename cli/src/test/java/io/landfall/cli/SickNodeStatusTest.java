@@ -1,0 +1,48 @@
+package io.landfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.api.NodeStatus;
+import io.landfall.local.Health;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class SickNodeStatusTest {
+    @Test
+    void aNodeWithASlowLogIsNamedAndStillCounted() {
+        StatusReport report = ifNodeOne(status -> status.setSlowLog(true));
+
+        assertThat(report.text())
+                .contains("2 more failures", "Node 1 is slow to sync its log")
+                .containsOnlyOnce("slow to sync");
+        assertThat(report.json()).containsOnlyOnce("\"slow_log\":true");
+    }
+
+    @Test
+    void soIsANodeThatALeaderCannotCall() {
+        StatusReport report = ifNodeOne(status -> status.getGroupsBuilder(0).addUnreached(5));
+
+        assertThat(report.text()).contains("nodes [1] cannot call node 5");
+    }
+
+    private static StatusReport ifNodeOne(Consumer<NodeStatus.Builder> says) {
+        Map<String, NodeStatus> answers = new HashMap<>();
+        for (int self = 0; self < 6; self++) {
+            NodeStatus.Builder status =
+                    NodeStatus.newBuilder().setCluster("tide").setState(NodeStatus.State.SERVING);
+            status.getSelfBuilder().setId(self);
+            for (int id = 0; id < 6; id++) {
+                status.addNodesBuilder().setId(id);
+            }
+            status.addGroupsBuilder().setName("directory/0").setLeader(1).addAllVoters(List.of(0, 1, 2, 3, 4));
+            if (self == 1) {
+                says.accept(status);
+            }
+            answers.put("node" + self, status.build());
+        }
+        return new StatusReport(new Health(answers));
+    }
+}
