@@ -17,3 +17,5 @@ Founding the name again elsewhere was not tried: a silent majority may have been
 died during or after the creation, and their collection waits like any other that has lost its majority.
 
 **Cost.** With more than five nodes, a creation takes a round trip and two rounds of the directory longer, and up to a second longer for each cell that has just died. No message changed.
+
+**Seen to fail again,** by a second reader. All three cases of `CreationTest` fail if no cell is avoided. Four of `NewCollectionsTest` fail without the roll call.

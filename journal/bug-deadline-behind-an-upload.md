@@ -11,4 +11,4 @@ link up, so nothing else freed them. And a large call's deadline was put off onl
 **Tests.** `SlowLinkTest.aCallThatWaitsBehindAnUploadEndsAtItsDeadline` and `anUploadUsesUpNoDeadlineWhileItWaitsAtItsLink`. Both failed before.
 
 **A second tester** imported 27 MB at 2 Mbit/s. Up to 9 of 30 uploads timed out in their connections' buffers, and a stream ended behind them. Small calls now go ahead of the uploads that wait
-(`aSmallCallGoesAheadOfTheUploadsThatWait`). An upload's deadline is also put off while its link makes progress and other uploads are answered, which only that tester's script shows.
+(`aSmallCallGoesAheadOfTheUploadsThatWait`). An upload's deadline is also put off while its link makes progress and other uploads are answered, which `UploadDeadlineTest` shows for one call, with set times. Its first case fails without that.

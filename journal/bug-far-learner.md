@@ -21,3 +21,6 @@ a round trip takes under 5 s. Two siblings would have kept it, or a far voter, b
 
 Six cases of `FarMemberTest` failed before, with round trips of 0.5 to 2 s. **Cost:** a new voter may be two of its round trips behind. A member still cannot keep up with more than
 eight messages, of 512 entries or 1 MiB each, in a round trip.
+
+**Seen to fail again,** by a second reader. Of the nine cases of `FarMemberTest`, six fail without the later rule of promotion, eight without both, and one with a window of one message.
+None fails if a feed keeps its slot. Nor did 40 or 100 groups at up to 28 times the load, in which the votes came at most 2.3 s later. So nothing shows that this part is still needed.

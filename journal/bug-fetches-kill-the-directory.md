@@ -7,6 +7,6 @@ Since the history is kept compressed, each of them unpacked a stretch twice, and
 
 **Fix.** The groups of a node share one fetch. A history keeps its four last used stretches unpacked, so that answers share their events.
 
-**Test.** `CatalogHistoryTest.answersToManyNodesShareTheirEvents`. The shared fetch has no test of its own.
+**Test.** `CatalogHistoryTest.answersToManyNodesShareTheirEvents`. In `CatalogCacheTest.theGroupsOfANodeShareTheirFetches` a replacement moves 300 groups with 16 fetches, and with 230 if they are not shared.
 
 **Cost.** About 4 MiB for each history of over 2,048 events. A group may wait for the fetch that is under way before its own begins.

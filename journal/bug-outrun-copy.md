@@ -21,3 +21,5 @@ A first try slowed only a copy that had been outrun, to half the rate of the las
 A leader appends for a tick between two pauses, so that no node can stop a group. With a bounded log, that leaves a limit: a copy is still outrun if even those ticks fill the log, and the sender says so.
 
 **A second reading.** By reading. The README's cure, a larger `--pinned-log`, had been undone by [the limit on the log's index](bug-log-index.md). That is fixed.
+
+**Seen to fail again,** by a second reader. Of the nine cases of `OutrunCopyTest`, eight fail without the pauses, and six if the rate does not give way. The two `aCopyFinishes…` are among those six.

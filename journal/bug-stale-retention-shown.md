@@ -7,4 +7,4 @@
 **Fix.** It shows the latest catalog among all that answer, and is an error if the directory has no leader among them. By the tester's reading, `retention`, `drain` and `replace` also sent
 [an undated order](bug-late-orders.md) if a round of statuses got no answer. They now send none.
 
-**Test.** `RetentionTest.theCommandDoesNotShowWhatANodeThatIsCutOffRemembers`. The undated order has none.
+**Test.** `RetentionTest.theCommandDoesNotShowWhatANodeThatIsCutOffRemembers`. `DatedOrdersTest` has the undated order of each command, and each fails without the fix.

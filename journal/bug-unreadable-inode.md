@@ -14,6 +14,7 @@ also mends the older checks for a full disk and a missing file.
 A start now renames each such file to its own name. If that goes on failing, `LogFolder` moves the others into `log/moved/`, where the log then stays, and an empty file stands for the ruined one, so the scan finds ordinary damage.
 A crash during the move is harmless. Setting the whole log aside would have lost its intact part, and cannot be done to a mount point. Three tests of `LogFolderTest` fail without the move.
 It costs up to 5 s for each ruined file, once. An earlier build does not look in `log/moved/`.
+A move that was cut short leaves a sound log that ends early, so `export` takes it for damaged. `LogFolderTest.aLogThatIsHalfMovedIsReadAsDamaged` fails without that.
 
 **The cost.** The system's errors are always in English.
 

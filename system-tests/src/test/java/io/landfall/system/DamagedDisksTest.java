@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.landfall.client.Draft;
 import io.landfall.local.LocalCluster;
 import io.landfall.local.LocalNode;
 import io.landfall.local.Settings;
@@ -17,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -210,50 +213,15 @@ class DamagedDisksTest {
     @CsvSource({"state, .sst", "log, .log"})
     void aSectorThatCannotBeReadIsHealedLikeAnyDamage(String folder, String suffix, @TempDir Path temp)
             throws IOException {
-        String shim = temp.resolve("bad-sector.so").toString();
-        Command.run(
-                        Map.of(),
-                        Command.installed("cc").toString(),
-                        "-shared",
-                        "-fPIC",
-                        "-o",
-                        shim,
-                        "system-tests/src/test/resources/bad-sector.c")
-                .succeeded();
         try (Load load = new Load(cluster, 4)) {
             load.awaitMore(500);
             Await.until("bookings are flushed", () -> !tablesWithBookings().isEmpty());
             nodes.kill(VICTIM);
-            StringJoiner inodes = new StringJoiner(",", ",", ",");
-            for (Path file : files(folder)) {
-                if (file.toString().endsWith(suffix)) {
-                    // The link keeps a new file from getting this inode.
-                    Files.createLink(temp.resolve(file.getFileName()), file);
-                    inodes.add(Files.getAttribute(file, "unix:ino").toString());
-                }
-            }
-            LocalNode victim = nodes.node(VICTIM);
+            List<Path> bad = files(folder).stream()
+                    .filter(file -> file.toString().endsWith(suffix))
+                    .toList();
 
-            try (Command node = new Command(
-                    Map.of(
-                            "LD_PRELOAD",
-                            shim,
-                            "BAD_INODES",
-                            inodes.toString(),
-                            "BAD_OFFSET",
-                            "10",
-                            "LANDFALL_NODE_JAVA_OPTS",
-                            Command.SMALL_JVM),
-                    List.of(
-                            Command.LANDFALL,
-                            "node",
-                            "--data",
-                            victim.data(),
-                            "--api",
-                            victim.api(),
-                            "--peer",
-                            victim.peer(),
-                            "--tiny-log"))) {
+            try (Command node = startWithBadSectors(bad, Map.of("BAD_OFFSET", "10"), temp)) {
                 Await.until(
                         "it finds the damage",
                         () -> node.errorsSoFar().contains("is damaged")
@@ -266,6 +234,81 @@ class DamagedDisksTest {
             nodes.start(VICTIM);
             verifyThatItCounts(load);
         }
+    }
+
+    /// The sector lies among rows that no start reads. When the running node checks that file, it reads well, so the
+    /// error seems to have passed each time.
+    @Test
+    void aSectorThatFailsAgainAfterARestartIsDamage(@TempDir Path temp) throws IOException {
+        String bulk = cluster.newCollection("bulk");
+        Random random = new Random(1);
+        // The newest may be unfinished, and a start would delete it unread.
+        Await.until("there are two large tables", () -> {
+            Draft rows = new Draft();
+            for (int row = 0; row < 3000; row++) {
+                byte[] value = new byte[200];
+                random.nextBytes(value);
+                rows.put(bulk, Long.toHexString(random.nextLong()), value);
+            }
+            cluster.client().submit(rows.build(TestCluster.unique("bulk")));
+            return largeTables().size() >= 2;
+        });
+        nodes.kill(VICTIM);
+
+        Map<String, String> sector = Map.of("BAD_OFFSET", "20000", "BAD_CALLER", "rocksdb");
+        try (Command node = startWithBadSectors(largeTables(), sector, temp)) {
+            Await.until(
+                    "it sets the state aside",
+                    () -> node.errorsSoFar().contains("The old state is now in")
+                            || !node.process().isAlive());
+            assertThat(node.errorsSoFar()).doesNotContain("is stopping");
+            cluster.awaitFullStrength();
+            assertThat(node.process().isAlive()).isTrue();
+        }
+    }
+
+    private List<Path> largeTables() {
+        return files("state").stream()
+                .filter(file ->
+                        file.toString().endsWith(".sst") && file.toFile().length() > 500_000)
+                .toList();
+    }
+
+    /// @param sector the settings of `bad-sector.c`
+    private Command startWithBadSectors(List<Path> files, Map<String, String> sector, Path temp) throws IOException {
+        String shim = temp.resolve("bad-sector.so").toString();
+        Command.run(
+                        Map.of(),
+                        Command.installed("cc").toString(),
+                        "-shared",
+                        "-fPIC",
+                        "-o",
+                        shim,
+                        "system-tests/src/test/resources/bad-sector.c")
+                .succeeded();
+        StringJoiner inodes = new StringJoiner(",", ",", ",");
+        for (Path file : files) {
+            // The link keeps a new file from getting this inode.
+            Files.createLink(temp.resolve(file.getFileName()), file);
+            inodes.add(Files.getAttribute(file, "unix:ino").toString());
+        }
+        Map<String, String> environment = new HashMap<>(sector);
+        environment.put("LD_PRELOAD", shim);
+        environment.put("BAD_INODES", inodes.toString());
+        environment.put("LANDFALL_NODE_JAVA_OPTS", Command.SMALL_JVM);
+        LocalNode victim = nodes.node(VICTIM);
+        return new Command(
+                environment,
+                List.of(
+                        Command.LANDFALL,
+                        "node",
+                        "--data",
+                        victim.data(),
+                        "--api",
+                        victim.api(),
+                        "--peer",
+                        victim.peer(),
+                        "--tiny-log"));
     }
 
     /// Leaves the victim as one of a bare majority, and checks its own copy too.
