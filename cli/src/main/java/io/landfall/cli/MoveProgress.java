@@ -2,10 +2,9 @@ package io.landfall.cli;
 
 import io.landfall.local.Resizing;
 import java.time.Duration;
-import java.util.function.IntConsumer;
 
-/// Prints how many groups are left to move, once a second, and why a drain waits.
-final class MoveProgress implements IntConsumer, Resizing.Progress {
+/// Prints how many groups are left to move, once a second, and why they wait.
+final class MoveProgress implements Resizing.Progress {
     /// Whoever watches the progress can decide when to give up.
     static final Duration NO_LIMIT = Duration.ofDays(365);
 
@@ -18,14 +17,9 @@ final class MoveProgress implements IntConsumer, Resizing.Progress {
 
     @Override
     public void groupsLeft(int count) {
-        accept(count);
-    }
-
-    @Override
-    public void accept(int groupsLeft) {
         if (System.nanoTime() - nextNanos >= 0) {
             nextNanos = System.nanoTime() + Duration.ofSeconds(1).toNanos();
-            System.err.println("Groups left to move: " + groupsLeft);
+            System.err.println("Groups left to move: " + count);
         }
     }
 }

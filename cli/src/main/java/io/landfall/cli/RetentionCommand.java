@@ -64,7 +64,7 @@ final class RetentionCommand implements Runnable {
             if (outcomes != null || changes != null) {
                 // The request may outlive this command, in a node that is paused, and must not then undo a later one.
                 wanted.setCatalogVersion(status.getCatalogVersion());
-                status = admins.at(health.reachable().getFirst()).setRetention(wanted.build());
+                status = admins.at(health.takingOrders()).setRetention(wanted.build());
             } else if (health.groups().stream()
                     .noneMatch(group -> group.name().equals("directory/0") && group.isServing())) {
                 throw new ClusterException(

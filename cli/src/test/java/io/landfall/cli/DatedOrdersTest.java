@@ -3,26 +3,15 @@ package io.landfall.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.grpc.Server;
-import io.grpc.Status;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.stub.StreamObserver;
-import io.landfall.api.AdminGrpc;
 import io.landfall.api.DrainRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
-import io.landfall.api.ReplaceRequest;
-import io.landfall.api.Retention;
-import io.landfall.api.StatusRequest;
 import io.landfall.local.Admins;
 import io.landfall.local.ClusterException;
 import io.landfall.local.Replacement;
 import io.landfall.local.Resizing;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -75,59 +64,5 @@ class DatedOrdersTest {
         member.missesTheRoundForTheVersion = true;
         assertThatThrownBy(order::run).isInstanceOf(ClusterException.class);
         assertThat(member.orderVersions).containsExactly(VERSION);
-    }
-
-    private static final class FakeNode extends AdminGrpc.AdminImplBase {
-        final List<Integer> orderVersions = new CopyOnWriteArrayList<>();
-        final Server server;
-
-        /// That round alone asks for no groups.
-        volatile boolean missesTheRoundForTheVersion;
-
-        private final NodeStatus status;
-
-        FakeNode(NodeStatus.Builder status) throws IOException {
-            this.status = status.build();
-            server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-                    .addService(this)
-                    .build()
-                    .start();
-        }
-
-        String address() {
-            return "127.0.0.1:" + server.getPort();
-        }
-
-        @Override
-        public void status(StatusRequest request, StreamObserver<NodeStatus> answer) {
-            if (missesTheRoundForTheVersion && !request.getGroups()) {
-                answer.onError(Status.UNAVAILABLE.asException());
-            } else {
-                answerWithStatus(answer);
-            }
-        }
-
-        @Override
-        public void drain(DrainRequest request, StreamObserver<NodeStatus> answer) {
-            orderVersions.add(request.getCatalogVersion());
-            answerWithStatus(answer);
-        }
-
-        @Override
-        public void replace(ReplaceRequest request, StreamObserver<NodeStatus> answer) {
-            orderVersions.add(request.getCatalogVersion());
-            answerWithStatus(answer);
-        }
-
-        @Override
-        public void setRetention(Retention request, StreamObserver<NodeStatus> answer) {
-            orderVersions.add(request.getCatalogVersion());
-            answerWithStatus(answer);
-        }
-
-        private void answerWithStatus(StreamObserver<NodeStatus> answer) {
-            answer.onNext(status);
-            answer.onCompleted();
-        }
     }
 }

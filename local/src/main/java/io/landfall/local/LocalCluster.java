@@ -11,10 +11,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
 /// A cluster of node processes on loopback, all kept in one folder that `cluster.json` describes.
@@ -191,38 +191,50 @@ public final class LocalCluster implements AutoCloseable {
 
     /// Returns once the node is safe to stop for good.
     public void drain(int index, Duration limit, Resizing.Progress progress) {
-        Resizing resizing = new Resizing(admins, health().reachable());
-        NodeInfo node = resizing.drain(
-                DrainRequest.newBuilder().setNode(node(index).id()).build());
+        Health health = health();
+        Resizing resizing = new Resizing(admins, health.reachable());
+        NodeInfo node = resizing.drain(DrainRequest.newBuilder()
+                .setNode(inCatalog(index, health).getId())
+                .build());
         resizing.awaitDrained(node, limit, progress);
     }
 
     /// Replaces a dead node with a new one, and returns that one's index once no group is moving.
-    public int replace(int index, Duration limit, IntConsumer groupsLeft) {
-        LocalNode old = node(index);
-        if (old.retired()) {
+    public int replace(int index, Duration limit, Resizing.Progress progress) {
+        Health health = health();
+        NodeInfo old = inCatalog(index, health);
+        if (node(index).retired() && old.getRetired()) {
             throw new ClusterException("node " + index + " has been replaced already");
         }
         requireStopped(index);
-        Health health = health();
-        int id = health.nodes().stream()
-                .filter(node -> node.getApi().equals(old.api()))
-                .findFirst()
-                .orElseThrow(() -> new ClusterException("node " + index + " has never joined the cluster"))
-                .getId();
-        // An earlier try may have left its empty node running.
-        int fresh = members().stream()
-                .filter(other -> health.nodes().stream()
-                        .noneMatch(known -> known.getApi().equals(node(other).api())))
-                .findFirst()
-                .orElseGet(this::addNode);
+        // An earlier try may have been interrupted while it waited, or have left its empty node running.
+        boolean decided = node(index).retired() && old.getDraining();
+        int fresh = decided
+                ? members().getLast()
+                : members().stream()
+                        .filter(other -> health.nodes().stream()
+                                .noneMatch(known ->
+                                        known.getApi().equals(node(other).api())))
+                        .findFirst()
+                        .orElseGet(this::addNode);
         start(fresh);
-        Replacement replacement = new Replacement(admins, health.reachable(), id);
-        replacement.decide(node(fresh).api());
-        retire(index);
-        replacement.await(node(fresh).api(), limit, groupsLeft);
+        Replacement replacement = new Replacement(admins, health.reachable(), old.getId());
+        if (!decided) {
+            replacement.decide(node(fresh).api());
+            retire(index);
+        }
+        replacement.await(node(fresh).api(), limit, progress);
         awaitServing(fresh);
         return fresh;
+    }
+
+    /// By its address, since the ID that is noted for a node which never joined may be given to the next that does.
+    private NodeInfo inCatalog(int index, Health health) {
+        String api = node(index).api();
+        return health.nodes().stream()
+                .filter(known -> known.getApi().equals(api))
+                .max(Comparator.comparingInt(NodeInfo::getId))
+                .orElseThrow(() -> new ClusterException("node " + index + " has never joined the cluster"));
     }
 
     /// Leaves the node out of [#members] from now on.

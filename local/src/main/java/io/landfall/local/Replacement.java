@@ -5,9 +5,10 @@ import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.api.StatusRequest;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntConsumer;
+import java.util.Set;
 
 /// Replaces a dead node with an empty one. The cluster finishes by itself once it has decided, so it is safe to
 /// interrupt this and to run it again.
@@ -57,7 +58,8 @@ public final class Replacement {
     }
 
     /// Returns the new node's ID once no group is moving, and the old node is retired.
-    public int await(String replacementApi, Duration limit, IntConsumer groupsLeft) {
+    public int await(String replacementApi, Duration limit, Resizing.Progress progress) {
+        Set<String> said = new HashSet<>();
         boolean done = Poll.until(limit, () -> {
             Health health = Health.ask(admins, cluster);
             List<NodeStatus> statuses = health.nodes().stream()
@@ -71,7 +73,8 @@ public final class Replacement {
             int counting = (int) health.groups().stream()
                     .filter(group -> group.voters().contains(dead))
                     .count();
-            groupsLeft.accept(Math.max(moving, counting));
+            progress.groupsLeft(Math.max(moving, counting));
+            health.keptVoters().filter(said::add).ifPresent(progress::stalled);
             boolean retired = health.nodes().stream().anyMatch(node -> node.getId() == dead && node.getRetired());
             return retired && moving + counting == 0 && serving(replacementApi).isPresent();
         });

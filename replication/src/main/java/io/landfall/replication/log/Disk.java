@@ -28,6 +28,9 @@ public interface Disk {
     /// Asks that the next read of the file's first bytes come from the disk itself, and not from a cache.
     default void evict(String name, long bytes) {}
 
+    /// Leaves a hint of which segment is the newest, for an export. Call once its name is durable.
+    default void noteNewest(String name) {}
+
     interface File extends AutoCloseable {
         long size() throws IOException;
 

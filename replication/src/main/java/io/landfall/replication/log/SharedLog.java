@@ -27,6 +27,9 @@ public interface SharedLog extends AutoCloseable {
     /// Call once, before anything else. Reads every block that is kept, oldest first, and repairs a torn tail.
     Condition replay(BlockReader reader);
 
+    /// Keeps a copy of all that was replayed, unless damage cut the replay short. Call before any append.
+    void keepCopy();
+
     /// Takes ownership of the block. The callback gets its position once it is durable. Callbacks run in the order
     /// of the calls, on any thread.
     void append(ByteBuf block, LongConsumer durable);

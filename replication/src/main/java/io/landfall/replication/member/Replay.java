@@ -136,6 +136,11 @@ public final class Replay implements SharedLog.BlockReader {
         }
     }
 
+    /// Whether there are entries that a start will discard, because what came before them is missing.
+    public boolean hasStrandedEntries() {
+        return groups.values().stream().anyMatch(found -> !found.entries.isEmpty() && !found.isWhole());
+    }
+
     /// Where the last complete checkpoint was written, roughly.
     public long checkpointPosition() {
         return groups.values().stream()

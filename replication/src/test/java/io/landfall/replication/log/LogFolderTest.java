@@ -76,6 +76,13 @@ class LogFolderTest {
     }
 
     @Test
+    void soIsOneThatHasLostItsNewestSegment() throws IOException {
+        assertThat(FileSharedLog.inspect(folder, (_, _) -> {})).isEqualTo(UNCONFIRMED);
+        Files.delete(segment(2));
+        assertThat(FileSharedLog.inspect(folder, (_, _) -> {})).isEqualTo(DAMAGED);
+    }
+
+    @Test
     void aRuinedSpareCostsNothing() throws IOException {
         ruined.add(Files.createFile(folder.resolve("new.spare")));
         assertThat(runAndAppend(4)).isEqualTo(UNCONFIRMED);

@@ -17,6 +17,11 @@ record WatchedLog(SharedLog log, ProcessWatcher watcher) implements SharedLog {
     }
 
     @Override
+    public void keepCopy() {
+        log.keepCopy();
+    }
+
+    @Override
     public void append(ByteBuf block, LongConsumer durable) {
         byte[] bytes = ByteBufUtil.getBytes(block);
         watcher.appended(bytes);

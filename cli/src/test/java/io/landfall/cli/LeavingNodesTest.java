@@ -1,0 +1,70 @@
+package io.landfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.landfall.api.GroupStatus;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.NodeStatus;
+import io.landfall.local.Admins;
+import io.landfall.local.Replacement;
+import io.landfall.local.Resizing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class LeavingNodesTest {
+    private final FakeNode member = new FakeNode(status(0, NodeStatus.State.SERVING)
+            .addGroups(GroupStatus.newBuilder().setName("directory/0").addUnaware(1)));
+    private final FakeNode retired = new FakeNode(status(1, NodeStatus.State.RETIRED));
+
+    LeavingNodesTest() throws IOException {}
+
+    @AfterEach
+    void close() {
+        member.server.shutdownNow();
+        retired.server.shutdownNow();
+    }
+
+    @Test
+    void aRetentionIsNotSentToARetiredNode() {
+        String both = retired.address() + "," + member.address();
+        CommandLine.populateCommand(new RetentionCommand(), "--changes", "1s", "--cluster", both)
+                .run();
+        assertThat(retired.orderVersions).isEmpty();
+        assertThat(member.orderVersions).hasSize(1);
+    }
+
+    @Test
+    void aReplaceSaysOnceThatItWaitsForAKeptVoter() {
+        List<String> reasons = new ArrayList<>();
+        Resizing.Progress progress = new Resizing.Progress() {
+            @Override
+            public void groupsLeft(int count) {}
+
+            @Override
+            public void stalled(String reason) {
+                reasons.add(reason);
+            }
+        };
+        try (Admins admins = new Admins()) {
+            Replacement replacement = new Replacement(admins, List.of(member.address()), 0);
+            assertThatThrownBy(() -> replacement.await(member.address(), Duration.ofMillis(300), progress))
+                    .hasMessageContaining("still moving");
+        }
+        assertThat(reasons).singleElement().asString().contains("keep a voter");
+    }
+
+    private static NodeStatus.Builder status(int id, NodeStatus.State state) {
+        return NodeStatus.newBuilder()
+                .setCluster("c")
+                .setSelf(NodeInfo.newBuilder().setId(id))
+                .setState(state)
+                .addNodes(NodeInfo.newBuilder().setId(0))
+                .addNodes(NodeInfo.newBuilder().setId(1).setRetired(true));
+    }
+}

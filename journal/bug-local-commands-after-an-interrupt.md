@@ -1,0 +1,12 @@
+# After an interrupted `cluster add`, `cluster drain` retired another node
+
+**How it showed.** A tester interrupted `cluster add` and repeated it. `cluster drain 5`, for the leftover, then retired node 6 and reported success. No data was lost.
+The same tester found that an interrupted `cluster replace` could not be repeated, and that `replace` could wait eleven minutes for a kept voter without saying so.
+
+**The cause.** `cluster.json` gives a node its index as its ID until it has joined, and the directory gave that ID to the next node. `cluster replace` marks the old node in that file before it waits, and took the mark for the end.
+
+**The fix.** Both commands find the node in the catalog by its address, and refuse one that never joined. A repeated `cluster replace` waits again while the old node is draining. `replace` says why a voter is kept, as `drain` does.
+
+**Tests.** `InterruptedLocalCommandsTest`, and `LeavingNodesTest.aReplaceSaysOnceThatItWaitsForAKeptVoter`.
+
+**Cost.** None.
