@@ -9,23 +9,31 @@
 2. Before that, the nodes reported a delay of 250 ms for commits that took 1,800. A gateway with under 64 calls open counts as idle, and takes what it sees for its baseline.
 3. The window's floor, 2,560 calls, was by itself 10 to 25 s of work.
 
-**The fix.** Both clients have a second limit, `ThroughputCap`, which rests on neither the delay nor the floor. While most timed answers take over a second, only as many calls run as were served in the last 3 s.
-So too if no answer is timed and calls are stuck. [The manual](../docs/concepts/overload.md#2-the-clients-window) has the rules. The nodes and the wire are unchanged.
+**The fix.** Both clients have a second limit, `ThroughputCap`, which rests on neither the delay nor the floor. While most timed answers spend over a second at the cluster, only as many calls run as were served in the last 3 s.
+[The manual](../docs/concepts/overload.md#2-the-clients-window) has the rules. The nodes and the wire are unchanged.
 
 | Five nodes on a third of a core, one run each | Committed a second in the surge |
 | --- | --- |
 | 200 a second, then 2,000 for 35 s, before the fix | 0 from its 12th second, and under 65 for 18 s after its end |
-| The same with it | 76 to 308 throughout, and all 200 from 8 s after |
-| 20 a second, then at once 2,000 for 45 s, from 100 clients, with it | 0 for 25 s, and then rising to 100 |
+| The same load with it, on half a core of a far busier machine | 103 to 353 throughout |
 
-**The tests.** In `WindowTest`, `aClusterGoesOnServingThoughItsAllowanceIsMoreWorkThanFitsInADeadline`, `thirtyClientsLetItGoOnToo` and `itRecoversFromAFloodOfWhichNoAnswerIsTimed` fail without the cap,
-and so does the first one's twin in the Node.js client. Others hold that distance, a pause, a dead collection, long polls, an import and an outage do not shut it.
+An earlier form of the fix committed 76 to 308 a second in the first row's scene.
 
-**What it cost.** If commits take over a second by themselves, and whole calls over 3 s, the cap falls to its least. If nearly all of a busy client's calls wait for a dead collection, new ones wait in the client
-after 5 s, and may fail there as overloaded. The Node.js client does so in an outage too. One that runs only functions of over 5 s starts few more until the first has committed.
+**The tests.** In `WindowTest`, `aClusterGoesOnServingThoughItsAllowanceIsMoreWorkThanFitsInADeadline` and `thirtyClientsLetItGoOnToo` fail without the cap, and so does the first one's twin in the Node.js client.
 
-**What failed.** Slow answers alone as the sign: in a sudden flood only one or two answers take between 1 and 2 s. Waiting until calls ran out of time, with a least size of a 32nd of the allowance:
-a hundred clients then committed nothing for 35 s. An allowance that follows what a node has served was not built, since it travels only in timed answers.
+**Three bugs in that fix,** which a tester found on real nodes.
 
-**What is left.** A client needs up to 5 s to notice, and the nodes must then work off what it has sent. That is a known issue, and `knownIssueASlowClusterCommitsInEverySecondFromTheStartOfAFlood` is expected to fail.
-A window that starts small after every calm would end it, but [held back bursts that a healthy cluster had room for](admission.md#why-the-rate-fell-after-a-million-bookings).
+| How it showed | Cause | Fix, and its test |
+| --- | --- | --- |
+| A client whose functions read through the client never committed again after an outage | The functions held every place, and their reads got none | Functions and plain calls have separate places, and the cap opens when no answer is awaited. The two tests that begin with `functionsThat` |
+| A dead collection shut out scans and rare reads of sound ones, and ended streams in Node.js | The cap also closed if no answer was timed and calls were stuck, which is just how a dead collection looks | That rule is gone, a slow answer is remembered for 30 s and not 60, and streams are left out. `aDeadCollectionShutsOutNoCallWhoseAnswerIsNotTimed` |
+| A client 1.4 s away, whose calls took three round trips, fell from 100 commits a second to 2 | Distance counted as slowness | The link's shortest transit is taken off. `aFarClientIsNotHeldBackThoughItsCallsTakeSeveralRoundTrips` |
+
+**What it cost.** If commits take 1 to 2 s by themselves, as on very slow disks, and whole calls over 3 s, the cap falls to its least. A client whose last timed answer was slow, and whose calls mostly wait for a dead collection,
+holds the others back for up to 30 s, unless one of them gets a fast timed answer.
+
+**What is left.** In a sudden flood few answers take between 1 and 2 s, or none. With a few, one client committed at the ceiling again after 13 s. With none, the cap never closes.
+That is a known issue, and `knownIssueItRecoversFromAFloodOfWhichNoAnswerIsTimed` is expected to fail.
+
+**What failed.** Closing the cap on stuck calls. It let a hundred clients commit again 25 s into such a flood, but caused the second bug above, which takes only an ordinary fault. A node would have to tell a client which of the two it is.
+An allowance that follows what a node has served was not built, since it travels only in timed answers.

@@ -1,4 +1,4 @@
-import { ThroughputCap } from "./throughput-cap.js";
+import { type CallKind, ThroughputCap } from "./throughput-cap.js";
 
 /** Enough queueing to keep every node busy, and little enough that no turn runs out. */
 const TARGET_MS = 30;
@@ -52,6 +52,7 @@ interface Waiter {
   readonly since: number;
   readonly giveUp: number;
   readonly deadline: number;
+  readonly kind: CallKind;
   readonly decide: (leave: Leave | undefined) => void;
 }
 
@@ -70,6 +71,8 @@ const threeQuarters = (now: number, deadline: number) => now + (deadline - now) 
 export class Window {
   /** How many calls the node says are too few to be the cause of a delay. */
   allowance = 0;
+  /** How many requests await their answers. */
+  unanswered = 0;
   readonly #limit = new Limit(TARGET_MS);
   #cap = new ThroughputCap(performance.now());
   /** Those before `#oldest` have been started. Each tick drops them, since shifting a long array is slow. */
@@ -88,18 +91,18 @@ export class Window {
   #distanceMs = 0;
 
   /** Resolves to nothing if the call would have less than a quarter of its time left. */
-  async enter(deadline: number): Promise<Leave | undefined> {
+  async enter(deadline: number, kind: CallKind = "plain"): Promise<Leave | undefined> {
     const since = performance.now();
     if (this.#timer === undefined) {
       this.#cap = new ThroughputCap(since); // Nothing was open, so any overload has ended.
       this.#timer = setInterval(() => this.#tick(), REVIEW_MS);
     }
-    if (this.#hasRoom()) {
-      return this.#admit(deadline);
+    if (this.#hasRoom(kind)) {
+      return this.#admit(deadline, kind);
     }
     this.#lost = this.#oldest === this.#waiting.length ? 0 : this.#lost;
     const giveUp = threeQuarters(since, deadline);
-    return new Promise((decide) => this.#waiting.push({ since, giveUp, deadline, decide }));
+    return new Promise((decide) => this.#waiting.push({ since, giveUp, deadline, kind, decide }));
   }
 
   #leave(): void {
@@ -113,10 +116,10 @@ export class Window {
     }
   }
 
-  /** Takes in one answer's time, and how much of that it spent in queues. */
-  observe(tookMs: number, delayMs: number): void {
+  /** Takes in one answer's time, how much of that was in queues, and how much was the way there and back. */
+  observe(tookMs: number, delayMs: number, transitMs = 0): void {
     this.#limit.observe(delayMs);
-    this.#cap.observe(tookMs);
+    this.#cap.observe(tookMs - transitMs);
     this.#samples++;
     this.#distanceMs += Math.max(0, tookMs - delayMs);
   }
@@ -127,24 +130,24 @@ export class Window {
     this.#samples++;
   }
 
-  #hasRoom(): boolean {
-    return this.#running < this.#limit.size && this.#cap.hasRoom();
+  #hasRoom(kind: CallKind): boolean {
+    return this.#running < this.#limit.size && this.#cap.hasRoom(kind);
   }
 
-  #admit(deadline: number): Leave {
+  #admit(deadline: number, kind: CallKind): Leave {
     this.#running++;
     this.#startsSinceOldest++;
     this.#peak = Math.max(this.#peak, this.#running);
-    const startedIn = this.#cap.started();
+    const startedIn = this.#cap.started(kind);
     const late = threeQuarters(performance.now(), deadline);
     return () => {
-      this.#cap.ended(startedIn, performance.now() < late);
+      this.#cap.ended(kind, startedIn, performance.now() < late);
       this.#leave();
     };
   }
 
   #admitNext(): boolean {
-    if (this.#oldest === this.#waiting.length || !this.#hasRoom()) {
+    if (this.#oldest === this.#waiting.length) {
       return false;
     }
     const oldestsTurn = this.#startsSinceOldest >= STARTS_PER_OLDEST;
@@ -153,16 +156,19 @@ export class Window {
     if (!oldestsTurn && onlyBacklog && !isCatchingUp && this.#running > this.allowance / BACKLOG_SHARE_OF_ALLOWANCE) {
       return false;
     }
+    if (!this.#hasRoom(this.#waiting.at(oldestsTurn || onlyBacklog ? this.#oldest : -1)!.kind)) {
+      return false;
+    }
     this.#startsSinceOldest = oldestsTurn ? 0 : this.#startsSinceOldest;
     const next = (oldestsTurn || onlyBacklog ? this.#waiting[this.#oldest++] : this.#waiting.pop())!;
-    next.decide(this.#admit(next.deadline));
+    next.decide(this.#admit(next.deadline, next.kind));
     return true;
   }
 
   #tick(): void {
     this.#review();
     const now = performance.now();
-    this.#cap.review(now, this.allowance, this.#running);
+    this.#cap.review(now, this.allowance, this.unanswered > 0);
     const waiting = this.#waiting.slice(this.#oldest);
     this.#waiting = waiting.filter((waiter) => now < waiter.giveUp);
     this.#oldest = 0;

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
+import { ThroughputCap } from "../src/throughput-cap.js";
 import { type Leave, Limit, Window } from "../src/window.js";
 
 test("a limit doubles without delay, stands at its target, and falls by a quarter at most", () => {
@@ -46,6 +47,7 @@ test("a cluster whose allowance is more work than fits in a deadline goes on ser
   t.mock.timers.enable({ apis: ["setInterval"] });
   const window = new Window();
   window.allowance = 2560;
+  window.unanswered = 1;
   const queue: { sent: number; leave?: Leave }[] = [];
   const expiring: (typeof queue)[] = [];
   let servedLately = 0;
@@ -77,4 +79,17 @@ test("a cluster whose allowance is more work than fits in a deadline goes on ser
     await settle();
   }
   assert.ok(servedLately > (0.75 * 20_000) / stepMs, `${servedLately} were served in the last 20 s`);
+});
+
+test("functions that fill the cap keep out no call of their own, and the cap opens once nothing is awaited", () => {
+  const cap = new ThroughputCap(0);
+  cap.observe(1500);
+  cap.review(100, 32, true);
+  cap.started("function");
+  assert.deepEqual([cap.hasRoom("function"), cap.hasRoom("plain")], [false, true]);
+
+  cap.review(2000, 32, false);
+  assert.equal(cap.hasRoom("function"), false);
+  cap.review(2100, 32, false);
+  assert.equal(cap.hasRoom("function"), true);
 });

@@ -142,7 +142,7 @@ public final class AsyncLandfall {
     CompletableFuture<Outcome> start(String name, String fingerprint, Consumer<Attempts> function) {
         long deadline = deadline();
         Attempts attempts = new Attempts(Ledger.forNewCall(cluster, fingerprint), settings, name, deadline, function);
-        cluster.window().enter(attempts.result, deadline, attempts::begin);
+        cluster.window().enterFunction(attempts.result, deadline, attempts::begin);
         return attempts.result;
     }
 

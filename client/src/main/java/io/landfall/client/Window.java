@@ -1,6 +1,7 @@
 package io.landfall.client;
 
 import io.grpc.Status;
+import io.landfall.client.ThroughputCap.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,7 +32,8 @@ final class Window {
 
         boolean isClosed();
 
-        boolean isConnected();
+        /** Whether any request is at a node. */
+        boolean awaitsAnswers();
 
         boolean hasBulkCallsWaiting();
 
@@ -55,13 +57,14 @@ final class Window {
 
     private static final int SHED_BATCH = 128;
 
+    /** @param kind null if the cap ignores it */
     private record Waiter(
             CompletableFuture<?> result,
             Runnable start,
             long sinceNanos,
             long giveUpNanos,
             long deadline,
-            boolean isCapped) {}
+            @Nullable Kind kind) {}
 
     /** @param lateNanos if it ends after this, it is taken to have run out of time */
     private record Admitted(Waiter call, ThroughputCap.@Nullable Second startedIn, long lateNanos) {}
@@ -101,25 +104,30 @@ final class Window {
      * if it would have less than a quarter of its time left.
      */
     void enter(CompletableFuture<?> result, long deadline, Runnable start) {
-        enter(result, deadline, start, true, mostCalls);
+        enter(result, deadline, start, Kind.PLAIN, mostCalls);
+    }
+
+    /** For a call that runs the application's function, which may make calls of its own. */
+    void enterFunction(CompletableFuture<?> result, long deadline, Runnable start) {
+        enter(result, deadline, start, Kind.FUNCTION, mostCalls);
     }
 
     /** For a call that asks to wait for news. How long it runs says nothing of the cluster, so the cap ignores it. */
     void enterLongPoll(CompletableFuture<?> result, long deadline, Runnable start) {
-        enter(result, deadline, start, false, mostCalls);
+        enter(result, deadline, start, null, mostCalls);
     }
 
     /** For a page of a stream, which a refusal would end. A stream has one call open, so it needs no other bound. */
     void enterPage(CompletableFuture<?> result, long deadline, Runnable start, boolean isLongPoll) {
-        enter(result, deadline, start, !isLongPoll, Integer.MAX_VALUE);
+        enter(result, deadline, start, isLongPoll ? null : Kind.PLAIN, Integer.MAX_VALUE);
     }
 
-    private void enter(CompletableFuture<?> result, long deadline, Runnable start, boolean isCapped, int mostOpen) {
+    private void enter(CompletableFuture<?> result, long deadline, Runnable start, @Nullable Kind kind, int mostOpen) {
         boolean startsTicking;
         boolean isFull;
         Admitted admitted = null;
         long now = host.nanoTime();
-        Waiter call = new Waiter(result, start, now, threeQuarters(now, deadline), deadline, isCapped);
+        Waiter call = new Waiter(result, start, now, threeQuarters(now, deadline), deadline, kind);
         synchronized (this) {
             startsTicking = !ticking;
             if (startsTicking) {
@@ -127,7 +135,7 @@ final class Window {
             }
             ticking = true;
             isFull = running + waiting.size() >= mostOpen;
-            if (!isFull && hasRoom(isCapped)) {
+            if (!isFull && hasRoom(kind)) {
                 admitted = admit(call, now);
             } else if (!isFull) {
                 add(call);
@@ -147,10 +155,10 @@ final class Window {
         }
     }
 
-    /** Takes in the mean time of some answers, and how much of that they spent in queues. */
-    synchronized void observe(int count, long tookNanos, long delayNanos) {
+    /** Takes in the mean time of some answers, how much of that was in queues, and how much was the way there and back. */
+    synchronized void observe(int count, long tookNanos, long delayNanos, long transitNanos) {
         limit.observe(delayNanos, count);
-        cap.observe(count, tookNanos);
+        cap.observe(count, tookNanos - transitNanos);
         samples += count;
         distanceNanos += count * Math.max(0, tookNanos - delayNanos);
     }
@@ -165,8 +173,8 @@ final class Window {
         return nowNanos + (deadline - nowNanos) / 4 * 3;
     }
 
-    private boolean hasRoom(boolean isCapped) {
-        return running < limit.size() && (!isCapped || cap.hasRoom());
+    private boolean hasRoom(@Nullable Kind kind) {
+        return running < limit.size() && (kind == null || cap.hasRoom(kind));
     }
 
     private void add(Waiter waiter) {
@@ -180,7 +188,8 @@ final class Window {
         running++;
         starts++;
         peak = Math.max(peak, running);
-        return new Admitted(call, call.isCapped ? cap.started() : null, threeQuarters(nowNanos, call.deadline));
+        return new Admitted(
+                call, call.kind == null ? null : cap.started(call.kind), threeQuarters(nowNanos, call.deadline));
     }
 
     private void start(Admitted admitted) {
@@ -200,8 +209,8 @@ final class Window {
         long now = host.nanoTime();
         synchronized (this) {
             running--;
-            if (ended.startedIn != null) {
-                cap.ended(ended.startedIn, now - ended.lateNanos < 0);
+            if (ended.call.kind != null && ended.startedIn != null) {
+                cap.ended(ended.call.kind, ended.startedIn, now - ended.lateNanos < 0);
             }
             next = admitNext(now);
         }
@@ -212,13 +221,16 @@ final class Window {
     }
 
     private @Nullable Admitted admitNext(long nowNanos) {
-        if (waiting.isEmpty() || !hasRoom(true) || host.isClosed()) {
+        if (waiting.isEmpty() || host.isClosed()) {
             return null;
         }
         boolean oldestsTurn = starts - startsAtOldest >= STARTS_PER_OLDEST;
         boolean onlyBacklog = nowNanos - waiting.getLast().sinceNanos >= BACKLOG_NANOS;
         boolean isCatchingUp = lost * WAITING_PER_SHED <= waiting.size();
         if (!oldestsTurn && onlyBacklog && !isCatchingUp && running > allowance / BACKLOG_SHARE_OF_ALLOWANCE) {
+            return null;
+        }
+        if (!hasRoom((oldestsTurn || onlyBacklog ? waiting.getFirst() : waiting.getLast()).kind)) {
             return null;
         }
         startsAtOldest = oldestsTurn ? starts : startsAtOldest;
@@ -233,7 +245,7 @@ final class Window {
         synchronized (this) {
             long now = host.nanoTime();
             boolean shedsAll = (review(now) && !host.waitsOutOverload()) || host.isClosed();
-            cap.review(now, host.allowance(), host.isConnected());
+            cap.review(now, host.allowance(), host.awaitsAnswers());
             if (host.hasBulkCallsWaiting()) {
                 cap.lift(); // An import's calls run long because they wait for each other, which must shed none.
             }
