@@ -30,7 +30,7 @@ An earlier form of the fix committed 76 to 308 a second in the first row's scene
 | A client 1.4 s away, whose calls took three round trips, fell from 100 commits a second to 2 | Distance counted as slowness | The link's shortest transit is taken off. `aFarClientIsNotHeldBackThoughItsCallsTakeSeveralRoundTrips` |
 
 **What it cost.** If commits take 1 to 2 s by themselves, as on very slow disks, and whole calls over 3 s, the cap falls to its least. A client whose last timed answer was slow, and whose calls mostly wait for a dead collection,
-holds the others back for up to 30 s, unless one of them gets a fast timed answer.
+holds the others back for up to 30 s, unless one of them gets a fast timed answer. Both are a known issue, with tests that are expected to fail. A memory of 15 s was tried, and was too short for a cluster to work off its queue.
 
 **What is left.** In a sudden flood few answers take between 1 and 2 s, or none. With a few, one client committed at the ceiling again after 13 s. With none, the cap never closes.
 That is a known issue, and `knownIssueItRecoversFromAFloodOfWhichNoAnswerIsTimed` is expected to fail.

@@ -137,6 +137,26 @@ class WindowTest {
 
     @Test
     void aDeadCollectionShutsOutNoCallWhoseAnswerIsNotTimed() {
+        assertThatUntimedCallsAreServedBesideADeadCollection();
+    }
+
+    /** Expected to fail: see "A client can take a fault for an overload" among the README's known issues. */
+    @Test
+    void knownIssueADeadCollectionShutsOutNoCallAfterASlowAnswer() {
+        enter(window, 30 * SECOND, unanswered -> {});
+        window.observe(1, 1_500 * MS, 0, 0);
+        assertThatThrownBy(this::assertThatUntimedCallsAreServedBesideADeadCollection)
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** Expected to fail, as part of the same known issue. */
+    @Test
+    void knownIssueLongCallsAreNotHeldBackOnSlowDisks() {
+        distanceNanos = 1_400 * MS;
+        assertThatThrownBy(this::assertThatCallsOfThreeRoundTripsAreNotHeldBack).isInstanceOf(AssertionError.class);
+    }
+
+    private void assertThatUntimedCallsAreServedBesideADeadCollection() {
         for (int i = 0; i < 6_000; i++) {
             enter(window, 30 * SECOND, call -> host.after(30 * SECOND, () -> call.result.cancel(false)));
             if (i % 10 == 0) {
@@ -151,6 +171,10 @@ class WindowTest {
     void aFarClientIsNotHeldBackThoughItsCallsTakeSeveralRoundTrips() {
         distanceNanos = 1_400 * MS;
         transitNanos = distanceNanos;
+        assertThatCallsOfThreeRoundTripsAreNotHeldBack();
+    }
+
+    private void assertThatCallsOfThreeRoundTripsAreNotHeldBack() {
         for (int i = 0; i < 6_000; i++) {
             enter(window, 30 * SECOND, call -> host.after(2 * distanceNanos, () -> serve(call)));
             pass(10 * MS);
