@@ -11,5 +11,8 @@ and so counted as redoable if an earlier COMMIT made the outcome partial. It now
 
 **Test.** `TentativeReadsTest.anOvertakenPartIsStaleIfAKeyThatItReadProvisionallyHasBeenWritten`, under the same leader and a later one. `soIsOneThatIsCancelled` is for the sibling. All fail without the fix.
 
-**Cost.** Only the leader that gave out a provisional revision knows what it stands for. So after an election such a part is `STALE` even if the rival left that key alone, and its repair must read again instead of redoing it.
-To tell the two apart, the real revision would have to be logged with each staged part, in a new format.
+**The first fix made a new bug.** Only the leader that gave out a provisional revision knows what it stands for, so after an election such a part was `STALE` even if its rival had only checked the key.
+That was taken for a cost, but it is an untrue reason, and seed 72000278 failed on it. A part is now logged with the real revisions in place of its provisional ones, which are known once it is staged.
+`itIsOnlyOvertakenIfItsRivalOnlyCheckedThatKey` fails without that, under a later leader.
+
+**Cost.** A leader encodes such a part once more. The format is unchanged. A part that an older build staged, and that is overtaken after the upgrade, can still be called `STALE` when it was only overtaken.

@@ -95,4 +95,4 @@ Each ran against the core's tests and the simulator's seeds 0 to 299, before the
 | `tentative-refused-on-a-staged-value` | 3 | `true-refusals` |
 | `tentative-sold-out-before-other-checks` | 151 | `true-refusals` |
 | `tentative-plain-read-is-not-confirmed` | 17 | `linearizable`, `true-refusals` |
-| `tentative-restage-checks-the-number` | 0 | |
+| `tentative-restage-checks-the-number`, since removed: a staged part is now [logged with real revisions](bug-failed-check-is-redone.md) | 0 | |
