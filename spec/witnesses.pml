@@ -75,13 +75,16 @@ inline check() {
 /* What the leader sees: a node that has left never holds the latest change. */
 #define stillUnaware (unaware & (lacking | ~voters))
 
+/* A node that has caught up is a witness at once. A new record says so only while some voter still lacks a change. */
+#define witnesses (kept -> kept | (unaware & voters & ~lacking) : 0)
+
 #ifdef BUG_ALL_MAY_LEAVE_BESIDE_ONE_UNAWARE
 #define MOST_UNAWARE 1
 #else
 #define MOST_UNAWARE ((kept & ~voters) -> 0 : 1)
 #endif
 
-#define mayLeave(x) (!has(kept, x) || count(stillUnaware & ~bit(x)) <= MOST_UNAWARE)
+#define mayLeave(x) (!has(witnesses, x) || count(stillUnaware & ~bit(x)) <= MOST_UNAWARE)
 
 #define waitedFor (unaware & ~saved & ~away)
 
