@@ -1,5 +1,3 @@
-import { type CallKind, ThroughputCap } from "./throughput-cap.js";
-
 /** Enough queueing to keep every node busy, and little enough that no turn runs out. */
 const TARGET_MS = 30;
 const BACKLOG_MS = 1000;
@@ -51,15 +49,8 @@ export class Limit {
 interface Waiter {
   readonly since: number;
   readonly giveUp: number;
-  readonly deadline: number;
-  readonly kind: CallKind;
-  readonly decide: (leave: Leave | undefined) => void;
+  readonly decide: (admitted: boolean) => void;
 }
-
-/** Gives a call's place back. */
-export type Leave = () => void;
-
-const threeQuarters = (now: number, deadline: number) => now + (deadline - now) * 0.75;
 
 /**
  * Limits how many of the application's calls run at once, by the delays that their answers report. A whole `transact`
@@ -71,10 +62,7 @@ const threeQuarters = (now: number, deadline: number) => now + (deadline - now) 
 export class Window {
   /** How many calls the node says are too few to be the cause of a delay. */
   allowance = 0;
-  /** How many requests await their answers. */
-  unanswered = 0;
   readonly #limit = new Limit(TARGET_MS);
-  #cap = new ThroughputCap(performance.now());
   /** Those before `#oldest` have been started. Each tick drops them, since shifting a long array is slow. */
   #waiting: Waiter[] = [];
   #oldest = 0;
@@ -90,22 +78,19 @@ export class Window {
   #samples = 0;
   #distanceMs = 0;
 
-  /** Resolves to nothing if the call would have less than a quarter of its time left. */
-  async enter(deadline: number, kind: CallKind = "plain"): Promise<Leave | undefined> {
-    const since = performance.now();
-    if (this.#timer === undefined) {
-      this.#cap = new ThroughputCap(since); // Nothing was open, so any overload has ended.
-      this.#timer = setInterval(() => this.#tick(), REVIEW_MS);
-    }
-    if (this.#hasRoom(kind)) {
-      return this.#admit(deadline, kind);
+  /** Resolves to false if the call would have less than a quarter of its time left. After true, call `leave`. */
+  async enter(deadline: number): Promise<boolean> {
+    this.#timer ??= setInterval(() => this.#tick(), REVIEW_MS);
+    if (this.#running < this.#limit.size) {
+      this.#countStart();
+      return true;
     }
     this.#lost = this.#oldest === this.#waiting.length ? 0 : this.#lost;
-    const giveUp = threeQuarters(since, deadline);
-    return new Promise((decide) => this.#waiting.push({ since, giveUp, deadline, kind, decide }));
+    const since = performance.now();
+    return new Promise((decide) => this.#waiting.push({ since, giveUp: since + (deadline - since) * 0.75, decide }));
   }
 
-  #leave(): void {
+  leave(): void {
     this.#running--;
     this.#admitNext();
     if (this.#running === 0 && this.#oldest === this.#waiting.length) {
@@ -116,38 +101,21 @@ export class Window {
     }
   }
 
-  /** Takes in one answer's time, how much of that was in queues, and how much was the way there and back. */
-  observe(tookMs: number, delayMs: number, transitMs = 0): void {
+  /** Takes in one answer's time, and how much of that it spent in queues. A refusal is a delay without end. */
+  observe(tookMs: number, delayMs: number): void {
     this.#limit.observe(delayMs);
-    this.#cap.observe(tookMs - transitMs);
     this.#samples++;
     this.#distanceMs += Math.max(0, tookMs - delayMs);
   }
 
-  /** A refusal counts as a delay without end. */
-  refused(): void {
-    this.#limit.observe(Infinity);
-    this.#samples++;
-  }
-
-  #hasRoom(kind: CallKind): boolean {
-    return this.#running < this.#limit.size && this.#cap.hasRoom(kind);
-  }
-
-  #admit(deadline: number, kind: CallKind): Leave {
+  #countStart(): void {
     this.#running++;
     this.#startsSinceOldest++;
     this.#peak = Math.max(this.#peak, this.#running);
-    const startedIn = this.#cap.started(kind);
-    const late = threeQuarters(performance.now(), deadline);
-    return () => {
-      this.#cap.ended(kind, startedIn, performance.now() < late);
-      this.#leave();
-    };
   }
 
   #admitNext(): boolean {
-    if (this.#oldest === this.#waiting.length) {
+    if (this.#oldest === this.#waiting.length || this.#running >= this.#limit.size) {
       return false;
     }
     const oldestsTurn = this.#startsSinceOldest >= STARTS_PER_OLDEST;
@@ -156,24 +124,20 @@ export class Window {
     if (!oldestsTurn && onlyBacklog && !isCatchingUp && this.#running > this.allowance / BACKLOG_SHARE_OF_ALLOWANCE) {
       return false;
     }
-    if (!this.#hasRoom(this.#waiting.at(oldestsTurn || onlyBacklog ? this.#oldest : -1)!.kind)) {
-      return false;
-    }
     this.#startsSinceOldest = oldestsTurn ? 0 : this.#startsSinceOldest;
-    const next = (oldestsTurn || onlyBacklog ? this.#waiting[this.#oldest++] : this.#waiting.pop())!;
-    next.decide(this.#admit(next.deadline, next.kind));
+    this.#countStart();
+    (oldestsTurn || onlyBacklog ? this.#waiting[this.#oldest++] : this.#waiting.pop())!.decide(true);
     return true;
   }
 
   #tick(): void {
     this.#review();
     const now = performance.now();
-    this.#cap.review(now, this.allowance, this.unanswered > 0);
     const waiting = this.#waiting.slice(this.#oldest);
     this.#waiting = waiting.filter((waiter) => now < waiter.giveUp);
     this.#oldest = 0;
     this.#lost += waiting.length - this.#waiting.length;
-    waiting.filter((waiter) => now >= waiter.giveUp).forEach((waiter) => waiter.decide(undefined));
+    waiting.filter((waiter) => now >= waiter.giveUp).forEach((waiter) => waiter.decide(false));
     while (this.#admitNext());
   }
 

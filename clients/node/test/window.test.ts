@@ -2,8 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
-import { ThroughputCap } from "../src/throughput-cap.js";
-import { type Leave, Limit, Window } from "../src/window.js";
+import { Limit, Window } from "../src/window.js";
 
 test("a limit doubles without delay, stands at its target, and falls by a quarter at most", () => {
   const limit = new Limit(50);
@@ -21,75 +20,20 @@ test("a limit doubles without delay, stands at its target, and falls by a quarte
 test("a window starts small, serves the newest first but not only, and sheds what has waited too long", async () => {
   const window = new Window();
   const started: number[] = [];
-  const places: Leave[] = [];
   const deadline = performance.now() + 3_600_000;
   for (let call = 0; call < 68; call++) {
-    void window.enter(deadline).then((leave) => (started.push(call), places.push(leave!)));
+    void window.enter(deadline).then(() => started.push(call));
   }
   await settle();
   for (let call = 0; call < 4; call++) {
-    places.shift()!();
+    window.leave();
   }
   const late = window.enter(performance.now());
   await settle();
   assert.deepEqual(started, [...Array(64).keys(), 64, 67, 66, 65]);
 
-  assert.equal(await late, undefined);
+  assert.equal(await late, false);
   for (let call = 0; call < 64; call++) {
-    places.shift()!();
+    window.leave();
   }
-});
-
-test("a cluster whose allowance is more work than fits in a deadline goes on serving ten times its ceiling", async (t) => {
-  const [stepMs, deadlineMs, firstTryMs] = [5, 10_000, 2000];
-  let now = 0;
-  t.mock.method(performance, "now", () => now);
-  t.mock.timers.enable({ apis: ["setInterval"] });
-  const window = new Window();
-  window.allowance = 2560;
-  window.unanswered = 1;
-  const queue: { sent: number; leave?: Leave }[] = [];
-  const expiring: (typeof queue)[] = [];
-  let servedLately = 0;
-  for (; now < 50_000; now += stepMs) {
-    for (let offered = 0; offered < 10; offered++) {
-      const deadline = now + deadlineMs;
-      void window.enter(deadline).then((leave) => {
-        if (leave) {
-          queue.push({ sent: now, leave });
-          (expiring[deadline / stepMs] ??= []).push(queue.at(-1)!);
-        }
-      });
-    }
-    const served = queue.shift();
-    if (served?.leave) {
-      // A call that was sent again is not timed.
-      if (now - served.sent < firstTryMs) {
-        window.observe(now - served.sent, now - served.sent);
-      }
-      servedLately += now >= 30_000 ? 1 : 0;
-    }
-    for (const call of [served, ...(expiring[now / stepMs] ?? [])]) {
-      if (call?.leave) {
-        call.leave();
-        call.leave = undefined;
-      }
-    }
-    t.mock.timers.tick(stepMs);
-    await settle();
-  }
-  assert.ok(servedLately > (0.75 * 20_000) / stepMs, `${servedLately} were served in the last 20 s`);
-});
-
-test("functions that fill the cap keep out no call of their own, and the cap opens once nothing is awaited", () => {
-  const cap = new ThroughputCap(0);
-  cap.observe(1500);
-  cap.review(100, 32, true);
-  cap.started("function");
-  assert.deepEqual([cap.hasRoom("function"), cap.hasRoom("plain")], [false, true]);
-
-  cap.review(2000, 32, false);
-  assert.equal(cap.hasRoom("function"), false);
-  cap.review(2100, 32, false);
-  assert.equal(cap.hasRoom("function"), true);
 });

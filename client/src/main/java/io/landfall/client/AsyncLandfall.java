@@ -142,23 +142,17 @@ public final class AsyncLandfall {
     CompletableFuture<Outcome> start(String name, String fingerprint, Consumer<Attempts> function) {
         long deadline = deadline();
         Attempts attempts = new Attempts(Ledger.forNewCall(cluster, fingerprint), settings, name, deadline, function);
-        cluster.window().enterFunction(attempts.result, deadline, attempts::begin);
+        cluster.window().enter(attempts.result, deadline, attempts::begin);
         return attempts.result;
     }
 
     private CompletableFuture<Answer> call(Call.Builder call) {
-        boolean isLongPoll =
-                call.getChanges().hasWait() || call.getPartialFeed().hasWait();
-        return admit(isLongPoll, deadline -> cluster.call(call, deadline, until));
-    }
-
-    private <T> CompletableFuture<T> admit(LongFunction<CompletableFuture<T>> call) {
-        return admit(false, call);
+        return admit(deadline -> cluster.call(call, deadline, until));
     }
 
     /** Starts the call, which is given its deadline, once the window has room for it. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private <T> CompletableFuture<T> admit(boolean isLongPoll, LongFunction<CompletableFuture<T>> call) {
+    private <T> CompletableFuture<T> admit(LongFunction<CompletableFuture<T>> call) {
         long deadline = deadline();
         CompletableFuture<T> result = new CompletableFuture<>();
         Runnable start = () -> call.apply(deadline).whenComplete((value, error) -> {
@@ -169,9 +163,7 @@ public final class AsyncLandfall {
             }
         });
         if (until == Until.ARRIVED) {
-            cluster.window().enterPage(result, deadline, start, isLongPoll);
-        } else if (isLongPoll) {
-            cluster.window().enterLongPoll(result, deadline, start);
+            cluster.window().enterPage(result, deadline, start);
         } else {
             cluster.window().enter(result, deadline, start);
         }

@@ -1,7 +1,6 @@
 package io.landfall.client;
 
 import io.grpc.Status;
-import io.landfall.client.ThroughputCap.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -32,11 +31,6 @@ final class Window {
 
         boolean isClosed();
 
-        /** Whether any request is at a node. */
-        boolean awaitsAnswers();
-
-        boolean hasBulkCallsWaiting();
-
         boolean waitsOutOverload();
 
         /** How many calls the nodes say are too few to be the cause of a delay. */
@@ -57,23 +51,12 @@ final class Window {
 
     private static final int SHED_BATCH = 128;
 
-    /** @param kind null if the cap ignores it */
-    private record Waiter(
-            CompletableFuture<?> result,
-            Runnable start,
-            long sinceNanos,
-            long giveUpNanos,
-            long deadline,
-            @Nullable Kind kind) {}
-
-    /** @param lateNanos if it ends after this, it is taken to have run out of time */
-    private record Admitted(Waiter call, ThroughputCap.@Nullable Second startedIn, long lateNanos) {}
+    private record Waiter(CompletableFuture<?> result, Runnable start, long sinceNanos, long giveUpNanos) {}
 
     private final Host host;
     private final int mostCalls;
     private final Deque<Waiter> waiting = new ArrayDeque<>();
     private final Limit limit = new Limit();
-    private ThroughputCap cap;
     private int allowance;
     private int running;
     private long starts;
@@ -95,7 +78,6 @@ final class Window {
     Window(Host host, int mostCalls) {
         this.host = host;
         reviewedNanos = host.nanoTime();
-        cap = new ThroughputCap(reviewedNanos);
         this.mostCalls = mostCalls;
     }
 
@@ -104,47 +86,34 @@ final class Window {
      * if it would have less than a quarter of its time left.
      */
     void enter(CompletableFuture<?> result, long deadline, Runnable start) {
-        enter(result, deadline, start, Kind.PLAIN, mostCalls);
-    }
-
-    /** For a call that runs the application's function, which may make calls of its own. */
-    void enterFunction(CompletableFuture<?> result, long deadline, Runnable start) {
-        enter(result, deadline, start, Kind.FUNCTION, mostCalls);
-    }
-
-    /** For a call that asks to wait for news. How long it runs says nothing of the cluster, so the cap ignores it. */
-    void enterLongPoll(CompletableFuture<?> result, long deadline, Runnable start) {
-        enter(result, deadline, start, null, mostCalls);
+        enter(result, deadline, start, mostCalls);
     }
 
     /** For a page of a stream, which a refusal would end. A stream has one call open, so it needs no other bound. */
-    void enterPage(CompletableFuture<?> result, long deadline, Runnable start, boolean isLongPoll) {
-        enter(result, deadline, start, isLongPoll ? null : Kind.PLAIN, Integer.MAX_VALUE);
+    void enterPage(CompletableFuture<?> result, long deadline, Runnable start) {
+        enter(result, deadline, start, Integer.MAX_VALUE);
     }
 
-    private void enter(CompletableFuture<?> result, long deadline, Runnable start, @Nullable Kind kind, int mostOpen) {
+    private void enter(CompletableFuture<?> result, long deadline, Runnable start, int mostOpen) {
         boolean startsTicking;
         boolean isFull;
-        Admitted admitted = null;
-        long now = host.nanoTime();
-        Waiter call = new Waiter(result, start, now, threeQuarters(now, deadline), deadline, kind);
+        boolean startsNow;
         synchronized (this) {
             startsTicking = !ticking;
-            if (startsTicking) {
-                cap = new ThroughputCap(now); // Nothing was open, so any overload has ended.
-            }
             ticking = true;
             isFull = running + waiting.size() >= mostOpen;
-            if (!isFull && hasRoom(kind)) {
-                admitted = admit(call, now);
+            startsNow = !isFull && running < limit.size();
+            if (startsNow) {
+                countStart();
             } else if (!isFull) {
-                add(call);
+                long now = host.nanoTime();
+                add(new Waiter(result, start, now, now + (deadline - now) / 4 * 3));
             } else {
                 lost++;
             }
         }
-        if (admitted != null) {
-            start(admitted);
+        if (startsNow) {
+            start(result, start);
         } else if (isFull) {
             result.completeExceptionally(new LandfallException(
                     Status.Code.RESOURCE_EXHAUSTED,
@@ -155,26 +124,16 @@ final class Window {
         }
     }
 
-    /** Takes in the mean time of some answers, how much of that was in queues, and how much was the way there and back. */
-    synchronized void observe(int count, long tookNanos, long delayNanos, long transitNanos) {
+    /** Takes in the mean time of some answers, and how much of that they spent in queues. */
+    synchronized void observe(int count, long tookNanos, long delayNanos) {
         limit.observe(delayNanos, count);
-        cap.observe(count, tookNanos - transitNanos);
         samples += count;
         distanceNanos += count * Math.max(0, tookNanos - delayNanos);
     }
 
     /** A refusal counts as a delay without end. */
-    synchronized void refused() {
-        limit.observe(Long.MAX_VALUE, 1);
-        samples++;
-    }
-
-    private static long threeQuarters(long nowNanos, long deadline) {
-        return nowNanos + (deadline - nowNanos) / 4 * 3;
-    }
-
-    private boolean hasRoom(@Nullable Kind kind) {
-        return running < limit.size() && (kind == null || cap.hasRoom(kind));
+    void refused() {
+        observe(1, 0, Long.MAX_VALUE);
     }
 
     private void add(Waiter waiter) {
@@ -184,71 +143,58 @@ final class Window {
         waiting.add(waiter);
     }
 
-    private Admitted admit(Waiter call, long nowNanos) {
+    private void countStart() {
         running++;
         starts++;
         peak = Math.max(peak, running);
-        return new Admitted(
-                call, call.kind == null ? null : cap.started(call.kind), threeQuarters(nowNanos, call.deadline));
     }
 
-    private void start(Admitted admitted) {
-        CompletableFuture<?> result = admitted.call.result;
-        result.whenComplete((value, error) -> leave(admitted));
+    private void start(CompletableFuture<?> result, Runnable start) {
+        result.whenComplete((value, error) -> leave());
         try {
             if (!result.isDone()) {
-                admitted.call.start.run();
+                start.run();
             }
         } catch (RuntimeException | Error e) {
             result.completeExceptionally(e);
         }
     }
 
-    private void leave(Admitted ended) {
-        Admitted next;
-        long now = host.nanoTime();
+    private void leave() {
+        Waiter next;
         synchronized (this) {
             running--;
-            if (ended.call.kind != null && ended.startedIn != null) {
-                cap.ended(ended.call.kind, ended.startedIn, now - ended.lateNanos < 0);
-            }
-            next = admitNext(now);
+            next = admitNext();
         }
         if (next != null) {
             // Not by a direct call, which would recurse through a queue of cancelled ones.
-            host.soon(() -> start(next));
+            host.soon(() -> start(next.result, next.start));
         }
     }
 
-    private @Nullable Admitted admitNext(long nowNanos) {
-        if (waiting.isEmpty() || host.isClosed()) {
+    private @Nullable Waiter admitNext() {
+        if (waiting.isEmpty() || running >= limit.size() || host.isClosed()) {
             return null;
         }
         boolean oldestsTurn = starts - startsAtOldest >= STARTS_PER_OLDEST;
-        boolean onlyBacklog = nowNanos - waiting.getLast().sinceNanos >= BACKLOG_NANOS;
+        boolean onlyBacklog = host.nanoTime() - waiting.getLast().sinceNanos >= BACKLOG_NANOS;
         boolean isCatchingUp = lost * WAITING_PER_SHED <= waiting.size();
         if (!oldestsTurn && onlyBacklog && !isCatchingUp && running > allowance / BACKLOG_SHARE_OF_ALLOWANCE) {
             return null;
         }
-        if (!hasRoom((oldestsTurn || onlyBacklog ? waiting.getFirst() : waiting.getLast()).kind)) {
-            return null;
-        }
         startsAtOldest = oldestsTurn ? starts : startsAtOldest;
-        return admit(oldestsTurn || onlyBacklog ? waiting.removeFirst() : waiting.removeLast(), nowNanos);
+        countStart();
+        return oldestsTurn || onlyBacklog ? waiting.removeFirst() : waiting.removeLast();
     }
 
     /** Runs for as long as any call is open. */
     private void tick() {
         List<Waiter> shed = new ArrayList<>();
-        List<Admitted> admitted = new ArrayList<>();
+        List<Waiter> admitted = new ArrayList<>();
         boolean again;
         synchronized (this) {
             long now = host.nanoTime();
             boolean shedsAll = (review(now) && !host.waitsOutOverload()) || host.isClosed();
-            cap.review(now, host.allowance(), host.awaitsAnswers());
-            if (host.hasBulkCallsWaiting()) {
-                cap.lift(); // An import's calls run long because they wait for each other, which must shed none.
-            }
             while (!waiting.isEmpty() && (shedsAll || now - waiting.getFirst().giveUpNanos >= 0)) {
                 shed.add(waiting.removeFirst());
             }
@@ -256,13 +202,13 @@ final class Window {
                 waiting.removeIf(waiter -> now - waiter.giveUpNanos >= 0 && shed.add(waiter));
             }
             lost += shed.size();
-            for (Admitted next; (next = admitNext(now)) != null; ) {
+            for (Waiter next; (next = admitNext()) != null; ) {
                 admitted.add(next);
             }
             again = (running > 0 || !waiting.isEmpty()) && !host.isClosed();
             ticking = again;
         }
-        admitted.forEach(next -> host.soon(() -> start(next)));
+        admitted.forEach(waiter -> host.soon(() -> start(waiter.result, waiter.start)));
         if (!shed.isEmpty()) {
             var overloaded = new LandfallException(
                     Status.Code.RESOURCE_EXHAUSTED,

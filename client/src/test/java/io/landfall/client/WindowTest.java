@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Time is counted, not measured. The cluster is one queue that serves 10,000 calls a second, some distance away. */
@@ -63,16 +62,6 @@ class WindowTest {
         }
 
         @Override
-        public boolean awaitsAnswers() {
-            return connected;
-        }
-
-        @Override
-        public boolean hasBulkCallsWaiting() {
-            return importing;
-        }
-
-        @Override
         public int allowance() {
             return allowance;
         }
@@ -86,13 +75,8 @@ class WindowTest {
     private long nowNanos;
     private long order;
     private boolean closed;
-    private boolean connected = true;
-    private boolean importing;
     private long distanceNanos = 5 * MS;
     private long foreignDelayNanos;
-
-    /** The part of the distance that lies between the client and its node. */
-    private long transitNanos;
 
     /** In about the same proportion to its ceiling as a real cluster's. */
     private int allowance = 900;
@@ -113,222 +97,33 @@ class WindowTest {
         overloadAndRecover(windows);
     }
 
+    /** See "Nodes that are very short of CPU" among the README's known issues. */
     @Test
-    void aClusterGoesOnServingThoughItsAllowanceIsMoreWorkThanFitsInADeadline() {
-        overloadASlowCluster(List.of(window));
-    }
-
-    @Test
-    void thirtyClientsLetItGoOnToo() {
-        overloadASlowCluster(
-                Stream.generate(() -> new Window(host, 400_000)).limit(30).toList());
-    }
-
-    /** Expected to fail: see "A sudden flood" among the README's known issues. */
-    @Test
-    void knownIssueItRecoversFromAFloodOfWhichNoAnswerIsTimed() {
-        allowance = 2_560;
-        busyUntilNanos = 2 * SECOND;
-        offerToASlowCluster(List.of(window), 200, 1_000, 100);
-
-        long served = succeededIn(95);
-        assertThatThrownBy(() -> assertThat(served).isGreaterThan(100)).isInstanceOf(AssertionError.class);
-    }
-
-    @Test
-    void aDeadCollectionShutsOutNoCallWhoseAnswerIsNotTimed() {
-        assertThatUntimedCallsAreServedBesideADeadCollection();
-    }
-
-    /** Expected to fail: see "A client can take a fault for an overload" among the README's known issues. */
-    @Test
-    void knownIssueADeadCollectionShutsOutNoCallAfterASlowAnswer() {
-        enter(window, 30 * SECOND, unanswered -> {});
-        window.observe(1, 1_500 * MS, 0, 0);
-        assertThatThrownBy(this::assertThatUntimedCallsAreServedBesideADeadCollection)
-                .isInstanceOf(AssertionError.class);
-    }
-
-    /** Expected to fail, as part of the same known issue. */
-    @Test
-    void knownIssueLongCallsAreNotHeldBackOnSlowDisks() {
-        distanceNanos = 1_400 * MS;
-        assertThatThrownBy(this::assertThatCallsOfThreeRoundTripsAreNotHeldBack).isInstanceOf(AssertionError.class);
-    }
-
-    private void assertThatUntimedCallsAreServedBesideADeadCollection() {
-        for (int i = 0; i < 6_000; i++) {
-            enter(window, 30 * SECOND, call -> host.after(30 * SECOND, () -> call.result.cancel(false)));
-            if (i % 10 == 0) {
-                enter(window, 30 * SECOND, call -> host.after(10 * MS, () -> call.result.complete(null)));
-            }
-            pass(10 * MS);
-        }
-        assertThat(calls.stream().filter(Call::succeeded).count()).isEqualTo(600);
-    }
-
-    @Test
-    void aFarClientIsNotHeldBackThoughItsCallsTakeSeveralRoundTrips() {
-        distanceNanos = 1_400 * MS;
-        transitNanos = distanceNanos;
-        assertThatCallsOfThreeRoundTripsAreNotHeldBack();
-    }
-
-    private void assertThatCallsOfThreeRoundTripsAreNotHeldBack() {
-        for (int i = 0; i < 6_000; i++) {
-            enter(window, 30 * SECOND, call -> host.after(2 * distanceNanos, () -> serve(call)));
-            pass(10 * MS);
-        }
-        assertThat(calls.subList(3_000, 6_000).stream()
-                        .filter(call -> call.startNanos != call.dueNanos)
-                        .count())
-                .isZero();
-    }
-
-    @Test
-    void callsThatRunOutOfTimeHoldNoneBackWhileOthersAreFast() {
-        for (int millis = 0; millis < 30_000; millis++) {
-            enter(window, 10 * SECOND, call -> host.after(10 * SECOND, () -> call.result.cancel(false)));
-            if (millis % 3_000 == 0) {
-                enter(window, 10 * SECOND, this::serve);
-            }
-            pass(MS);
-        }
-        assertThat(calls.subList(10_000, calls.size())).allMatch(call -> call.startNanos == call.dueNanos);
-    }
-
-    @Test
-    void anImportIsTakenWholeThoughItsCallsRunLong() {
-        importing = true;
-        assertThatNoneIsShedOfManyCallsThatGetNoAnswer();
-    }
-
-    @Test
-    void functionsThatFillTheCapKeepOutNoCallOfTheirOwn() {
-        assertThat(startFunctionsAfterASlowAnswer()).hasSizeLessThan(100);
-        assertThat(enter(window, 30 * SECOND, this::serve).starts).isOne();
-    }
-
-    @Test
-    void functionsThatAwaitNoAnswerDoNotKeepTheCapShut() {
-        List<Integer> started = startFunctionsAfterASlowAnswer();
-        connected = false;
-        pass(2_500 * MS);
-        assertThat(started).hasSize(100);
-    }
-
-    private List<Integer> startFunctionsAfterASlowAnswer() {
-        window.enterFunction(new CompletableFuture<>(), 60 * SECOND, () -> {});
-        window.observe(1, 1_500 * MS, 0, 0);
-        pass(2 * SECOND);
-        List<Integer> started = new ArrayList<>();
-        for (int i = 0; i < 100; i++) {
-            window.enterFunction(new CompletableFuture<>(), 60 * SECOND, () -> started.add(1));
-        }
-        return started;
-    }
-
-    @Test
-    void longPollsAreNotHeldBackByTheCap() {
-        enter(window, 30 * SECOND, unanswered -> {});
-        window.observe(1, 1_500 * MS, 0, 0);
-        pass(2 * SECOND);
-        List<Integer> started = new ArrayList<>();
-        for (int i = 0; i < 300; i++) {
-            window.enterLongPoll(new CompletableFuture<>(), 30 * SECOND, () -> started.add(1));
-        }
-        assertThat(started).hasSize(300);
-    }
-
-    @Test
-    void aClusterThatIsDownIsNotCalledOverloaded() {
-        connected = false;
-        assertThatNoneIsShedOfManyCallsThatGetNoAnswer();
-    }
-
-    private void assertThatNoneIsShedOfManyCallsThatGetNoAnswer() {
-        for (int i = 0; i < 50_000; i++) {
-            enter(window, 30 * SECOND, unanswered -> {});
-        }
-        window.observe(1, 1_500 * MS, 0, 0);
-        pass(30 * SECOND);
-        assertThat(calls.stream().filter(call -> call.starts == 0).count()).isZero();
-    }
-
-    private void overloadASlowCluster(List<Window> windows) {
+    void knownIssueNothingIsInTimeIfTheAllowanceTakesLongerThanTheDeadline() {
         int ceiling = 200;
-        allowance = 2_560 / windows.size();
-        offerToASlowCluster(windows, ceiling, 10 * ceiling, 50);
-        offerToASlowCluster(windows, ceiling, ceiling / 2, 20);
-        pass(10 * SECOND);
-
-        for (long second = 30; second < 50; second++) {
-            assertThat(succeededIn(second)).as("second %d", second).isGreaterThan(ceiling / 2);
+        allowance = 2_560;
+        for (int i = 0; i < 10 * ceiling * 40; i++) {
+            enter(window, 10 * SECOND, call -> serveUntilTheDeadline(call, ceiling));
+            pass(SECOND / (10 * ceiling));
         }
-        assertThat(slowestPercentileOfThoseDueIn(65)).isLessThan(100 * MS);
+
+        long served = succeededIn(35);
+        assertThatThrownBy(() -> assertThat(served).isGreaterThan(ceiling / 2)).isInstanceOf(AssertionError.class);
     }
 
-    private void offerToASlowCluster(List<Window> windows, int ceiling, int rate, int seconds) {
-        for (int i = 0; i < rate * seconds; i++) {
-            Window of = windows.get(i % windows.size());
-            enter(of, 10 * SECOND, call -> serveUntilTheDeadline(of, call, ceiling));
-            pass(SECOND / rate);
-        }
-    }
-
-    /** The cluster does the work even if the caller has gone. A call that takes 2 s is sent again, and is not timed. */
-    private void serveUntilTheDeadline(Window of, Call call, int ceiling) {
+    private void serveUntilTheDeadline(Call call, int ceiling) {
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + SECOND / ceiling;
         long delayNanos = busyUntilNanos - nowNanos;
         long leftNanos = call.dueNanos + 10 * SECOND - nowNanos;
         host.after(Math.min(delayNanos, leftNanos), () -> {
             call.endNanos = nowNanos;
-            if (delayNanos < 2 * SECOND) {
-                of.observe(1, delayNanos, delayNanos, 0);
-            }
+            window.observe(1, delayNanos, delayNanos);
             if (delayNanos < leftNanos) {
                 call.result.complete(null);
             } else {
                 call.result.completeExceptionally(new LandfallException(Code.DEADLINE_EXCEEDED, "late"));
             }
         });
-    }
-
-    @Test
-    void commitsThatTakeOverASecondByThemselvesAreNotTakenForOverload() {
-        distanceNanos = 1_800 * MS;
-        offer(List.of(window), 400, 30);
-        calls.clear();
-        offer(List.of(window), 400, 5);
-        pass(10 * SECOND);
-        assertThat(calls).allMatch(call -> call.succeeded() && call.startNanos == call.dueNanos);
-    }
-
-    @Test
-    void aPauseOfOverASecondHoldsNoCallBackOnceItIsCaughtUpOn() {
-        offer(List.of(window), CEILING / 2, 5);
-        busyUntilNanos = nowNanos + 1_500 * MS;
-        offer(List.of(window), CEILING / 2, 6);
-        pass(SECOND);
-        assertThat(calls).allMatch(Call::succeeded);
-        assertThat(slowestPercentileOfThoseDueIn(9)).isLessThan(25 * MS);
-    }
-
-    @Test
-    void callsThatGetNoAnswerDoNotShutTheOthersOutAfterASlowAnswerEither() {
-        enter(window, 60 * SECOND, unanswered -> {});
-        window.observe(1, 1_500 * MS, 1_500 * MS, 0);
-        pass(200 * MS);
-        for (int millis = 0; millis < 15_000; millis++) {
-            for (int i = 0; i < 4; i++) {
-                enter(window, 60 * SECOND, unanswered -> {});
-            }
-            if (millis >= 1_000) {
-                enter(window, 60 * SECOND, this::serve);
-            }
-            pass(MS);
-        }
-        assertThat(succeededIn(14)).isGreaterThanOrEqualTo(990);
     }
 
     private void overloadAndRecover(List<Window> windows) {
@@ -540,7 +335,7 @@ class WindowTest {
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + SECOND / CEILING;
         long delayNanos = busyUntilNanos - nowNanos + foreignDelayNanos;
         host.after(delayNanos + distanceNanos, () -> {
-            of.observe(1, delayNanos + distanceNanos, delayNanos, transitNanos);
+            of.observe(1, delayNanos + distanceNanos, delayNanos);
             call.endNanos = nowNanos;
             call.result.complete(null);
         });
