@@ -12,3 +12,6 @@ link up, so nothing else freed them. And a large call's deadline was put off onl
 
 **A second tester** imported 27 MB at 2 Mbit/s. Up to 9 of 30 uploads timed out in their connections' buffers, and a stream ended behind them. Small calls now go ahead of the uploads that wait
 (`aSmallCallGoesAheadOfTheUploadsThatWait`). An upload's deadline is also put off while its link makes progress and other uploads are answered, which `UploadDeadlineTest` shows for one call, with set times. Its first case fails without that.
+
+**That was not enough.** `anUploadUsesUpNoDeadlineWhileItWaitsAtItsLink` then failed twice on a busy machine: the last upload was pending after 18 s. Once the operating system has taken all the bytes, a link shows no progress,
+so the deadline stood still although the uploads ahead were being answered. Each such answer now puts it off too. Answers to later uploads do not, so one that is stuck still ends. `ImportDeadlineTest` has both cases, and the first fails without that.
