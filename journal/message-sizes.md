@@ -41,6 +41,8 @@ Each also begins by revoking tokens until the catalog's history is longer than a
 
 **Seen to fail.** With the catalog's pages taken out, all 24 failed, at a message of 4.2 KB or more. Before the history was lengthened, only one of them did.
 
+**A false alarm.** Seed 56004400 failed at a page that held a row of changes of 3.7 KB. Such a row ended at 16 KiB whatever the limit was. It now shrinks as other rows do, which changes nothing at the real limit.
+
 **Why 4 KiB.** With the usual values, one transaction passed it. With short ones, 60 seeds passed at 2 KiB, and at 1 KiB single entries and rows were too long.
 
 **What it does not see.** The limits on a request, a read's answer, one watermark and a lineage do not shrink, and the simulator takes no survey. Whether it would see the other two bugs was not tried. `EntrySizeTest` and

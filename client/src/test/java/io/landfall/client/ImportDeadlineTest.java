@@ -26,8 +26,7 @@ class ImportDeadlineTest {
 
     @Test
     void answersToLaterUploadsDoNotKeepOneWaiting() {
-        assertThat(upload(number -> number == 0 ? UPLOADS + 2 : number).get(0))
-                .isInstanceOf(Outcome.Pending.class);
+        assertThat(upload(number -> number == 0 ? UPLOADS + 2 : number).get(0)).isInstanceOf(Outcome.Pending.class);
     }
 
     /** Each is pending until the second that the function gives for its number. */

@@ -36,13 +36,15 @@ final class History {
 
     /// As [AppliedCommits] reads them.
     private final UnsavedRecords unsaved;
+    private final Sizes sizes;
 
     private long revision;
 
     /// The commits after this one are all in the fresh part of [#unsaved].
     private long takenThrough;
 
-    History(Rows.View saved, SpareBuffers spares) {
+    History(Rows.View saved, SpareBuffers spares, Sizes sizes) {
+        this.sizes = sizes;
         unsaved = new UnsavedRecords(spares);
         revision = revision(saved);
         takenThrough = revision;
@@ -72,7 +74,7 @@ final class History {
         takenThrough = revision;
         byte[] revisionRow = new Encoder().number(revision).toArray();
         return rows -> {
-            HistoryRows.save(taken, savedThrough, prunedThrough, rows);
+            HistoryRows.save(taken, savedThrough, prunedThrough, sizes, rows);
             rows.put(Rows.Table.STATE, REVISION_ROW.array(), revisionRow);
         };
     }

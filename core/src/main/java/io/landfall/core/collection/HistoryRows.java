@@ -4,6 +4,7 @@ import static io.landfall.core.group.Rows.Table.HISTORY;
 import static io.landfall.core.group.Rows.Table.KEYS;
 
 import io.landfall.core.group.Rows;
+import io.landfall.core.group.Sizes;
 import io.landfall.core.model.Change;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Value;
@@ -46,7 +47,7 @@ final class HistoryRows {
     ///
     /// @param applied the commits after `savedThrough`, as [AppliedCommits] reads them
     /// @param prunedThrough as this save records it
-    static void save(List<Encoder> applied, long savedThrough, long prunedThrough, Rows.Writer rows) {
+    static void save(List<Encoder> applied, long savedThrough, long prunedThrough, Sizes sizes, Rows.Writer rows) {
         Set<Version> shortLived = displace(applied, savedThrough, prunedThrough, rows);
         Encoder row = new Encoder(applied.isEmpty() ? 0 : applied.getFirst().size() / 2);
         Encoder id = new Encoder();
@@ -68,7 +69,7 @@ final class HistoryRows {
                     }
                     Keys.save(commit, idInKey, id, keyRow, rows);
                 }
-                if (row.number(END_OF_WRITES).size() >= FULL_ROW_BYTES) {
+                if (row.number(END_OF_WRITES).size() >= Math.min(FULL_ROW_BYTES, sizes.fullRowBytes())) {
                     rows.put(HISTORY, key(COMMITS, revision), row);
                     row.clear();
                 }
