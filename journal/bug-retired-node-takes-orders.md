@@ -10,4 +10,4 @@
 
 **Cost.** `--join` must name a node that is not retired.
 
-**What is left.** A node refuses once it has heard that it is retired, which can take until its next poll, 5 s.
+A node refuses once it has heard that it is retired, which can take 5 s. So this was not enough, and `token revoke` [now asks it too](bug-retired-node-takes-revoked-tokens.md).

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -112,29 +113,52 @@ final class TokenCommand {
             @Mixin ClusterOption cluster) {
         RevokeRequest request = RevokeRequest.newBuilder().setTokenId(id).build();
         Map<String, String> unconfirmed = new ConcurrentSkipListMap<>();
-        List<String> nodes;
-        try (Admins admins = new Admins();
-                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            nodes = Health.ask(admins, cluster.addresses()).nodes().stream()
-                    .filter(node -> !node.getRetired())
-                    .map(NodeInfo::getApi)
-                    .toList();
-            nodes.forEach(node -> threads.execute(() -> {
+        List<NodeInfo> nodes;
+        try (Admins admins = new Admins()) {
+            Health health = Health.ask(admins, cluster.addresses());
+            Consumer<NodeInfo> ask = node -> {
                 try {
-                    var _ = admins.at(node).revoke(request);
+                    var _ = admins.at(node.getApi()).revoke(request);
                 } catch (StatusRuntimeException e) {
-                    unconfirmed.put(node, String.valueOf(e.getStatus().getDescription()));
+                    unconfirmed.put(node.getApi(), String.valueOf(e.getStatus().getDescription()));
                 }
-            }));
-        }
-        if (unconfirmed.size() == nodes.size()) {
-            throw new ClusterException("the token may not be revoked: "
-                    + unconfirmed.values().stream().findFirst().orElse("no node of a formed cluster answers"));
+            };
+            nodes = health.nodes().stream().filter(node -> !node.getRetired()).toList();
+            forAllAtOnce(nodes, ask);
+            if (unconfirmed.size() == nodes.size()) {
+                throw new ClusterException("the token may not be revoked: "
+                        + unconfirmed.values().stream().findFirst().orElse("no node of a formed cluster answers"));
+            }
+            // A retired node only confirms what a member has recorded, so these come second.
+            forAllAtOnce(health.nodes().stream().filter(NodeInfo::getRetired).toList(), node -> {
+                if (stillRuns(admins, node, health.cluster().orElse(""))) {
+                    ask.accept(node);
+                }
+            });
         }
         if (!unconfirmed.isEmpty()) {
             throw new ClusterException("the token is revoked, but these nodes did not confirm it, and may accept it"
                     + " until they hear from the directory: " + unconfirmed);
         }
         System.out.println("All " + nodes.size() + " nodes refuse token " + id + ".");
+    }
+
+    private static void forAllAtOnce(List<NodeInfo> nodes, Consumer<NodeInfo> action) {
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            nodes.forEach(node -> threads.execute(() -> action.accept(node)));
+        }
+    }
+
+    /// Its address may have been given to another node, of any cluster.
+    private static boolean stillRuns(Admins admins, NodeInfo retired, String cluster) {
+        try {
+            return admins.status(retired.getApi(), false)
+                    .filter(status -> status.getCluster().equals(cluster)
+                            && status.getSelf().getId() == retired.getId())
+                    .isPresent();
+        } catch (ClusterException _) {
+            // It does not take this cluster's credentials.
+            return false;
+        }
     }
 }

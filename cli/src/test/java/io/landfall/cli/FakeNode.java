@@ -9,6 +9,7 @@ import io.landfall.api.DrainRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.api.Retention;
+import io.landfall.api.RevokeRequest;
 import io.landfall.api.StatusRequest;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,7 +20,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /// Answers every call with one status, and notes the catalog version of each order.
 final class FakeNode extends AdminGrpc.AdminImplBase {
     final List<Integer> orderVersions = new CopyOnWriteArrayList<>();
+    final List<String> revoked = new CopyOnWriteArrayList<>();
     final Server server;
+
+    volatile boolean isCutOff;
 
     /// That round alone asks for no groups.
     volatile boolean missesTheRoundForTheVersion;
@@ -63,6 +67,16 @@ final class FakeNode extends AdminGrpc.AdminImplBase {
     public void setRetention(Retention request, StreamObserver<NodeStatus> answer) {
         orderVersions.add(request.getCatalogVersion());
         answerWithStatus(answer);
+    }
+
+    @Override
+    public void revoke(RevokeRequest request, StreamObserver<NodeStatus> answer) {
+        if (isCutOff) {
+            answer.onError(Status.UNAVAILABLE.asException());
+        } else {
+            revoked.add(request.getTokenId());
+            answerWithStatus(answer);
+        }
     }
 
     private void answerWithStatus(StreamObserver<NodeStatus> answer) {

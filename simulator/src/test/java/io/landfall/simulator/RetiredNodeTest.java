@@ -70,4 +70,27 @@ class RetiredNodeTest {
         assertThat(cluster.host(0).status().getRetention().getChanges().getSeconds())
                 .isZero();
     }
+
+    @Test
+    void aRetiredNodeConfirmsARevocationThatAMemberHasRecorded() {
+        cluster.members().forEach(Host::start);
+        world.runFor(Duration.ofSeconds(12));
+        var _ = cluster.host(0)
+                .front()
+                .drain(DrainRequest.newBuilder().setNode(5).build());
+        world.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.host(5).status().getState()).isEqualTo(NodeStatus.State.RETIRED);
+        Front retired = cluster.host(5).front();
+
+        // Its own poll could come just in time for one of them.
+        for (String token : List.of("first", "second")) {
+            CompletableFuture<Void> recorded = cluster.host(0).front().revoke(token);
+            world.runFor(Duration.ofSeconds(1));
+            assertThat(recorded).isCompleted();
+            CompletableFuture<Void> confirmed = retired.revoke(token);
+            world.runFor(Duration.ofSeconds(1));
+            assertThat(confirmed).isCompleted();
+            assertThat(retired.isRevoked(token)).isTrue();
+        }
+    }
 }
