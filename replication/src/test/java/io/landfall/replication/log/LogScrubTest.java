@@ -79,6 +79,16 @@ class LogScrubTest {
     }
 
     @Test
+    void aMissingFolderIsFound(@TempDir Path elsewhere) throws IOException {
+        append(4);
+        Files.move(folder, elsewhere.resolve("gone"));
+
+        scrub(1000);
+
+        assertThat(log.damageEnd()).isPositive();
+    }
+
+    @Test
     void blocksThatAreBeingWrittenTrimmedOrWrittenOverAreNoDamage() {
         AtomicLong oldest = new AtomicLong(append(1));
         CompletableFuture<Void> writing = CompletableFuture.runAsync(() -> {
