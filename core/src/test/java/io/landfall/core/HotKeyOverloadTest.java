@@ -183,6 +183,18 @@ class HotKeyOverloadTest {
                 .isInstanceOf(AssertionError.class);
     }
 
+    /// Expected to fail, as the last. These readers all have one age, so none counts as ahead of another.
+    @Test
+    void noReaderOfASimultaneousBurstWaitsMuchOverTwoSeconds() {
+        for (int i = 0; i < 100; i++) {
+            new Booking().increment(57, 57);
+        }
+        leaders.pass(DEADLINE_MILLIS);
+        assertThat(readWaits).isNotEmpty();
+        assertThatThrownBy(() -> assertThat(Collections.max(readWaits)).isLessThan(2_500))
+                .isInstanceOf(AssertionError.class);
+    }
+
     private void keepWriting() {
         Booking booking = new Booking();
         booking.ended = this::keepWriting;
