@@ -13,3 +13,4 @@ unless it has the folder's cluster ID and others of the folder's nodes run, as w
 **Cost.** While a member is stopped, a command first makes a refused connection. If all of a folder's nodes were started by hand, or it was moved while they ran, they must be named with `--cluster`.
 
 **What it does not cover.** The check is made when the command starts. From then on it is a client of those addresses like any other, and calls carry no cluster ID. Only TLS tells two clusters apart then.
+That is a known issue, and `WrongFolderTest.aRunningCommandDoesNotReachALaterClusterOnItsPorts` is expected to fail. A fix needs a cluster ID in every call, since checking again leaves a gap before each.

@@ -12,3 +12,5 @@ Without the newest, after a reboot, `export` gave a short copy and no warning.
 **Cost.** That start needs room for a second copy of the log. Each new segment costs one small write, which is not synced.
 
 **What is left.** A start does not read `NEWEST`, since a copy of a running node's folder would often fail it. So once a node has run without its newest segment, its disk is an old one like any other, and an export of it has no warning.
+That breaks no promise. It was [never promised](../docs/concepts/not-promised.md#failures) that an export has every confirmed write, only "the keys of one surviving replica", and [nothing can show](../docs/operating/new-cluster.md#what-does-not-move)
+whether any are missing. Export before you start a node whose files you doubt.

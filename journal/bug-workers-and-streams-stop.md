@@ -12,5 +12,7 @@ A tester found the first, and suspected the others. None lost anything.
 Each test fails without its fix.
 
 The ledger itself cannot answer `PARTIAL_CLOSED` for an expired name: once the rows are pruned, it does not know whether there was a partial. The caller of `repair` does.
+So over plain HTTP such a repair still gets `OUT_OF_RANGE`. [Ageing](../docs/ageing.md#outcomes) has always said so: a partial is kept only until it is acknowledged, and an expired name gives that answer to every submit, and is never called lost (P47).
+The reference's row for a repair lacked that exception, and now links to it.
 
 **Cost.** One more lookup for such a repair. Open calls can pass the bound by one for each stream.
