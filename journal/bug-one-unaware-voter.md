@@ -8,7 +8,7 @@ Only those two were bad replicas, yet the former five started, and denied later 
 **Fix.** One rule now covers both: three holders stay while any node that missed the change has a lease.
 
 - The leader has the directory record even one unaware voter. Of its four witnesses one may leave (`Mover.notKept`).
-- The directory ends a record only once no unaware node has a lease, or the last one is retired. Nothing was ever promised if a retired node starts with its data.
+- The directory ends a record only once no unaware node has a lease, or the last one is retired. If that node then starts with its data, the bug is [still there](former-cluster-limits.md#the-retired-node).
 - An unaware node that catches up becomes a witness for the other, by a new record (`Moves.hasRecorded`).
 - The record is asked for while the new member is still a learner, so that a move seldom waits for it. The leader then knows before the promotion who will have to stay.
   So a zone no longer gets three of six votes for a lease because members were down before the move, which was most of another known issue.

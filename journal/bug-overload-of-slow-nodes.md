@@ -12,7 +12,7 @@ so these runs do not rule out that a fix has made it likelier.
 3. The window's floor, 2,560 calls, was by itself 10 to 25 s of work.
 
 **This is open. A fix was built, and undone.** In `7eda7b54` and `9ff3ce00` both clients had a second limit: while most timed answers took over a second, only as many calls ran as had been served in the last 3 s.
-Starved nodes then committed 103 to 353 a second in a surge in which they had committed none. But two testers in turn found ordinary cases in which it refused calls that had always succeeded.
+Starved nodes then committed 103 to 353 a second in a surge in which they had committed none. The second tester counted 10,800 commits against 70, and would have kept it. But two testers in turn found ordinary cases in which it refused calls that had always succeeded.
 
 | Found on real nodes | In |
 | --- | --- |
@@ -20,6 +20,7 @@ Starved nodes then committed 103 to 353 a second in a surge in which they had co
 | A dead collection shut out scans and rare reads of sound ones, and ended streams in Node.js | The first form, and for up to 30 s after slow answers the second |
 | A client 1.4 s away from an idle cluster fell from 100 commits a second to 2 | The first form |
 | One whose link became that long had two thirds of its calls refused | The second form |
+| Most of a burst of 1,000 short writes was refused, on disks with syncs of 400 ms | The second form |
 | On disks where a commit takes 1 to 2 s, most calls of over 3 s were refused | Both |
 
 The second form also missed a sudden flood, in which no answer is timed at all. Those bugs take only an ordinary fault, and the old one takes a starved cluster and a tenfold overload, and ends with it.

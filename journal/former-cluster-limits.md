@@ -1,11 +1,11 @@
 # The limits of a former cluster
 
 After [the first fix](bug-former-cluster.md), five ways to start a former configuration were left. This says which of them break [a promise](../docs/promises.md), and why those that remain cannot be mended.
-P30 counts only a group's present five replicas. It has always excluded retired machines that start with their data.
+P30 counts only a group's present five replicas. The manual excludes three retired machines that start with their data, and not one.
 
 | Case | Within the promises? | Now |
 | --- | --- | --- |
-| Two restored disks and two empty ones, within the lease | Yes | [Mended](bug-one-unaware-voter.md), unless the fifth is a retired node with its data, which is outside them |
+| Two restored disks and two empty ones, within the lease | Yes | [Mended](bug-one-unaware-voter.md), unless the fifth is a retired node with its data. That is open |
 | Stores whose catalogs could not be salvaged | Yes | [Mended](bug-leases-never-granted.md) |
 | One restored disk and two empty ones, with two clocks that stood still | Yes (P50) | [Mended](bug-leases-never-granted.md), but for the race below |
 | The same with three or more such clocks | No: P50 allows two | No fix exists |
@@ -40,11 +40,18 @@ With all five clocks behind, the first execution needs no wrong clock at all.
 
 `FormerClusterTest` has expected failures for three restored disks, three clocks and a retired node, and `NodeRecoveryTest` has the early copies.
 
+## The retired node
+
+This can be mended: `Witnesses.released` would wait out the lease of a retired node too. After each replacement of a dead node, the second departure from each of its groups would then wait for up to eleven minutes, and no command would end that.
+It has not been tried yet.
+
 ## What was found by reading, and not mended
 
 Each needs a restored disk and emptied ones as well, and none has a test.
 
 - A node goes by its own clock until it has compared it with its peers', which it tries every second. The search for a later configuration takes 2 s. If two nodes with wrong clocks answer a probe, and both fail before
   they have compared, the others take their word. A node could count as away until it has compared, but then one that failed at that moment would make a short power cut need a command.
+- A node compares its clock with the members of its first group, which need not be those of the group that asks. If one of them is off, two wrong clocks are half of the readings, and each node keeps its own.
+  A tester's runs on real nodes were inconclusive. A probe's answer could carry the date of the lease and the node's clock, so that each member judges by all five.
 - A founder's first lease begins when it is told who it is. If it missed `init`, and is told over a minute after the directory's first election, that lease ends later than the directory thinks, until its first fetch arrives.
 - The directory and a node must have the same `--replace-after`, as the manual says.

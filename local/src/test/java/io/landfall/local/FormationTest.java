@@ -18,6 +18,30 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class FormationTest {
+    /// A node that has just taken its identity may be too busy starting to give its status.
+    @Test
+    void anInitThatLosesARaceIsNoErrorThoughTheWinnersNodeGivesNoStatus() throws IOException {
+        Server node = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                .addService(new AdminGrpc.AdminImplBase() {
+                    @Override
+                    public void form(FormRequest request, StreamObserver<NodeStatus> answer) {
+                        answer.onError(Status.FAILED_PRECONDITION
+                                .withDescription("this node belongs to cluster other: use one with an empty folder")
+                                .asException());
+                    }
+                })
+                .build()
+                .start();
+        NodeStatus empty =
+                NodeStatus.newBuilder().setState(NodeStatus.State.EMPTY).build();
+        try (Admins admins = new Admins(Credentials::none)) {
+            assertThat(Formation.formIfEmpty(admins, Map.of("localhost:" + node.getPort(), empty), "test", 1))
+                    .isFalse();
+        } finally {
+            node.shutdownNow();
+        }
+    }
+
     @Test
     void aFounderThatIsStillStartingIsAskedAgain() throws IOException {
         AtomicInteger asked = new AtomicInteger();

@@ -69,7 +69,7 @@ final class Witnesses {
                     .toList();
             List<Integer> leased =
                     unaware.stream().filter(id -> !hasNoLease(id, nowNanos)).toList();
-            // Nothing is promised if a retired node starts with its data. With only one, that takes two old disks too.
+            // A retired node should never start with its data. If one does, it takes two old disks too: a known issue.
             if (expired || leased.isEmpty() || (leased.size() == 1 && isRetired(leased.getFirst(), catalog))) {
                 // The unaware stay on record, so that the leader need not ask again. But not for a later move.
                 boolean isCurrent = catalog.moves().isCurrent(missed.group());
