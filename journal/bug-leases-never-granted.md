@@ -17,3 +17,16 @@ A missing row as a long absence would have made a short power cut with one salva
 
 **Cost.** A node that was emptied or salvaged counts as bad in a cold start without the directory until it has saved an answer, about a second after `status` shows it as sound. A founder flushes its store once more.
 On the other hand, one member that was long down no longer makes a short power cut with one lost disk need a command. No format has changed.
+
+## Still open: a sound node with no lease
+
+Three of 5,000 seeds at `0b2b98cf` failed with "asks about other nodes, though nobody was away for long". Each had two bad disks and a third voter that was sound, but had no lease:
+
+- In 56001710 and 56002916 it had just joined, was a founder of a new collection, and had yet to save an answer of the directory. That collection's wait ends when the directory has a leader.
+- In 56000123 its store had been salvaged. One of its groups had no leader in the middle of a move, so it could not know that its log showed that move, and took no lease.
+
+The judge is right, and is unchanged. So a long campaign can still meet this.
+
+Such a voter cannot count as present: it holds just what it would if it had been replaced long ago, which is the first row above. A node that joins could be given a dated lease with its identity, but that changes
+the protocol, and does nothing for a salvaged store. Taking the lease from the first answer, without waiting for a report to be due, was tried and did not help 56000123.
+The expected failure is `knownIssueANodeThatHasJustRecoveredItsStoreStillCountsAsAThirdBadDisk`.

@@ -23,7 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Tells the directory that this node is alive, and the voters and load of each group that it leads. That is one
-/// message a period, and one more whenever a move has made a step. A lost report is made up for by the next.
+/// message a period, and one more whenever a move has made a step or waits for this node.
+/// A lost report is made up for by the next.
 ///
 /// A node does not report while its disk has stalled, or while it hears from no peer. The directory then moves no group
 /// to it, and in time replaces it.
@@ -44,6 +45,7 @@ final class Reporter {
     private List<List<Integer>> reportedVoters = List.of();
     private long reportedNanos;
     private int seenVersion = -1;
+    private int reportedSavedVersion;
     private boolean moving;
     private boolean wasFull;
 
@@ -84,11 +86,18 @@ final class Reporter {
         long now = post.loop().nanoTime();
         heardNanos = heardAPeer.getAndSet(false) ? now : heardNanos;
         boolean canHoldGroups = !groups.isStalled() && now - heardNanos < DEAF_AFTER_NANOS;
-        if (canHoldGroups && (moving || known.version() != seenVersion || isDue())) {
+        boolean hasNews = known.version() != seenVersion || owesWord(known, catalog.savedVersion());
+        if (canHoldGroups && (moving || hasNews || isDue())) {
             var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, askedNanos, held)));
         } else {
             glanceLater();
         }
+    }
+
+    /// Whether witnesses stay for want of a report of that version. This node may be drained and switched off
+    /// before the next is due, and they would then stay for a whole lease.
+    private boolean owesWord(Catalog known, int savedVersion) {
+        return savedVersion > reportedSavedVersion && known.moves().waitsFor(post.self(), reportedSavedVersion);
     }
 
     private void sayIfFull(Catalog known) {
@@ -113,20 +122,21 @@ final class Reporter {
         List<List<Integer>> voters = led.stream()
                 .flatMap(group -> Stream.of(group.voters(), group.unaware(), group.unreached()))
                 .toList();
-        if (isDue() || !voters.equals(reportedVoters) || (seenVersion <= 0 && known.version() > 0)) {
+        int savedVersion = isAware ? Math.min(known.version(), catalog.savedVersion()) : 0;
+        boolean hasFirstCatalog = seenVersion <= 0 && known.version() > 0;
+        // A record that is only moments old may be ahead of the log, even of a member that follows.
+        boolean hasCaughtUp =
+                owesWord(known, savedVersion) && held.stream().noneMatch(group -> lacksAMove(group, known));
+        if (isDue() || !voters.equals(reportedVoters) || hasFirstCatalog || hasCaughtUp) {
             long now = post.loop().nanoTime();
             int millis = Math.clamp(NANOSECONDS.toMillis(now - reportedNanos), 0, Integer.MAX_VALUE);
             post.send(
                     Catalog.DIRECTORY,
                     new Address(post.self(), -1, 0),
-                    new Report(
-                            known.version(),
-                            isAware ? Math.min(known.version(), catalog.savedVersion()) : 0,
-                            millis,
-                            describe(led),
-                            mostGroups));
+                    new Report(known.version(), savedVersion, millis, describe(led), mostGroups));
             reportedNanos = now;
             reportedVoters = voters;
+            reportedSavedVersion = savedVersion;
         }
         seenVersion = known.version();
         moving = held.stream().anyMatch(group -> StatusReport.isMoving(group, known));
@@ -138,10 +148,13 @@ final class Reporter {
     /// neither renews its lease, nor tells the directory that it has saved the record of that move.
     private boolean hasMissedAMove(Groups.Status group, Catalog known) {
         boolean follows = group.leader() >= 0 && !group.catchingUp();
+        return lacksAMove(group, known) && !(follows && known.moves().isUnderWay(group.group()));
+    }
+
+    private boolean lacksAMove(Groups.Status group, Catalog known) {
         return group.voters().contains(post.self())
                 && known.group(group.group()) instanceof Catalog.Group placed
-                && !group.voters().containsAll(placed.members())
-                && !(follows && known.moves().isUnderWay(group.group()));
+                && !group.voters().containsAll(placed.members());
     }
 
     private List<Report.Led> describe(List<Groups.Status> led) {

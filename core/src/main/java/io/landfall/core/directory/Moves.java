@@ -68,6 +68,12 @@ public final class Moves {
         return unsettled.contains(group);
     }
 
+    /// Whether a record that is later than that version keeps witnesses on the node's account.
+    public boolean waitsFor(int node, int savedVersion) {
+        return recorded.values().stream()
+                .anyMatch(latest -> latest.version > savedVersion && latest.missed.keepsWitnessesFor(node));
+    }
+
     Map<Integer, Missed> keepingByVersion() {
         Map<Integer, Missed> keeping = new TreeMap<>();
         recorded.values().stream()
