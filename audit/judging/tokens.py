@@ -28,6 +28,20 @@ def collections_shown(line):
         name for attempt in fate_in(line).get("attempts", []) for name in attempt.get("collections", [])]
 
 
+def overheard_outcome(record, id):
+    """A token that reads every collection also hears of the partials of `transact`, which are recorded apart."""
+    if id in record.transactions:
+        return record.transactions[id].outcome
+    return {note["decided_by"]["id"]: note["decided_by"]
+            for note in record.notes("transact_fate") if note["state"] == "PARTIAL"}[id]
+
+
+def overheard_sent(record, id):
+    if id in record.transactions:
+        return record.transactions[id].sent
+    return min(call["start"] for call in record.notes("transact") if call["transact"] == id.partition("~")[0])
+
+
 @promise
 def shown_only_to_readers(record):
     """Data and outcomes reach only a token that may read all their collections. Another gets 403, never 404."""
@@ -43,7 +57,7 @@ def shown_only_to_readers(record):
     for note in record.notes("overheard"):
         token = record.about["tokens"].get(note["by"], {"grants": []})
         for id in note["overheard"]:
-            shown = [note["collection"]] if note["collection"] else collections_of(record.transactions[id].outcome)
+            shown = [note["collection"]] if note["collection"] else collections_of(overheard_outcome(record, id))
             yield expect(may(token, "read", *shown), f"{id} was streamed to {note['by']}", note)
 
 
@@ -70,7 +84,7 @@ def invalid_tokens_refused(record):
 
     for note in record.notes("overheard"):
         for id in note["overheard"] if note["by"] == REVOKED else []:
-            yield expect(not is_revoked(record.transactions[id].sent, note["at"]),
+            yield expect(not is_revoked(overheard_sent(record, id), note["at"]),
                          f"{id} was streamed to the revoked token", note)
     for line in record.notes("token"):
         revoked = line["token"] == REVOKED and is_revoked(line["start"], line["end"])
