@@ -207,6 +207,49 @@ class LateCommitTest {
         assertThat(count("revoked")).isOne();
     }
 
+    /// The shard's leadership is due back home about 3 s after it left. A collection that has not answered for 2 s
+    /// counts as quiet, so one rival has waited for longer than that by then, and one has not.
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_000})
+    void aLeaderThatOnlyGoesHomeLosesNoTransactionThatWaitsForAHold(int delayMillis) {
+        form(5, false);
+        stall(lanes, Step.COMMIT);
+        book();
+        Host home = leaderOf(SHARD);
+        submitRivalToASuccessor(delayMillis);
+        world.runFor(Duration.ofSeconds(20));
+        stall(lanes);
+        world.runFor(WELL_WITHIN_THE_HOLD);
+
+        assertThat(lookUp("rival").getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(leaderOf(SHARD)).isEqualTo(home);
+    }
+
+    @Test
+    void aLeaderThatIsStoppedWhileItTriesToGoHomeStillHandsOver() {
+        form(5, false);
+        stall(lanes, Step.COMMIT);
+        book();
+        submitRivalToASuccessor(0);
+        Host successor = leaderOf(SHARD);
+        long before = successor.status().getCountersOrDefault("handovers", 0);
+        assertThat(world.runUntil(
+                        () -> successor.status().getCountersOrDefault("handovers", 0) > before, WELL_WITHIN_THE_HOLD))
+                .isTrue();
+
+        var handedOver = successor.front().handOver();
+        assertThat(world.runUntil(handedOver::isDone, WELL_WITHIN_THE_HOLD)).isTrue();
+        world.runFor(A_MOMENT);
+        assertThat(leaderOf(SHARD)).isNotEqualTo(successor);
+    }
+
+    private void submitRivalToASuccessor(int delayMillis) {
+        leaderOf(SHARD).front().stepDown();
+        world.runFor(A_MOMENT.plusMillis(delayMillis));
+        submit(transaction("rival", lanes).setTimeout(Durations.fromSeconds(60)));
+    }
+
     @Test
     void anOrdinaryBookingIsNotRenewed() {
         form(5, false);

@@ -21,6 +21,10 @@ final class Handover {
     private @Nullable Peer successor;
     private boolean windingDown;
     private boolean ranOutOfTime;
+    /// Whether this one is given up if fragile work outlasts the winding down.
+    private boolean optional;
+
+    private int timesPutOff;
     private int timeoutTicks;
     private int patienceTicks = TIMEOUT_TICKS;
     private long giveUpAt;
@@ -45,6 +49,19 @@ final class Handover {
         begin(to, TIMEOUT_TICKS);
     }
 
+    /// For a leader that could as well stay. It cuts no fragile work off, unless a forced handover joins it.
+    void beginIfHarmless(int to) {
+        if (successor == null) {
+            begin(to);
+            optional = true;
+        }
+    }
+
+    /// How many of this term's handovers were given up for fragile work.
+    int timesPutOff() {
+        return timesPutOff;
+    }
+
     /// For a leader that must go. With slow logs the last entries take longer to commit than a handover may usually
     /// hold new ones back. So each try that ran out of time before the successor was told doubles the next one's.
     void beginPatiently(int to) {
@@ -57,6 +74,7 @@ final class Handover {
     }
 
     private void begin(int to, int ticks) {
+        optional = false;
         if (successor == null) {
             timeoutTicks = ticks;
             ranOutOfTime = false;
@@ -105,7 +123,10 @@ final class Handover {
 
     void tick() {
         if (isUnderWay() && host.now() >= giveUpAt) {
-            if (windingDown) {
+            if (windingDown && optional) {
+                timesPutOff++;
+                finish();
+            } else if (windingDown) {
                 endWindingDown();
             } else {
                 ranOutOfTime = toldAtIndex == 0;
