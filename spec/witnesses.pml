@@ -13,6 +13,7 @@
 #define REACH_A_WITNESS_LEAVES_IN_THE_END 1
 #define REACH_BOTH_UNAWARE_ARE_REPLACED   2
 #define REACH_ONE_OF_FOUR_WITNESSES_LEAVES 3
+#define REACH_A_DEAD_WITNESS_LEAVES_AFTER_ONE_HAS_CAUGHT_UP 4
 #include "reach.h"
 
 #define bit(x)    (1 << (x))
@@ -25,7 +26,7 @@ byte lacking;                        /* the voters whose logs lack the latest ch
 byte away, retired;                  /* the nodes whose leases have run out, and those that are gone for good */
 byte unaware, kept, saved;           /* the directory's record, and who has said that it has saved it */
 bool isCurrent;                      /* whether that record is of the present move */
-bool wasReleased;
+bool wasReleased, wasNarrowed;
 byte among, n, k;
 
 inline anyOf(set) {
@@ -84,7 +85,13 @@ inline check() {
 #define MOST_UNAWARE ((kept & ~voters) -> 0 : 1)
 #endif
 
+#ifdef BUG_NO_WITNESSES
+#define mayLeave(x) true
+#else
 #define mayLeave(x) (!has(witnesses, x) || count(stillUnaware & ~bit(x)) <= MOST_UNAWARE)
+#endif
+
+#define leftAndCaughtUp (unaware & saved & ~voters)
 
 #define waitedFor (unaware & ~saved & ~away)
 
@@ -126,6 +133,7 @@ end:
           if :: has(unaware, n) -> retired = retired | bit(n) :: skip fi;
           reach(REACH_A_WITNESS_LEAVES_IN_THE_END, wasReleased && !has(unaware, n) && (unaware & voters & away));
           reach(REACH_BOTH_UNAWARE_ARE_REPLACED, kept && !away && count(unaware & ~voters) == 2);
+          reach(REACH_A_DEAD_WITNESS_LEAVES_AFTER_ONE_HAS_CAUGHT_UP, wasNarrowed && has(kept & unaware & ~saved, n));
           reach(REACH_ONE_OF_FOUR_WITNESSES_LEAVES, has(kept, n) && (stillUnaware & ~bit(n)))
        :: else
        fi;
@@ -138,6 +146,16 @@ end:
 #endif
        check() }
   :: atomic { lacking -> anyOf(lacking); learn(bit(n)); check() }
+  :: atomic { kept && isCurrent && leftAndCaughtUp ->   /* it becomes a witness that has left */
+       anyOf(leftAndCaughtUp); unaware = unaware & ~bit(n);
+#ifndef BUG_ONE_THAT_LEFT_UNAWARE_IS_FORGOTTEN
+       kept = kept | bit(n);
+#endif
+       saved = 0; n = 0;
+#if REACH == REACH_A_DEAD_WITNESS_LEAVES_AFTER_ONE_HAS_CAUGHT_UP
+       wasNarrowed = true
+#endif
+     }
   :: atomic { kept && mayRelease -> kept = 0; wasReleased = true }
   od
 }

@@ -60,6 +60,11 @@ public final class Moves {
                                 .allMatch(missed.kept()::contains));
     }
 
+    /// The version that the group's latest record made, or 0.
+    int versionOf(int group) {
+        return recorded.get(group) instanceof Recorded latest ? latest.version : 0;
+    }
+
     boolean isCurrent(int group) {
         return recorded.get(group) instanceof Recorded latest && latest.isCurrent;
     }

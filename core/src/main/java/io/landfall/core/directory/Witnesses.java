@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /// Keeps the voters that have seen a change of members in their group, while others have missed it.
@@ -52,9 +53,29 @@ final class Witnesses {
                                 ? new Missed(group.id(), unaware, kept)
                                 : new Missed(
                                         group.id(), union(earlier.unaware(), unaware), union(earlier.kept(), kept)));
+            } else if (!led.unaware().isEmpty()) {
+                withoutThoseThatLeftAndCaughtUp(led, catalog.moves()).ifPresent(records::add);
             }
         }
         return records;
+    }
+
+    /// A leader cannot see a node catch up that has left its group, and would keep even a dead voter on its account.
+    /// Such a node becomes a witness that has left, so it makes room for no other to leave.
+    ///
+    /// Every record counts as one of the present move, so that of an earlier move must stay as it is.
+    private Optional<Missed> withoutThoseThatLeftAndCaughtUp(Report.Led led, Moves moves) {
+        Missed earlier = moves.missed(led.group());
+        List<Integer> caughtUp = led.unaware().stream()
+                .filter(id -> earlier.keepsWitnessesFor(id) && !led.voters().contains(id))
+                .filter(id -> savedVersions.getOrDefault(id, 0) >= moves.versionOf(led.group()))
+                .toList();
+        if (caughtUp.isEmpty() || !moves.isCurrent(led.group())) {
+            return Optional.empty();
+        }
+        List<Integer> unaware =
+                earlier.unaware().stream().filter(id -> !caughtUp.contains(id)).toList();
+        return Optional.of(new Missed(led.group(), unaware, union(earlier.kept(), caughtUp)));
     }
 
     /// The records that let witnesses go.
