@@ -105,6 +105,17 @@ class ChecksByHandTest {
     }
 
     @Test
+    void onlyAKeyThatWasWantedAbsentIsSaidToExist() {
+        for (long revision : new long[] {0, 5}) {
+            Outcome.Lost loss = (Outcome.Lost) transact(tx -> {
+                tx.read("c", "k");
+                tx.expect("c", "k", revision);
+            });
+            assertThat(loss.reason()).isEqualTo(revision == 0 ? Reason.EXISTS : Reason.STALE);
+        }
+    }
+
+    @Test
     void givingUpOnAFixedRevisionThatIsStaleEndsSoonAndDeclinesNothing() {
         for (long revision : new long[] {0, 5}) {
             runs.set(0);
