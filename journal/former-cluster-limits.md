@@ -42,8 +42,24 @@ With all five clocks behind, the first execution needs no wrong clock at all.
 
 ## The retired node
 
-This can be mended: `Witnesses.released` would wait out the lease of a retired node too. After each replacement of a dead node, the second departure from each of its groups would then wait for up to eleven minutes, and no command would end that.
-It has not been tried yet.
+This is open. Two fixes were built, and each made a fault test fail at its limit, so neither is kept. Until then the manual's rule stands: empty a retired machine before it starts.
+
+**Only a wait can mend it.** The five founders see the same in these two executions, if *T* is within a lease of *t*:
+
+1. All five lose power at *t*, nodes 0 and 1 are emptied, and all start at *T*. P34 and P37 make them serve with no command.
+2. At *t*, node 4 dies, and the disks of 2 and 3 are copied. Node 4 is retired, and then 0 and 1, which are emptied. A write commits. The power fails, the two copies are put back, and the founders start at *T*.
+
+Every node that knows of the retirement is off, so nothing on their side can help. Either the first execution waits for an order, or the second is made impossible: 0 and 1 must not both leave within node 4's lease.
+
+| Attempt | What it mended | What failed |
+| --- | --- | --- |
+| `Witnesses.released` waits out the lease of a retired node too. | The scene above, in the simulator and in the model. | The torture `replacements` (seed 1, 90 s) broke `replaced`: its third replacement took 680 s, where 120 s are allowed. Five of the seeds 0 to 299 waited in vain for a move. |
+| The same, but only while the witness that is to leave is alive. One that has died ends the record, as before. | It held back the second drain of that scene. By design it would not hold back a second replacement. | The torture `disasters` (seed 1, six nodes, one `replace` and then the founders' drains) broke `goes-on`: no drain ended in 120 s. Seeds 24, 280 and 288 waited in vain. |
+
+With the first, those 300 seeds passed once the judge allowed a lease for each retired node. So its waits do end. But after any replacement of a dead node, the second departure from each of its groups waits for up to eleven minutes,
+and no command ends that. If that node is dead too, the group meanwhile survives one more failure and not two. The draft of the second also forgot one of two unaware nodes, and so failed `oneOldDiskStartsNoFormerClusterRightAfterAMove`.
+
+A shorter lease, only for starts with two bad disks, would shorten the wait. It was not built. To fit the simulator's 60 s it must be shorter than a reboot, so nearly every power cut with two empty disks would need an order.
 
 ## What was found by reading, and not mended
 
