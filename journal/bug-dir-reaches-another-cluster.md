@@ -12,5 +12,15 @@ unless it has the folder's cluster ID and others of the folder's nodes run, as w
 
 **Cost.** While a member is stopped, a command first makes a refused connection. If all of a folder's nodes were started by hand, or it was moved while they ran, they must be named with `--cluster`.
 
-**What it does not cover.** The check is made when the command starts. From then on it is a client of those addresses like any other, and calls carry no cluster ID. Only TLS tells two clusters apart then.
-That is a known issue, and `WrongFolderTest.aRunningCommandDoesNotReachALaterClusterOnItsPorts` is expected to fail. A fix needs a cluster ID in every call, since checking again leaves a gap before each.
+## A command that was already running
+
+**How it showed.** That check is made when the command starts. A `changes --follow` that outlived its cluster went on with the next one on those ports, and printed that one's changes. An `import` would have written to it.
+
+**The fix.** Checking again would leave a gap before each call. So every call of a command with `--dir` carries the folder's cluster ID in the header `landfall-cluster`, and the `Guard` of another cluster's node refuses it unread.
+The command then ends with that message. A session is checked only as it opens, so an empty node that could yet join any cluster opens none for such a caller.
+
+**Tests.** `WrongFolderTest.aRunningCommandDoesNotReachALaterClusterOnItsPorts`, which was expected to fail, and two cases of `GrpcApiTest`. All fail without the node's check.
+
+**Cost.** One optional header for each session or administrative call. Nodes of earlier builds ignore it.
+
+**What it does not cover.** A copy of the folder has the same ID, so a running command takes it for its own cluster, restarted. `--cluster` and the clients name addresses, and reach whatever is there unless they use TLS or `Credentials.onlyFor`.

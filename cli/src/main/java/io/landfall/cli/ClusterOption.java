@@ -1,5 +1,6 @@
 package io.landfall.cli;
 
+import io.landfall.client.Credentials;
 import io.landfall.local.Admins;
 import io.landfall.local.LocalCluster;
 import java.nio.file.Path;
@@ -22,6 +23,8 @@ final class ClusterOption {
     @Nullable
     Path dir;
 
+    /// With `--dir`, connections that are opened from now on reach only that folder's cluster. Another may take its
+    /// ports while the command runs.
     List<String> addresses() {
         if (dir == null) {
             return seeds;
@@ -29,6 +32,7 @@ final class ClusterOption {
         try (LocalCluster cluster = LocalCluster.open(dir);
                 Admins admins = new Admins()) {
             cluster.requireOwnNodes(admins);
+            Credentials.setDefaults(Credentials.defaults().onlyFor(cluster.id()));
             return cluster.addresses();
         }
     }

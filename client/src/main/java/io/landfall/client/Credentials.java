@@ -9,6 +9,8 @@ import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.NotSslRecordException;
+import io.grpc.stub.MetadataUtils;
+import io.landfall.api.ClusterHeader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -27,9 +29,15 @@ public final class Credentials {
     private static volatile @Nullable Credentials chosen;
 
     private final ChannelCredentials channel;
+    private final @Nullable String cluster;
 
     private Credentials(ChannelCredentials channel) {
+        this(channel, null);
+    }
+
+    private Credentials(ChannelCredentials channel, @Nullable String cluster) {
         this.channel = channel;
+        this.cluster = cluster;
     }
 
     /** No TLS and no token, as a local cluster expects. */
@@ -78,11 +86,27 @@ public final class Credentials {
                 .orElseGet(() -> ca == null ? NONE : new Credentials(trusting(ca)));
     }
 
+    /**
+     * The same, but a node of any other cluster refuses them, even at the same address.
+     *
+     * @param cluster the cluster's ID, as a node's status gives it
+     */
+    public Credentials onlyFor(String cluster) {
+        return new Credentials(channel, cluster);
+    }
+
     /** For calling a node at {@code HOST:PORT} through a generated stub. */
     public NettyChannelBuilder channelTo(String address) {
         // The address is the path of a URI, which cannot hold an IPv6 address's brackets as they are.
         String path = address.replace("%", "%25").replace("[", "%5B").replace("]", "%5D");
-        return NettyChannelBuilder.forTarget("dns:///" + path, channel).proxyDetector(target -> null);
+        NettyChannelBuilder builder =
+                NettyChannelBuilder.forTarget("dns:///" + path, channel).proxyDetector(target -> null);
+        if (cluster == null) {
+            return builder;
+        }
+        Metadata headers = new Metadata();
+        headers.put(Metadata.Key.of(ClusterHeader.NAME, Metadata.ASCII_STRING_MARSHALLER), cluster);
+        return builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
     }
 
     /** What is wrong with the credentials, if that is why a call ended. Trying again will not mend it. */

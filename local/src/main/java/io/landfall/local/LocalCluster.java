@@ -25,7 +25,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Path dir;
     private final ClusterFile file;
     private final NodeProcesses processes;
-    private final Admins admins = new Admins(this::credentials);
+    private final Admins admins = new Admins(() -> credentials().onlyFor(id()));
     private final Startup startup;
 
     private LocalCluster(Path dir) {
@@ -413,7 +413,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /// The same, as its administrator.
     public void requireOwnNodes() {
-        requireOwnNodes(admins);
+        // Another cluster's node would refuse a call that names this one, and so go unseen.
+        try (Admins anyCluster = new Admins(this::credentials)) {
+            requireOwnNodes(anyCluster);
+        }
     }
 
     public Path data(int index) {

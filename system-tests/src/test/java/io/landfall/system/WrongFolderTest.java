@@ -70,9 +70,8 @@ class WrongFolderTest {
                 later.destroy();
             }
 
-            KnownIssue.stillBreaks(
-                    "A running command can reach a later cluster",
-                    () -> assertThat(follower.outputSoFar()).doesNotContain("of-the-later"));
+            assertThat(follower.outputSoFar()).doesNotContain("of-the-later");
+            assertThat(follower.finish().error()).contains("belongs to another cluster");
         }
     }
 

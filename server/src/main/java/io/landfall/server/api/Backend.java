@@ -4,6 +4,7 @@ import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.server.Front;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /// The process behind the API, which may not belong to a cluster yet. Nothing blocks, and any method may throw or
@@ -15,6 +16,9 @@ public interface Backend {
     CompletableFuture<NodeStatus> status(boolean withGroups);
 
     CompletableFuture<Void> form(FormRequest request);
+
+    /// The ID of the only cluster that this process can ever serve, once that is settled.
+    Optional<String> cluster();
 
     boolean isRevoked(String tokenId);
 

@@ -15,15 +15,18 @@ import io.grpc.protobuf.StatusProto;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.stub.BlockingClientCall;
+import io.landfall.api.AdminGrpc.AdminBlockingStub;
 import io.landfall.api.Answer;
 import io.landfall.api.Answers;
 import io.landfall.api.Call;
 import io.landfall.api.Calls;
+import io.landfall.api.ClusterHeader;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
 import io.landfall.api.LandfallGrpc.LandfallBlockingStub;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartOutcome;
+import io.landfall.api.StatusRequest;
 import io.landfall.api.Transaction;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,6 +38,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 
 @Timeout(120)
 class GrpcApiTest {
@@ -135,6 +139,47 @@ class GrpcApiTest {
         } catch (TimeoutException _) {
             return false;
         }
+    }
+
+    @Test
+    void aCallThatIsMeantForAnotherClusterIsRefusedAndNotRun() {
+        node.cluster = "later";
+
+        assertThat(refusalOf(() -> stubFor("first", LandfallBlockingStub.class).submit(ofBytes(1))))
+                .isEqualTo(Status.Code.PERMISSION_DENIED);
+        assertThat(refusalOf(
+                        () -> stubFor("first", AdminBlockingStub.class).status(StatusRequest.getDefaultInstance())))
+                .isEqualTo(Status.Code.PERMISSION_DENIED);
+        assertThat(node.calls).isEmpty();
+        assertThat(stubFor("later", LandfallBlockingStub.class)
+                        .submit(ofBytes(1))
+                        .getOutcome())
+                .isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    /// The session would outlast the node's joining another cluster.
+    @Test
+    void aNodeOfNoClusterOpensNoSessionThatIsMeantForOneButGivesItsStatus() {
+        var session =
+                stubFor("first", LandfallGrpc.LandfallBlockingV2Stub.class).session();
+
+        assertThat(assertThrows(StatusException.class, session::read)
+                        .getStatus()
+                        .getCode())
+                .isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(stubFor("first", AdminBlockingStub.class).status(StatusRequest.getDefaultInstance()))
+                .isEqualTo(node.status);
+    }
+
+    private static Status.Code refusalOf(Executable call) {
+        return assertThrows(StatusRuntimeException.class, call).getStatus().getCode();
+    }
+
+    private <T> T stubFor(String cluster, Class<T> type) {
+        return GrpcClients.builder(node.url())
+                .responseTimeoutMillis(0)
+                .addHeader(ClusterHeader.NAME, cluster)
+                .build(type);
     }
 
     @Test
