@@ -60,6 +60,18 @@ class NameFateTest {
     }
 
     @Test
+    void soDoesTheRefusalToAcknowledgeAnUnknownAttempt() {
+        assertThat(((ToGateway.Declined) ask(new ToLedger.Acknowledge(id(1), ""))).fate())
+                .isNull();
+        finish(submit(2, FIRST_CALL), LANDED);
+
+        ToGateway.Declined refusal = (ToGateway.Declined) ask(new ToLedger.Acknowledge(id(1), ""));
+
+        assertThat(refusal.why()).isEqualTo(ToGateway.Declined.Why.UNKNOWN_ID);
+        assertThat(refusal.fate()).isNotNull().extracting(Fate::attempt).isEqualTo(2);
+    }
+
+    @Test
     void aNameListsItsFirstAndLatestLossesAndCountsTheRest() {
         for (int attempt = 1; attempt <= 100; attempt++) {
             ask(new ToLedger.Lookup(id(attempt), true, 0));

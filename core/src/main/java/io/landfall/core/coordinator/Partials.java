@@ -11,6 +11,7 @@ import io.landfall.core.ledger.Ledger;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Fate;
 
 /// A shard's partial outcomes: listing them, following them, and closing one by acknowledgement. The other way to
 /// close one is a repair, which is submitted like any transaction.
@@ -41,12 +42,12 @@ final class Partials {
     /// inherits that repair's ticket, and with it this rule.
     void acknowledge(Address from, ToLedger.Acknowledge request, Entry entry) {
         Run repair = runs.ofName(request.id().repairName());
-        if (entry.closure() == null) {
-            boolean unknown = entry.outcome() == null && runs.ofId(request.id()) == null;
-            decline(
-                    from,
-                    unknown ? ToGateway.Declined.Why.UNKNOWN_ID : ToGateway.Declined.Why.NOT_PARTIAL,
-                    "'" + request.id() + "' is not a partial");
+        if (entry.outcome() == null && runs.ofId(request.id()) == null) {
+            Fate fate = runs.fateOf(request.id().name(), entry);
+            rounds.answer(
+                    from, new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, "", fate.isBlank() ? null : fate));
+        } else if (entry.closure() == null) {
+            decline(from, ToGateway.Declined.Why.NOT_PARTIAL, "'" + request.id() + "' is not a partial");
         } else if (repair != null) {
             host.mark(Mark.ACKNOWLEDGED_DURING_REPAIR);
             decline(
