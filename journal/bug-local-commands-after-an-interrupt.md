@@ -10,3 +10,16 @@ The same tester found that an interrupted `cluster replace` could not be repeate
 **Tests.** `InterruptedLocalCommandsTest`, and `LeavingNodesTest.aReplaceSaysOnceThatItWaitsForAKeptVoter`.
 
 **Cost.** None.
+
+## A repeated `cluster replace` waited for the wrong node
+
+**How it showed.** A review found it by reading, and a test then showed it. If a node was added between an interrupted `cluster replace` and its repetition, that took the newer node for the replacement.
+It named the wrong one, or waited for ever if that one had never joined.
+
+**The cause.** It assumed the last member in `cluster.json`.
+
+**The fix.** That file notes each replacement, under `replacements`. Only a replacement that an earlier build began is still taken to be the last member.
+
+**Test.** `InterruptedLocalCommandsTest`, which fails without the fix.
+
+**Cost.** One more field in `cluster.json`, which earlier builds ignore.

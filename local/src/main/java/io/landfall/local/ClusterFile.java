@@ -13,6 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -20,7 +23,18 @@ import java.util.stream.IntStream;
 /// `cluster.json`. Several commands may use one cluster at once, so it is read afresh and changed under a lock.
 final class ClusterFile {
     /// @param cluster its name, which every node is told so that it refuses another cluster's data folder
-    record Content(List<LocalNode> nodes, String cluster, boolean formed, Settings settings) {
+    /// @param replacements for each node that was replaced, the one that took its place, both by index
+    record Content(
+            List<LocalNode> nodes,
+            String cluster,
+            boolean formed,
+            Settings settings,
+            Map<Integer, Integer> replacements) {
+        /// Earlier builds noted no replacements.
+        Content {
+            replacements = Objects.requireNonNullElse(replacements, Map.of());
+        }
+
         /// Replaces the node with that index, or adds the next one.
         Content with(LocalNode node) {
             List<LocalNode> changed = new ArrayList<>(nodes);
@@ -29,15 +43,22 @@ final class ClusterFile {
             } else {
                 changed.add(node);
             }
-            return new Content(changed, cluster, formed, settings);
+            return new Content(changed, cluster, formed, settings, replacements);
         }
 
         Content with(Settings newSettings) {
-            return new Content(nodes, cluster, formed, newSettings);
+            return new Content(nodes, cluster, formed, newSettings, replacements);
         }
 
         Content asFormed() {
-            return new Content(nodes, cluster, true, settings);
+            return new Content(nodes, cluster, true, settings, replacements);
+        }
+
+        Content withReplacement(int old, int fresh) {
+            Map<Integer, Integer> changed = new TreeMap<>(replacements);
+            changed.put(old, fresh);
+            return new Content(nodes, cluster, formed, settings, changed)
+                    .with(node(old).asRetired());
         }
 
         List<LocalNode> members() {
@@ -78,7 +99,7 @@ final class ClusterFile {
         List<LocalNode> nodes = IntStream.range(0, settings.nodes())
                 .mapToObj(index -> describe(index, settings))
                 .toList();
-        write(new Content(nodes, UUID.randomUUID().toString(), false, settings));
+        write(new Content(nodes, UUID.randomUUID().toString(), false, settings, Map.of()));
     }
 
     /// A node that has yet to run.

@@ -210,7 +210,7 @@ public final class LocalCluster implements AutoCloseable {
         // An earlier try may have been interrupted while it waited, or have left its empty node running.
         boolean decided = node(index).retired() && old.getDraining();
         int fresh = decided
-                ? members().getLast()
+                ? file.read().replacements().getOrDefault(index, members().getLast())
                 : members().stream()
                         .filter(other -> health.nodes().stream()
                                 .noneMatch(known ->
@@ -221,7 +221,7 @@ public final class LocalCluster implements AutoCloseable {
         Replacement replacement = new Replacement(admins, health.reachable(), old.getId());
         if (!decided) {
             replacement.decide(node(fresh).api());
-            retire(index);
+            file.update(content -> content.withReplacement(index, fresh));
         }
         replacement.await(node(fresh).api(), limit, progress);
         awaitServing(fresh);

@@ -31,14 +31,14 @@ class InterruptedLocalCommandsTest {
                 "all have heard of it",
                 () -> SURVIVORS.stream()
                         .allMatch(node -> cluster.status(node).getNodes(0).getDraining()));
+        // As after an `add` that was interrupted before it asked to join.
+        int leftOver = nodes.addNode();
 
         assertThat(nodes.replace(0, Await.LIMIT, _ -> setFaults(Faults.newBuilder())))
                 .isEqualTo(5);
-        assertThat(nodes.members()).containsExactly(1, 2, 3, 4, 5);
+        assertThat(nodes.members()).containsExactly(1, 2, 3, 4, 5, leftOver);
 
-        // As after an `add` that was interrupted before it asked to join. The next node gets this one's index as its
-        // ID.
-        int leftOver = nodes.addNode();
+        // The next node gets that one's index as its ID.
         assertThat(nodes.node(nodes.join()).id()).isEqualTo(leftOver);
 
         assertThat(landfall("cluster", "drain", leftOver, "--dir", nodes.dir()).error())
