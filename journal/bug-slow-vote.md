@@ -23,4 +23,4 @@ A leader that is cut off from a sound voter now stays for as long as a stalled o
 **Failed attempts.** Doubling each election's patience up to 15 s needed five terms of a slow sync each, which took about a minute, and would have slowed recovery with fast disks too.
 A candidate that gave up once anyone had refused it lost elections that the slow votes would have decided. And a voter that fell silent after 7.5 s without a sync brought the livelock back just above that mark.
 
-**Not mended.** A member that is being drained asks its peers whether it has been removed once it has had no leader for a while. If their logs are slow, `status` calls that a cold start until they answer.
+**Mended later.** A member that is being drained asks its peers whether it has been removed once it has had no leader for a while. If their logs are slow, `status` [called that a cold start](bug-slow-election-called-a-cold-start.md).

@@ -1,10 +1,13 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.util.Durations;
 import io.landfall.api.Call;
 import io.landfall.api.DrainRequest;
 import io.landfall.api.NodeStatus;
+import io.landfall.api.Outcome;
 import io.landfall.api.Put;
 import io.landfall.api.Transaction;
 import io.landfall.checker.Conditions;
@@ -13,6 +16,7 @@ import io.landfall.local.Health;
 import io.landfall.server.NodeSettings;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -91,6 +95,39 @@ class SlowLogDrainTest {
         assertThat(health().count("elections_won")).isEqualTo(elections);
     }
 
+    /// A member that is leaving asks its peers whether it has been removed, if it is long without a leader. One that
+    /// is arriving asks them too.
+    @Test
+    void theStatusDoesNotCallASlowElectionAColdStart() {
+        formUnderLoad(6);
+        List.of(2, 3, 4, 5).forEach(node -> cluster.host(node).machine.delayLog(Duration.ofSeconds(6)));
+        var _ = cluster.host(0)
+                .front()
+                .drain(DrainRequest.newBuilder().setNode(DRAINED).build());
+
+        for (int ask = 0; ask < 480; ask++) {
+            world.runFor(Duration.ofMillis(250));
+            assertThat(health().groups())
+                    .as("%s", cluster)
+                    .allMatch(group -> group.waitingFor().isEmpty());
+        }
+    }
+
+    /// See "Nothing commits at the default timeout" among the README's known issues.
+    @Test
+    void knownIssueAMajorityOfSlowLogsCommitsOnlyWithALongerTimeout() {
+        formUnderLoad(5);
+        List.of(2, 3, 4).forEach(node -> cluster.host(node).machine.delayLog(Duration.ofSeconds(4)));
+        world.runFor(Duration.ofSeconds(20));
+
+        assertThat(outcomeOf(write("patient", "c0").setTimeout(Durations.fromSeconds(60))))
+                .isEqualTo(Outcome.Kind.COMMITTED);
+        Outcome.Kind byDefault = outcomeOf(write("default", "c0"));
+        assertThat(byDefault).isIn(Outcome.Kind.COMMITTED, Outcome.Kind.LOST);
+        assertThatThrownBy(() -> assertThat(byDefault).isEqualTo(Outcome.Kind.COMMITTED))
+                .isInstanceOf(AssertionError.class);
+    }
+
     /// The group is without a leader for a whole slow sync at each handover.
     @Test
     void aLeaderDoesNotGoHomeWhileThatWouldNeedASlowVote() {
@@ -154,14 +191,26 @@ class SlowLogDrainTest {
         keepWriting();
     }
 
-    private void keepWriting() {
-        String id = "t" + names++;
+    private Outcome.Kind outcomeOf(Transaction.Builder transaction) {
+        List<Outcome> outcomes = new ArrayList<>();
+        Call.Builder call = Call.newBuilder().setDeadlineMillis(120_000).setSubmit(transaction);
+        calls.send(cluster.host(0), call, result -> outcomes.add(result.heard().getOutcome()));
+        world.runUntil(() -> !outcomes.isEmpty(), A_WHILE);
+        return outcomes.getFirst().getOutcome();
+    }
+
+    private static Transaction.Builder write(String id, String collection) {
         Transaction.Builder transaction = Transaction.newBuilder().setId(id);
         transaction
                 .addPartsBuilder()
-                .setCollection(world.pick(COLLECTIONS))
+                .setCollection(collection)
                 .addActionsBuilder()
                 .setPut(Put.newBuilder().setKey(id).setText("x"));
+        return transaction;
+    }
+
+    private void keepWriting() {
+        Transaction.Builder transaction = write("t" + names++, world.pick(COLLECTIONS));
         calls.send(cluster.host(0), Call.newBuilder().setDeadlineMillis(20_000).setSubmit(transaction), _ -> {});
         world.after(Duration.ofMillis(40).toNanos(), this::keepWriting);
     }
