@@ -23,4 +23,5 @@ Six cases of `FarMemberTest` failed before, with round trips of 0.5 to 2 s. **Co
 eight messages, of 512 entries or 1 MiB each, in a round trip.
 
 **Seen to fail again,** by a second reader. Of the nine cases of `FarMemberTest`, six fail without the later rule of promotion, eight without both, and one with a window of one message.
-None fails if a feed keeps its slot. Nor did 40 or 100 groups at up to 28 times the load, in which the votes came at most 2.3 s later. So nothing shows that this part is still needed.
+None fails if a feed keeps its slot. Nor did 40 or 100 groups at up to 28 times the load, in which the votes came at most 2.3 s later.
+`FeedSlotsTest.aFarFollowerKeepsUpInMoreGroupsThanThereAreSlots` does fail then: a far voter restarts, and each leader's one loop must feed it in twelve groups or more, whose heaps keep few entries.

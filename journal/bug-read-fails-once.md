@@ -16,4 +16,4 @@ So the node reads that file itself, and if it can within 2.5 s, it restarts with
 It now reads by position, as RocksDB does, and a second error within the hour is damage.
 
 `DamagedDisksTest.aSectorThatCannotBeReadIsHealedLikeAnyDamage` was said to have that scene, but passes without the fix: its sector is met while the store opens, which is another path.
-In `aSectorThatFailsAgainAfterARestartIsDamage` the running node meets it, and only in RocksDB's reads. Without the limit of one restart, that node gives up after three. Reading by position only saves that one restart, and no test shows it.
+In `aSectorThatFailsAgainAfterARestartIsDamage` the running node meets it, and only in RocksDB's reads. Without the limit of one restart, that node gives up after three. Reading by position only saves that one restart. `BadSectorTest` fails without it. Its injected fault spares sequential reads, which a real bad sector would not.

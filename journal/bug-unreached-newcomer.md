@@ -12,3 +12,4 @@ The node is not taken for silent, since the fault may be the caller's: one leade
 **Tests.** Three in `SickNodePlacementTest`, and `DrainWatchTest.andOneThatALeaderCannotCall`. All fail without their part of the fix. With 40 random sets of barred callers, every drain ended within 17 s.
 
 **Cost.** The report has one more list, so the wire has version 7. `GroupStatus` has a new field. A move that only evens the nodes out still waits for such a node, with its five voters, and `status` says why.
+No other node could take its place in that move. `SickNodePlacementTest.theMovesToAJoinedNodeThatCannotBeCalledHoldUpNoDrain` shows that the groups serve meanwhile, that a drain ends, and that the moves end once it can be called.

@@ -117,6 +117,32 @@ class SickNodePlacementTest {
         assertThat(health().unreached()).isEmpty();
     }
 
+    /// No node can take a group that cannot be sent to it. What matters is that nothing else waits with those moves.
+    @Test
+    void theMovesToAJoinedNodeThatCannotBeCalledHoldUpNoDrain() {
+        form(Duration.ZERO);
+        Plan plan = Plans.idle(1, List.of());
+        Diary diary = new Diary(world, History.builder(Conditions.ANY_FAULTS), null);
+        new Operator(world, plan, cluster, new FaultBudget(cluster), diary).join();
+        await("joined", () -> cluster.members().size() == NODES + 1);
+        await(
+                "it serves",
+                () -> cluster.host(NODES).isUp() && cluster.host(NODES).status().getCatalogVersion() > 0);
+        IntStream.range(1, NODES).forEach(other -> world.wires().barConnections(other, NODES));
+        world.runFor(Duration.ofSeconds(60));
+        assertThat(health().unreached()).get().asString().contains("cannot call node " + NODES);
+        assertThat(health().isServing()).isTrue();
+
+        drain(DRAINED);
+        await("retired", () -> isRetired(DRAINED));
+
+        world.wires().heal();
+        await(
+                "no group is moving",
+                () -> cluster.running().stream().allMatch(host -> host.status().getGroupsMoving() == 0));
+        assertThat(cluster.host(NODES).status().getGroupsHeld()).isGreaterThan(COLLECTIONS.size() / 2);
+    }
+
     private void drain(int node) {
         var _ = cluster.host(0)
                 .front()

@@ -2,7 +2,6 @@ package io.landfall.storage;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +52,11 @@ class WallClockTest {
                         stepIf.toString())
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile());
-        flusher.environment().put("LD_PRELOAD", compileClock(temp).toString());
+        flusher.environment()
+                .put(
+                        "LD_PRELOAD",
+                        Shims.compile("src/test/resources/clock-steps-back.c", temp)
+                                .toString());
         flusher.environment().put("STEP_IF", stepIf.toString());
 
         Process process = flusher.start();
@@ -65,23 +68,5 @@ class WallClockTest {
 
         assertThat(process.exitValue()).as(Files.readString(output)).isZero();
         assertThat(stepIf).as("the clock was set back").doesNotExist();
-    }
-
-    private static Path compileClock(Path folder) throws IOException, InterruptedException {
-        Path library = folder.resolve("clock.so");
-        try {
-            Process compiler = new ProcessBuilder(
-                            "cc", "-shared", "-fPIC", "-o", library.toString(), "src/test/resources/clock-steps-back.c")
-                    .redirectErrorStream(true)
-                    .start();
-            String said = String.join("\n", compiler.inputReader().readAllLines());
-            assertThat(compiler.waitFor()).as(said).isZero();
-        } catch (IOException noCompiler) {
-            if (System.getenv("CI") != null) {
-                throw noCompiler;
-            }
-            abort("cc is not installed");
-        }
-        return library;
     }
 }
