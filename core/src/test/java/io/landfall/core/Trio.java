@@ -19,12 +19,13 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/// A ledger shard and two collections, joined by a network that the test can slow or hold up. Tickets are numbered in
-/// the order of the submits, from 0.
+/// A ledger shard and up to three collections, joined by a network that the test can slow or hold up. Tickets are
+/// numbered in the order of the submits, from 0.
 final class Trio {
     static final int SHARD = 1;
     static final int A = 20;
     static final int B = 21;
+    static final int C = 22;
 
     private static final int STEP_MILLIS = 5;
 
@@ -33,6 +34,7 @@ final class Trio {
     final Rig shard = new Rig(SHARD, (host, saved) -> new LedgerReplica(host, saved, Coordinator::new));
     final Rig a = new Rig(A, CollectionReplica::new);
     final Rig b = new Rig(B, CollectionReplica::new);
+    private final Rig c = new Rig(C, CollectionReplica::new);
 
     /// Messages to a group wait while this is true of them.
     BiPredicate<Integer, Message> heldUp = (_, _) -> false;
@@ -55,12 +57,16 @@ final class Trio {
         return message instanceof ToCollection.Step step && step.verb() == verb;
     }
 
-    /// A collection whose touch is null gets no part.
     void submit(String name, Part.@Nullable Touch inA, Part.@Nullable Touch inB) {
+        submit(name, inA, inB, null);
+    }
+
+    /// A collection whose touch is null gets no part.
+    void submit(String name, Part.@Nullable Touch inA, Part.@Nullable Touch inB, Part.@Nullable Touch inC) {
         List<Integer> collections = new ArrayList<>();
         List<byte[]> bodies = new ArrayList<>();
-        for (int collection : List.of(A, B)) {
-            Part.Touch touch = collection == A ? inA : inB;
+        for (int collection : List.of(A, B, C)) {
+            Part.Touch touch = collection == A ? inA : collection == B ? inB : inC;
             if (touch != null) {
                 Encoder body = new Encoder();
                 new Part(Part.UNCHECKED, List.of(touch)).write(body);
@@ -99,7 +105,7 @@ final class Trio {
 
     void pass(long millis) {
         for (long end = nowMillis + millis; nowMillis < end; nowMillis += STEP_MILLIS) {
-            for (Rig rig : List.of(shard, a, b)) {
+            for (Rig rig : List.of(shard, a, b, c)) {
                 rig.pass(STEP_MILLIS);
                 rig.sent.forEach(sent -> fly(sent.group(), sent.message()));
                 rig.sent.clear();
@@ -118,7 +124,7 @@ final class Trio {
         if (flight.dueMillis > nowMillis || heldUp.test(flight.to, flight.message)) {
             return false;
         }
-        (flight.to == SHARD ? shard : flight.to == A ? a : b).receiveNow(flight.message);
+        (flight.to == SHARD ? shard : flight.to == A ? a : flight.to == B ? b : c).receiveNow(flight.message);
         return true;
     }
 }

@@ -71,7 +71,7 @@ class WrongFolderTest {
             }
 
             assertThat(follower.outputSoFar()).doesNotContain("of-the-later");
-            assertThat(follower.finish().error()).contains("belongs to another cluster");
+            assertThat(follower.errorsSoFar()).contains("belongs to another cluster");
         }
     }
 

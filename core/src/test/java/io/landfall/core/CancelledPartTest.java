@@ -1,0 +1,66 @@
+package io.landfall.core;
+
+import static io.landfall.core.Rivals.put;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.model.Outcome;
+import io.landfall.core.model.Standing;
+import io.landfall.core.wire.Bytes;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// A booking's three COMMITs are held up for its whole hold, and a rival overtakes it in A. A successor then finds
+/// nothing committed, and cancels. Nobody else wants the keys in B or C.
+class CancelledPartTest {
+    private static final Bytes KEY = Bytes.of("lane");
+
+    private final Trio trio = new Trio();
+
+    @BeforeEach
+    void overtakeAndTakeOver() {
+        trio.heldUp = (_, message) -> isTheBookingsCommit(message) || Trio.isStep(message, Verb.CANCEL);
+        trio.submit("booking", put(KEY, 1), put(KEY, 1), put(KEY, 1));
+        trio.pass(12_000);
+        trio.submit("rival", put(KEY, 2), null);
+        trio.shard.elect();
+        trio.pass(1_000);
+    }
+
+    @Test
+    void itIsLostIfTheCancelsArriveFirst() {
+        trio.heldUp = (_, message) -> isTheBookingsCommit(message);
+        trio.pass(100);
+
+        assertThat(finish().kind()).isEqualTo(Outcome.Kind.LOST);
+    }
+
+    /// See "A partial can lack a part that no rival wanted" among the README's known issues.
+    @Test
+    void knownIssueAPartWithNoRivalIsDroppedThoughAnOldCommitLandsAnother() {
+        trio.heldUp = (to, message) -> to == Trio.B ? Trio.isStep(message, Verb.CANCEL) : isTheBookingsCommit(message);
+        trio.pass(100);
+        Outcome outcome = finish();
+        assertThat(outcome.kind()).isEqualTo(Outcome.Kind.PARTIAL);
+        assertThat(outcome.parts().get(1).standing()).isInstanceOf(Standing.Committed.class);
+
+        assertThatThrownBy(() -> assertThat(outcome.parts().get(2).standing()).isInstanceOf(Standing.Committed.class))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private Outcome finish() {
+        trio.heldUp = (_, _) -> false;
+        trio.pass(1_000);
+        return requireNonNull(trio.lookUp("booking"));
+    }
+
+    private static boolean isTheBookingsCommit(Message message) {
+        return message instanceof ToCollection.Step step
+                && step.verb() == Verb.COMMIT
+                && step.ticket().sequence() == 0;
+    }
+}
