@@ -1,11 +1,11 @@
 # Nothing commits at the default timeout if a majority needs a very slow log (open)
 
-**How it showed.** A tester slowed the logs of most nodes to fsyncs of 3 to 4 s. In the simulator, with three of five logs slow, of twenty bookings over two collections:
+**How it showed.** It was noted during the work on [slow elections](bug-slow-vote.md). In the simulator, with three of five logs slow, of twenty bookings over two collections:
 
 | A write to a slow log takes | At the default `timeout`, 5 s | At 60 s |
 | --- | --- | --- |
 | 2 s | all commit | not tried |
-| 4 s | all are lost as `TIMED_OUT` | not tried with two collections. The test's single part commits |
+| 4 s | all are lost as `TIMED_OUT` | one with a single part was tried, and commits |
 | 6, 8 s | all are lost as `TIMED_OUT` | all commit, in 20 to 80 s |
 
 Every outcome is true, and nothing is lost. [The manual](../docs/operating/failures.md#a-disk-that-hangs) says that such groups commit as fast as their disks allow.

@@ -50,10 +50,8 @@ final class Partials {
             decline(from, ToGateway.Declined.Why.NOT_PARTIAL, "'" + request.id() + "' is not a partial");
         } else if (repair != null) {
             host.mark(Mark.ACKNOWLEDGED_DURING_REPAIR);
-            decline(
-                    from,
-                    ToGateway.Declined.Why.BEING_REPAIRED,
-                    "'" + repair.header().id() + "' is under way");
+            String what = "'" + repair.header().id() + "' is under way";
+            rounds.answer(from, new ToGateway.Declined(ToGateway.Declined.Why.BEING_REPAIRED, what, entry.fate()));
         } else {
             if (entry.hasOpenPartial()) {
                 host.mark(Mark.ACKNOWLEDGED);

@@ -47,7 +47,8 @@ public final class Advice {
 
     /// Replaces the message of an error about an ID, if its advice would be wrong for a name that is held.
     public static void give(Failure.Builder failure, Fate fate) {
-        if (fate.getState() == Fate.State.LOST || failure.getOtherRequest()) {
+        boolean waitsForARepair = failure.getCode() == Status.Code.ABORTED.value();
+        if (fate.getState() == Fate.State.LOST || failure.getOtherRequest() || waitsForARepair) {
             return;
         }
         String what = switch (Status.fromCodeValue(failure.getCode()).getCode()) {
