@@ -4,8 +4,10 @@
 
 **The cause.** Two kinds of member send a cold start's probe although their group does not wait for it. One that is leaving asks whether it has been removed, and a new one asks to be confirmed. Both reported who had yet to answer.
 
-**The fix.** A confirmed member that is not below its floor reports no wait. And `status` leaves out the wait of a member with no vote while a majority of confirmed voters answers. The probes themselves are unchanged.
+**The fix.** `Health` leaves out the wait of a member that is confirmed and has caught up, and that of a member with no vote while a majority of confirmed voters answers. The nodes are unchanged.
 
-**Test.** `SlowLogDrainTest.theStatusDoesNotCallASlowElectionAColdStart`, which fails without either part.
+**Test.** `SlowLogDrainTest.theStatusDoesNotCallASlowElectionAColdStart`, which fails without the fix.
 
-**Cost.** None. A node's own `waiting_for`, in JSON and in its metrics, still lists those for whom a new member is waiting.
+**Cost.** None. `waiting_for`, in JSON and in the metrics, still lists every node whose answer some member awaits.
+
+**A failed attempt.** At first a confirmed member reported no wait at all. `GroupsTest.goingOnWithoutANodeExcusesItOnlyOnce` relies on that report.
