@@ -128,6 +128,30 @@ class BenchTest {
         assertThat(cluster.client().read("stock", "r").getInt()).isEqualTo(7);
     }
 
+    /// Four bookings at a time take a lane's last pallet, and none can pay. So a run may give up on a staged value
+    /// that never commits, and the next be refused for another key.
+    @Test
+    void aRefusalIsJudgedByTheLastRunOfItsFunction(@TempDir Path dir) throws IOException {
+        StringBuilder lines = new StringBuilder("""
+                {"trace": 1, "name": "unpaid", "collections": ["pallets", "purses"]}
+                """);
+        IntStream.range(0, 25).forEach(lane -> lines.append("""
+                {"load": "pallets", "key": "lane/%d", "int": 1}
+                """.formatted(lane)));
+        IntStream.range(0, 100).forEach(i -> lines.append("""
+                {"at": %s, "id": "unpaid-%d", "parts": {\
+                "pallets": [{"op": "rmw", "key": "lane/%d", "delta": -1, "min": 0}], \
+                "purses": [{"op": "add", "key": "a%d", "delta": -5, "min": 0}]}}
+                """.formatted(Math.floorDiv(i, 4) / 25.0, i, i / 4, i)));
+
+        JsonNode result = bench("--trace " + Files.writeString(dir.resolve("trace.jsonl"), lines))
+                .succeeded()
+                .json();
+
+        assertThat(result.path("refused").asLong()).isPositive();
+        assertThat(result.path("wrong").asLong(-1)).isZero();
+    }
+
     @Test
     void tracedBookingsAreFollowedThroughBothRounds(@TempDir Path dir) {
         Path picture = dir.resolve("hops.svg");

@@ -37,6 +37,7 @@ public final class Flight {
     /// Makes all its reads at once.
     private CompletableFuture<?> attempt(AsyncTx tx) {
         attempts = tx.attempt();
+        gaveUpOn = null;
         attemptNanos = System.nanoTime();
         List<CompletableFuture<List<Entry>>> reads = new ArrayList<>(4);
         for (Part part : booking.parts()) {

@@ -88,7 +88,7 @@ final class Reads {
         };
         cache.whenLoaded(slots, () -> {
             ToGateway refusal = turns.refusal(request, slots);
-            Turn turn = refusal == null ? turns.join(request, from, askedNanos, read) : null;
+            Turn turn = refusal == null ? turns.join(request, slots, from, askedNanos, read) : null;
             if (turn != null) {
                 admission.enqueue(turn);
             } else {

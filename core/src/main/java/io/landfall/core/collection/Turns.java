@@ -31,6 +31,10 @@ final class Turns {
     /// moves it would only lose, and slow the others.
     private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(2);
 
+    /// Nobody can verify an age, so no newcomer goes ahead of a reader that has waited for this long. Until then
+    /// retries must, or the readers of a burst would make each other stale.
+    private static final long LONGEST_PASSED_NANOS = SECONDS.toNanos(5);
+
     /// A reader that is still waiting asks again well within this.
     private static final long ABANDONED_NANOS = SECONDS.toNanos(3);
 
@@ -128,8 +132,8 @@ final class Turns {
 
     /// Adds a read, whose slots are loaded, to its transaction's turn. Null if its client has no room for that.
     @Nullable
-    Turn join(ToCollection.TakeTurn request, Address from, long askedNanos, Turn.Read read) {
-        Turn turn = byName.computeIfAbsent(request.name(), _ -> newTurn(request, from));
+    Turn join(ToCollection.TakeTurn request, List<Slot> slots, Address from, long askedNanos, Turn.Read read) {
+        Turn turn = byName.computeIfAbsent(request.name(), _ -> newTurn(request, slots, from));
         if (!tryChargeFor(turn, request.read().keys())) {
             if (turn.reads.isEmpty() && !turn.begun) {
                 byName.remove(turn.name);
@@ -152,9 +156,14 @@ final class Turns {
         return turn;
     }
 
-    private Turn newTurn(ToCollection.TakeTurn request, Address from) {
+    private Turn newTurn(ToCollection.TakeTurn request, List<Slot> slots, Address from) {
         long sinceMicros = earlier.sinceMicros(request.name(), request.sinceMicros());
         long ageNanos = MILLISECONDS.toNanos(host.wallMillis() - sinceMicros / 1000);
+        for (Slot slot : slots) {
+            if (slot.line != null) {
+                sinceMicros = slot.line.behindAllThatCameBy(host.nanoTime() - LONGEST_PASSED_NANOS, sinceMicros);
+            }
+        }
         Turn turn =
                 new Turn(request.name(), from.client(), sinceMicros, ageNanos, host.nanoTime() + LONGEST_WAIT_NANOS);
         turn.neededNanos = earlier.neededNanos(request.name());

@@ -1,0 +1,56 @@
+package io.landfall.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.collection.CollectionReplica;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.wire.Bytes;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A caller keeps three reads open that claim to be older than any other, and never submits.
+class FalseAgeTest {
+    private static final Bytes KEY = Bytes.of("lane");
+    private static final long HONEST_MICROS = 1_000_000_000;
+
+    private final Rig rig = new Rig(20, CollectionReplica::new);
+    private int forged;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anHonestReaderIsAnsweredAllTheSame(boolean whole) {
+        forge(whole);
+        var honest = new ToCollection.TakeTurn(
+                new ToCollection.Read(List.of(KEY, Bytes.of("other"))),
+                Bytes.of("honest"),
+                HONEST_MICROS,
+                false,
+                2_000);
+        for (int millis = 0; millis < 7_000 && answersWith(2) == 0; millis += 10) {
+            if (millis % 1_000 == 0) {
+                rig.receiveNow(honest);
+            }
+            rig.pass(10);
+            forge(whole);
+        }
+
+        assertThat(forged).isGreaterThan(10);
+        assertThat(answersWith(2)).isPositive();
+    }
+
+    private void forge(boolean whole) {
+        while (forged - answersWith(1) < 3) {
+            rig.receiveNow(new ToCollection.TakeTurn(
+                    new ToCollection.Read(List.of(KEY)), Bytes.of("forged-" + forged++), 1, whole, 2_000));
+        }
+    }
+
+    private long answersWith(int keys) {
+        return rig.answers.stream()
+                .filter(answer -> answer instanceof ToGateway.KeyStates read
+                        && read.states().size() == keys)
+                .count();
+    }
+}
