@@ -81,7 +81,7 @@ final class RepairCommand extends OutcomeReport implements Callable<Integer> {
                     ? earlier(landfall, lost.otherAttempt())
                     : Optional.of(outcome);
         } catch (LandfallException e) {
-            if (e.code() != Status.Code.ALREADY_EXISTS) {
+            if (e.code() != Status.Code.ALREADY_EXISTS || e.isOtherRequest()) {
                 throw e;
             }
             return earlier(landfall, repair.getId());

@@ -125,8 +125,9 @@ public final class StoppedNode implements AutoCloseable {
         }
     }
 
+    /// More than its name, which a later cluster may have too.
     public String cluster() {
-        return identity.cluster();
+        return Charter.of(identity).peerName();
     }
 
     /// All that this node knows of, whether or not it holds them.
