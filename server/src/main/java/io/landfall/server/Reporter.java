@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.landfall.core.directory.Balancing;
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.Moves;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToDirectory.Report;
 import io.landfall.replication.Groups;
@@ -17,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,20 +116,26 @@ final class Reporter {
     }
 
     private void report(Catalog known, OptionalLong askedNanos, List<Groups.Status> held) {
-        boolean isAware = held.stream().noneMatch(group -> hasMissedAMove(group, known));
-        if (isAware) {
-            askedNanos.ifPresent(nanos -> catalog.renewLease(nanos, post.loop()));
+        boolean isAware = held.stream().noneMatch(group -> hasMissedAMove(post.self(), group, known));
+        // The status shows the logs as they are in memory. A cold start sees only what has reached the disk.
+        CompletableFuture<Void> durable = groups.whenMembersAreDurable();
+        boolean isDurable = durable.isDone();
+        if (isAware && askedNanos.isPresent()) {
+            Runnable renew = () -> catalog.renewLease(askedNanos.getAsLong(), post.loop());
+            if (isDurable) {
+                renew.run();
+            } else {
+                var _ = durable.thenRun(() -> post.loop().execute(renew));
+            }
         }
         List<Groups.Status> led =
                 held.stream().filter(group -> group.leader() == post.self()).toList();
         List<List<Integer>> voters = led.stream()
                 .flatMap(group -> Stream.of(group.voters(), group.unaware(), group.unreached()))
                 .toList();
-        int savedVersion = isAware ? Math.min(known.version(), catalog.savedVersion()) : 0;
+        int savedVersion = isAware && isDurable ? Math.min(known.version(), catalog.savedVersion()) : 0;
         boolean hasFirstCatalog = seenVersion <= 0 && known.version() > 0;
-        // A record that is only moments old may be ahead of the log, even of a member that follows.
-        boolean hasCaughtUp =
-                owesWord(known, savedVersion) && held.stream().noneMatch(group -> lacksAMove(group, known));
+        boolean hasCaughtUp = owesWord(known, savedVersion);
         if (isDue() || !voters.equals(reportedVoters) || hasFirstCatalog || hasCaughtUp) {
             long now = post.loop().nanoTime();
             int millis = Math.clamp(NANOSECONDS.toMillis(now - reportedNanos), 0, Integer.MAX_VALUE);
@@ -146,15 +155,30 @@ final class Reporter {
     /// The catalog alone does not keep a former configuration from starting: the other members may not get to see
     /// it, and the nodes that it names may since have left and been emptied. So a node whose log lacks a move
     /// neither renews its lease, nor tells the directory that it has saved the record of that move.
-    private boolean hasMissedAMove(Groups.Status group, Catalog known) {
+    ///
+    /// A member that follows is excused the steps that its leader may have yet to take. But it may follow from far
+    /// behind, so that holds only for the move under way. And if it is on record as unaware of that move, its log
+    /// must name the new members, at least as learners: a cold start waits for those too.
+    static boolean hasMissedAMove(int self, Groups.Status group, Catalog known) {
+        if (!(known.group(group.group()) instanceof Catalog.Group placed)) {
+            return false;
+        }
+        List<Integer> lacking = placed.members().stream()
+                .filter(node -> !group.voters().contains(node))
+                .toList();
+        if (!group.voters().contains(self)) {
+            // A learner may have been given a vote without hearing of it.
+            return group.learners().contains(self) && !group.learners().containsAll(lacking);
+        }
         boolean follows = group.leader() >= 0 && !group.catchingUp();
-        return lacksAMove(group, known) && !(follows && known.moves().isUnderWay(group.group()));
-    }
-
-    private boolean lacksAMove(Groups.Status group, Catalog known) {
-        return group.voters().contains(post.self())
-                && known.group(group.group()) instanceof Catalog.Group placed
-                && !group.voters().containsAll(placed.members());
+        Moves moves = known.moves();
+        boolean isOnRecord = moves.missed(placed.id()).unaware().contains(self);
+        Predicate<Integer> isExcused =
+                node -> group.learners().contains(node) || (!isOnRecord && moves.isBringing(placed.id(), node));
+        return !lacking.isEmpty()
+                && !(follows
+                        && moves.isUnderWay(placed.id())
+                        && lacking.stream().allMatch(isExcused));
     }
 
     private List<Report.Led> describe(List<Groups.Status> led) {

@@ -3,9 +3,7 @@ package io.landfall.core.directory;
 import io.landfall.core.directory.Catalog.Missed;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /// What a [Catalog] knows of the moves that have yet to end. It changes only while that catalog is being made.
 public final class Moves {
@@ -13,18 +11,20 @@ public final class Moves {
     /// @param isCurrent whether the group's members are still those that were wanted then
     private record Recorded(Missed missed, int version, boolean isCurrent) {}
 
-    private final Set<Integer> unsettled = new TreeSet<>();
+    /// Each with the members that it had when it last settled.
+    private final Map<Integer, List<Integer>> unsettled = new TreeMap<>();
+
     private final Map<Integer, Recorded> recorded = new TreeMap<>();
 
     Moves() {}
 
     void copy(Moves earlier) {
-        unsettled.addAll(earlier.unsettled);
+        unsettled.putAll(earlier.unsettled);
         recorded.putAll(earlier.recorded);
     }
 
-    void begin(int group) {
-        unsettled.add(group);
+    void begin(int group, List<Integer> from) {
+        unsettled.putIfAbsent(group, from);
         recorded.computeIfPresent(
                 group, (_, old) -> old.missed.kept().isEmpty() ? null : new Recorded(old.missed, old.version, false));
     }
@@ -39,7 +39,7 @@ public final class Moves {
 
     /// The groups whose members have changed since they last settled.
     List<Integer> unsettled() {
-        return List.copyOf(unsettled);
+        return List.copyOf(unsettled.keySet());
     }
 
     /// The latest record for that group, or an empty one.
@@ -70,7 +70,13 @@ public final class Moves {
     }
 
     public boolean isUnderWay(int group) {
-        return unsettled.contains(group);
+        return unsettled.containsKey(group);
+    }
+
+    /// Whether only a move that is still under way can have placed the group on that node.
+    public boolean isBringing(int group, int node) {
+        List<Integer> from = unsettled.get(group);
+        return from != null && !from.contains(node);
     }
 
     /// Whether a record that is later than that version keeps witnesses on the node's account.

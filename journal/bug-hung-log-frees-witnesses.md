@@ -1,0 +1,20 @@
+# A node whose log had just hung freed the witnesses of a move
+
+**How it showed.** A tester found it with real processes. Node 4 missed a drain, so witnesses stayed. It came back with a log that took no writes, and its machine died 3.5 s later.
+The next drain ended at once, where it should have waited. After a power cut, two restored disks and two emptied nodes started the former five, and a committed ID became lost.
+
+**Cause.** A node may renew its lease, or say that it has saved a record, only once [its log shows the move](bug-leases-never-granted.md). `Reporter` judged that by the log in memory, and a hung log counts as stalled only after 5 s.
+Reading the rule showed two more holes. A member that heard its leader was excused everything while any move of its group was under way, however far behind it was. And a member whose log showed it as a learner was not judged at all,
+although it may have been promoted since.
+
+**Fix.** The invariant is that the node's disk, after a power cut, would make a cold start wait for every present member.
+
+- The lease is renewed, and the version reported, only once every change of members that the status showed is durable (`Groups.whenMembersAreDurable`). That includes a snapshot and a retirement.
+- A follower is excused only the nodes that the move under way brings. If it is on record as unaware, its log must name those too, at least as learners.
+- A learner's log must name every member.
+
+**Tests.** `FormerClusterTest.aNodeWhoseLogHasJustHungFreesNoWitnessAndRenewsNoLease` and `ReporterTest`.
+
+**Cost.** A renewal waits for one sync, if a change of members is being written at that moment. A node that is on record as unaware renews nothing while the leader has yet to add a new member as a learner. No format has changed.
+
+**Rejected.** Dropping the excuse for the report alone. The record would then outlast a follower that goes on renewing its lease, and expire before that lease does.

@@ -1,0 +1,65 @@
+package io.landfall.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.directory.Catalog;
+import io.landfall.replication.Groups;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// Whether node 4, which hears its leader, may renew its lease and say that it has saved the catalog.
+class ReporterTest {
+    private static final int GROUP = Catalog.DIRECTORY;
+    private static final int SELF = 4;
+    private static final List<Integer> FOUNDERS = List.of(0, 1, 2, 3, 4);
+    private static final List<Integer> FIRST = List.of(5, 1, 2, 3, 4);
+    private static final List<Integer> SECOND = List.of(5, 6, 2, 3, 4);
+
+    private Catalog catalog =
+            Catalog.founded(FOUNDERS.stream().map(ReporterTest::node).toList(), 1);
+
+    @Test
+    void aFollowerIsExcusedTheMoveUnderWayButNoEarlierOne() {
+        move(FIRST);
+        assertThat(hasMissed(FOUNDERS, List.of())).isFalse();
+
+        catalog = catalog.with(List.of(new Catalog.Settled(GROUP)));
+        move(SECOND);
+        assertThat(hasMissed(FOUNDERS, List.of())).isTrue();
+        assertThat(hasMissed(FIRST, List.of())).isFalse();
+    }
+
+    @Test
+    void oneThatIsOnRecordAsUnawareMustNameTheNewMember() {
+        move(FIRST);
+        catalog = catalog.with(List.of(new Catalog.Missed(GROUP, List.of(SELF), List.of(0, 1, 2, 3))));
+
+        assertThat(hasMissed(FOUNDERS, List.of())).isTrue();
+        assertThat(hasMissed(FOUNDERS, List.of(5))).isFalse();
+    }
+
+    @Test
+    void aLearnerThatHasMissedItsPromotionMustNameLaterMembersToo() {
+        List<Integer> others = List.of(0, 1, 2, 3, 7);
+        assertThat(hasMissed(others, List.of(SELF))).isFalse();
+
+        move(FIRST);
+        assertThat(hasMissed(others, List.of(SELF))).isTrue();
+    }
+
+    private void move(List<Integer> members) {
+        Catalog.Group old = catalog.groups().get(GROUP);
+        catalog = catalog.with(List.of(new Catalog.Group(GROUP, old.name(), old.birth(), members, 2, old.cell())));
+    }
+
+    private boolean hasMissed(List<Integer> voters, List<Integer> learners) {
+        List<Integer> none = List.of();
+        var status = new Groups.Status(
+                GROUP, 2, false, 1, voters, learners, 0, false, false, none, none, none, Groups.Blockage.NONE);
+        return Reporter.hasMissedAMove(SELF, status, catalog);
+    }
+
+    private static Catalog.Node node(int id) {
+        return new Catalog.Node(id, "", "", "", "m" + id, 0, Catalog.Node.State.ACTIVE);
+    }
+}
