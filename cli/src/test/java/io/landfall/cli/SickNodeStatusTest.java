@@ -28,6 +28,13 @@ class SickNodeStatusTest {
         assertThat(report.text()).contains("nodes [1] cannot call node 5");
     }
 
+    @Test
+    void aCopyThatItsGroupMayLackIsAWarning() {
+        StatusReport report = ifNodeOne(status -> status.putCounters("copies_unmatched", 1));
+
+        assertThat(report.text()).contains("Confirmed writes may be lost", "set-aside/");
+    }
+
     private static StatusReport ifNodeOne(Consumer<NodeStatus.Builder> says) {
         Map<String, NodeStatus> answers = new HashMap<>();
         for (int self = 0; self < 6; self++) {

@@ -74,7 +74,20 @@ class ColdStartTest {
             load.awaitMore(200);
             nodes.up();
             cluster.awaitFullStrength();
-            assertThat(nodes.data(0).resolve("set-aside")).doesNotExist();
+            // As a leader it may have logged entries that nobody else got. It keeps a copy for those, and for no other
+            // reason.
+            assertThat(Path.of(nodes.node(0).log()))
+                    .content()
+                    .doesNotContain("may be lost")
+                    .satisfies(log -> {
+                        List<String> kept = log.lines()
+                                .filter(line -> line.contains("set-aside"))
+                                .toList();
+                        assertThat(kept).allMatch(line -> line.contains("the leader replaces its last entries"));
+                        String[] files =
+                                nodes.data(0).resolve("set-aside").toFile().list();
+                        assertThat(files == null ? 0 : files.length).isEqualTo(kept.size());
+                    });
             load.verify();
         }
     }

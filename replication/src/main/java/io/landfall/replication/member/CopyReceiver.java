@@ -36,7 +36,9 @@ final class CopyReceiver {
             return;
         }
         if (member.machine().appliedIndex() >= oldest.index()) {
-            useOwnState(oldest, offer.term());
+            if (!member.pausesToKeepACopy(oldest.term(), "its log is replaced")) {
+                useOwnState(oldest, offer.term());
+            }
         } else if (host.copySlots().take()) {
             copy = new Copy(source);
             copy.ask();

@@ -30,6 +30,8 @@ enum Event {
     VOTES_BARRED_BY_FLOOR,
     LOGS_DISCARDED,
     FORKS_FOUND,
+    /// A member that an order named set aside committed entries that its group is not known to have.
+    COPIES_UNMATCHED,
     MEMBERS_SET_ASIDE,
     RUNS_SUPERSEDED,
     MEMBERSHIP_CHANGES,

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// More disks go bad than a group can survive. It then refuses work, says why, and destroys nothing.
@@ -217,6 +219,66 @@ class LostDisksTest {
         cluster.boot(4);
         cluster.awaitConvergence();
         assertThat(cluster.setAside).containsExactly(new Cluster.SetAside(4, 0));
+    }
+
+    @Test
+    void itDoesSoAlsoBeforeItRetiresAndWarnsOfNothingIfTheOthersHadItsEntries() {
+        settle();
+        ALL.forEach(node -> cluster.machine(node).losePower());
+        List.of(0, 1, 2, 3).forEach(cluster::boot);
+        cluster.node(0).proceedWithout(Set.of(4));
+        replaceTheNamedNodeAndStartIt();
+        assertThat(cluster.setAside).containsExactly(new Cluster.SetAside(4, 0));
+        assertThat(cluster.count("copies_unmatched")).isZero();
+    }
+
+    @Test
+    void aNamedNodeThatWasReplacedKeepsTheLastCopyOfAWriteAndWarnsOfIt() {
+        loseWritesByAnOrder(() -> IntStream.range(0, 30).forEach(_ -> cluster.awaitWrites(A_WHILE)));
+        replaceTheNamedNodeAndStartIt();
+        assertThat(cluster.setAside).containsExactly(new Cluster.SetAside(4, 0));
+        assertThat(cluster.count("copies_unmatched")).isOne();
+    }
+
+    /// No later entry has told its disk that the write is committed, so the leader's entries show no fork.
+    @Test
+    void aNamedNodeKeepsItsCopyBeforeALeaderReplacesItsLastEntry() {
+        loseWritesByAnOrder(() -> {
+            long before = cluster.truth(0).acknowledged();
+            cluster.world.runUntil(() -> cluster.truth(0).acknowledged() > before, A_WHILE);
+        });
+        cluster.boot(4);
+        cluster.awaitConvergence();
+        assertThat(cluster.count("forks_found")).as("the scene").isZero();
+        assertThat(cluster.setAside).containsExactly(new Cluster.SetAside(4, 0));
+    }
+
+    /// Nodes 0, 1 and 4 take the writes. The first two come back with older disks, and the order names the third.
+    private void loseWritesByAnOrder(Runnable writes) {
+        settle();
+        cluster.loaded = false;
+        cluster.world.runFor(Duration.ofSeconds(1));
+        long kept = cluster.truth(0).last();
+        List<Machine.Image> old =
+                Stream.of(0, 1).map(node -> cluster.machine(node).copyDisk()).toList();
+        List.of(2, 3).forEach(node -> cluster.machine(node).losePower());
+        cluster.loaded = true;
+        writes.run();
+        assertThat(cluster.truth(0).acknowledged()).as("the scene").isGreaterThan(kept);
+        ALL.forEach(node -> cluster.machine(node).losePower());
+        List.of(0, 1).forEach(node -> cluster.machine(node).restoreDisk(old.get(node)));
+        cluster.truth(0).allowLossAfter(kept);
+        List.of(0, 1, 2, 3).forEach(cluster::boot);
+        cluster.node(0).proceedWithout(Set.of(4));
+        cluster.awaitWrites(A_WHILE);
+    }
+
+    private void replaceTheNamedNodeAndStartIt() {
+        cluster.replace(4, 5);
+        cluster.boot(5);
+        cluster.awaitConvergence();
+        cluster.boot(4);
+        cluster.await("node 4 retires", A_WHILE, () -> cluster.count("members_retired") == 1);
     }
 
     /// Each node has been rebooted since its copy was taken, and its peers remember that later run.

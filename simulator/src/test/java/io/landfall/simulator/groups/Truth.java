@@ -2,8 +2,10 @@ package io.landfall.simulator.groups;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /// What one group has committed, as its members' state machines report it. Any contradiction fails the run.
 final class Truth {
@@ -12,6 +14,7 @@ final class Truth {
     private final List<Long> hashes = new ArrayList<>(List.of(0L));
 
     private final Map<Integer, Object> leaders = new HashMap<>();
+    private final Set<Long> lost = new HashSet<>();
     private long acknowledged;
 
     Truth(int group) {
@@ -19,10 +22,21 @@ final class Truth {
     }
 
     void applied(long index, long hash) {
+        if (lost.contains(hash)) {
+            return;
+        }
         if (index == hashes.size()) {
             hashes.add(hash);
         }
         check(index < hashes.size() && hashes.get((int) index) == hash, "members differ at entry " + index);
+    }
+
+    /// For a scene that loses the later entries on purpose. A member that still has them may apply them again.
+    void allowLossAfter(long index) {
+        List<Long> after = hashes.subList((int) index + 1, hashes.size());
+        lost.addAll(after);
+        after.clear();
+        acknowledged = index;
     }
 
     void leads(int term, Object leadership) {

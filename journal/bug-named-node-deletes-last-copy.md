@@ -1,0 +1,23 @@
+# A node that `proceed-without` had named deleted the last copy of a write
+
+**How it showed.** A tester found it with real processes. Three nodes confirmed a write. Two came back from a power cut with older disks, and the order named the third. That loses the write, and is beyond the promise.
+But the named node's groups then moved, and when it started, it dropped its copy. It set nothing aside, and `status` warned of nothing.
+
+**Cause.** A member learns of a fork from a leader's entries, and no leader sends any to a member that was removed. Only a snapshot had a guard for a named node.
+
+**Fix.** A named node writes its copy to `set-aside/` before it gives up anything (`Member.pausesToKeepACopy`). These are all the places where a member does so:
+
+| Place | Before | Now |
+| --- | --- | --- |
+| It retires | no guard | keeps a copy |
+| A snapshot replaces its state | kept a copy, but `status` was silent | also warns |
+| A leader replaces its uncommitted entries. The last confirmed write is often among them, since only the next entry records a commit. | no guard | keeps a copy |
+| It skips to a point that its own state has reached, and drops its log | no guard | keeps a copy |
+| It finds a fork, or a state that is older than its log | set aside | the same |
+
+In the first two it cannot compare entries. The fences hold the best log that each node has reported in a probe, so it warns unless one from before the order reaches its own last committed entry (`copies_unmatched`).
+
+**Tests.** In `LostDisksTest`: `itDoesSoAlsoBeforeItRetires…`, `aNamedNodeThatWasReplaced…` and `aNamedNodeKeepsItsCopyBeforeALeaderReplacesItsLastEntry` failed before. The fourth row is by reading, and has no test.
+
+**Cost.** After a harmless order too, a named node that was replaced, or that had logged an entry which nobody else got, needs the time and the room for one copy of each such group. If all the others have rebooted since the order, the warning can be a false alarm.
+Replaced entries bring a line in the log and no warning in `status`, since most were never confirmed. No format has changed.
