@@ -157,8 +157,8 @@ final class Reporter {
     /// neither renews its lease, nor tells the directory that it has saved the record of that move.
     ///
     /// A member that follows is excused the steps that its leader may have yet to take. But it may follow from far
-    /// behind, so that holds only for the move under way. And if it is on record as unaware of that move, its log
-    /// must name the new members, at least as learners: a cold start waits for those too.
+    /// behind, so that holds only for the move under way. And if it is behind, and on record as unaware of that
+    /// move, its log must name the new members, at least as learners: a cold start waits for those too.
     static boolean hasMissedAMove(int self, Groups.Status group, Catalog known) {
         if (!(known.group(group.group()) instanceof Catalog.Group placed)) {
             return false;
@@ -172,9 +172,10 @@ final class Reporter {
         }
         boolean follows = group.leader() >= 0 && !group.catchingUp();
         Moves moves = known.moves();
-        boolean isOnRecord = moves.missed(placed.id()).unaware().contains(self);
+        boolean isInDoubt =
+                group.behind() && moves.missed(placed.id()).unaware().contains(self);
         Predicate<Integer> isExcused =
-                node -> group.learners().contains(node) || (!isOnRecord && moves.isBringing(placed.id(), node));
+                node -> group.learners().contains(node) || (!isInDoubt && moves.isBringing(placed.id(), node));
         return !lacking.isEmpty()
                 && !(follows
                         && moves.isUnderWay(placed.id())

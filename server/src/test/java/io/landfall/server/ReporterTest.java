@@ -18,6 +18,8 @@ class ReporterTest {
     private Catalog catalog =
             Catalog.founded(FOUNDERS.stream().map(ReporterTest::node).toList(), 1);
 
+    private boolean behind = true;
+
     @Test
     void aFollowerIsExcusedTheMoveUnderWayButNoEarlierOne() {
         move(FIRST);
@@ -30,12 +32,16 @@ class ReporterTest {
     }
 
     @Test
-    void oneThatIsOnRecordAsUnawareMustNameTheNewMember() {
+    void oneThatIsOnRecordAsUnawareMustNameTheNewMemberUnlessItIsLevelWithItsLeader() {
         move(FIRST);
         catalog = catalog.with(List.of(new Catalog.Missed(GROUP, List.of(SELF), List.of(0, 1, 2, 3))));
 
         assertThat(hasMissed(FOUNDERS, List.of())).isTrue();
         assertThat(hasMissed(FOUNDERS, List.of(5))).isFalse();
+
+        // Its leader may be unable to add that member until this node's report has freed a witness.
+        behind = false;
+        assertThat(hasMissed(FOUNDERS, List.of())).isFalse();
     }
 
     @Test
@@ -55,7 +61,7 @@ class ReporterTest {
     private boolean hasMissed(List<Integer> voters, List<Integer> learners) {
         List<Integer> none = List.of();
         var status = new Groups.Status(
-                GROUP, 2, false, 1, voters, learners, 0, false, false, none, none, none, Groups.Blockage.NONE);
+                GROUP, 2, false, 1, voters, learners, 0, false, behind, false, none, none, none, Groups.Blockage.NONE);
         return Reporter.hasMissedAMove(SELF, status, catalog);
     }
 
