@@ -23,7 +23,7 @@ import picocli.CommandLine.Mixin;
             "2:The command was called wrongly.",
             "3:Lost or declined: nothing of it has landed.",
             "4:Partial: only some parts landed.",
-            "5:Pending: not known yet. Ask again.",
+            "5:Pending: not known yet. Ask again, with the same ID.",
             "6:Unknown ID, not yet a loss (only from `outcome`)."
         })
 abstract class OutcomeReport {

@@ -2,11 +2,14 @@ package io.landfall.cli;
 
 import io.landfall.server.SetAsideCopy;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "set-aside",
@@ -19,19 +22,26 @@ final class SetAsideCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Prints one JSON object for each change.")
     boolean json;
 
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    CommandSpec command;
+
     @Override
     public Integer call() throws IOException {
         try (var listing = new Listing<>(json, ChangesCommand.HEADINGS, ChangesCommand::rows)) {
             SetAsideCopy copy = SetAsideCopy.read(file, listing::add);
-            if (!copy.isCollection()) {
-                System.err.println("landfall: this is not a copy of a collection, so it has no changes to show");
-                return 1;
+            PrintWriter errors = command.commandLine().getErr();
+            if (!copy.hasRows() && copy.hasLaterEntries()) {
+                errors.println("landfall: the file has no rows, as after a damaged state, so it does not show whether"
+                        + " its group is a collection.");
+            } else if (!copy.isCollection()) {
+                errors.println("landfall: this is not a copy of a collection, so it has no changes to show");
             }
             if (copy.hasLaterEntries()) {
-                System.err.println("landfall: the file also holds later log entries that had not been applied."
+                errors.println("landfall: the file holds later log entries that had not been applied."
                         + " They are not shown, and may have been confirmed.");
             }
-            return 0;
+            return copy.isCollection() ? 0 : 1;
         }
     }
 }

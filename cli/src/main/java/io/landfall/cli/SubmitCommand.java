@@ -4,6 +4,7 @@ import io.landfall.api.Transaction;
 import io.landfall.client.Draft;
 import io.landfall.client.Landfall;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -25,7 +26,7 @@ final class SubmitCommand extends OutcomeReport implements Callable<Integer> {
             names = "--id",
             converter = NotEmpty.class,
             paramLabel = "ID",
-            description = "Its ID (default: the file's, or else a new one). After a loss, retry as ID~2.")
+            description = "Its ID (default: the file's, or else a new one on each run). After a loss, retry as ID~2.")
     String id = "";
 
     @Option(
@@ -41,18 +42,25 @@ final class SubmitCommand extends OutcomeReport implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Transaction.Builder transaction = content.build(new Draft());
+        PrintWriter errors = connection.command.commandLine().getErr();
+        boolean makesItsId = id.isEmpty() && transaction.getId().isEmpty();
         if (!id.isEmpty()) {
             transaction.setId(id);
-        } else if (transaction.getId().isEmpty()) {
+        } else if (makesItsId) {
             transaction.setId(UUID.randomUUID().toString());
             // Before it is sent, so that it can be resolved even after Ctrl-C.
-            System.err.println("Submitting as " + transaction.getId());
+            errors.println("Submitting as " + transaction.getId());
         }
         if (!fingerprint.isEmpty()) {
             transaction.setFingerprint(fingerprint);
         }
         try (Landfall landfall = connection.open()) {
-            return report(landfall.submit(transaction.build()));
+            int code = report(landfall.submit(transaction.build()));
+            if (code == PENDING && makesItsId) {
+                errors.println("landfall: the same command would take a new ID, and could apply it twice."
+                        + " Repeat it only with --id " + transaction.getId());
+            }
+            return code;
         }
     }
 }

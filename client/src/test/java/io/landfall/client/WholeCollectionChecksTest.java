@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With these checks a function's verdict rests on all of a collection, and not only on the keys that it read. */
 @Timeout(60)
@@ -78,6 +80,23 @@ class WholeCollectionChecksTest {
         assertThat(runs).hasValue(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void expectingAKeyToBeAbsentThatItReadsAsPresentDeclines(boolean readsFirst) {
+        Outcome outcome = landfall.transact("b", tx -> {
+            runs.incrementAndGet();
+            if (readsFirst) {
+                tx.read("c", "k");
+            }
+            tx.expect("c", "k", 0);
+            tx.read("c", "k");
+            tx.put("c", "other", 1);
+        });
+
+        assertThat(outcome.answer().getDeclined().getCause()).isEqualTo(Reason.EXISTS);
+        assertThat(runs).hasValue(2);
+    }
+
     /** In the first run a rival writes another key of the collection after the read. */
     private void assertCommitsInTheSecondRun(List<String> keys, Consumer<Tx> endOfFirstRun) {
         Outcome outcome = landfall.transact("b", tx -> {
@@ -118,6 +137,9 @@ class WholeCollectionChecksTest {
     private io.landfall.api.Outcome.Builder judge(List<Part> parts) {
         if (parts.stream().anyMatch(part -> part.getCollection().equals("d"))) {
             return refusal(Reason.EXISTS, "d", TAKEN);
+        }
+        if (parts.get(0).getChecksList().stream().anyMatch(check -> check.getRevision() == 0)) {
+            return refusal(Reason.EXISTS, "c", "k");
         }
         return parts.get(0).hasRevision() && parts.get(0).getRevision() != revision.get()
                 ? refusal(Reason.STALE, "c", "")

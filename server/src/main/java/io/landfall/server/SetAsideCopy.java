@@ -14,12 +14,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /// What a file that a member set aside turned out to hold.
 ///
+/// @param hasRows if not, the file may be of any kind of group
 /// @param hasLaterEntries whether log entries follow the changes
-public record SetAsideCopy(boolean isCollection, boolean hasLaterEntries) {
+public record SetAsideCopy(boolean hasRows, boolean isCollection, boolean hasLaterEntries) {
     private static final int GROUP = 0;
 
     /// Shows the visitor each change in the file, oldest first. A change may need its key's row, so the file is first
@@ -29,10 +31,22 @@ public record SetAsideCopy(boolean isCollection, boolean hasLaterEntries) {
         try (Store store = RocksStore.open(scratch, _ -> {})) {
             byte[] entries = SetAsideFile.load(file, store.startImport(GROUP));
             boolean isCollection = store.readNow(GROUP, stored -> show(StoredRows.view(stored), visitor));
-            return new SetAsideCopy(isCollection, entries.length > 0);
+            boolean hasRows = store.readNow(GROUP, stored -> hasRows(StoredRows.view(stored)));
+            return new SetAsideCopy(hasRows, isCollection, entries.length > 0);
         } finally {
             new FileTree.Local().delete(scratch);
         }
+    }
+
+    private static boolean hasRows(Rows.View rows) {
+        AtomicBoolean found = new AtomicBoolean();
+        for (Rows.Table table : Rows.Table.values()) {
+            rows.scan(table, new byte[0], (_, _) -> {
+                found.set(true);
+                return false;
+            });
+        }
+        return found.get();
     }
 
     private static boolean show(Rows.View rows, Consumer<Change> visitor) {

@@ -28,6 +28,11 @@ public interface Disk {
     /// Asks that the next read of the file's first bytes come from the disk itself, and not from a cache.
     default void evict(String name, long bytes) {}
 
+    /// Whether the name is known to stand for another file by now than the one that was opened.
+    default boolean isReplaced(String name, File opened) {
+        return false;
+    }
+
     /// Leaves a hint of which segment is the newest, for an export. Call once its name is durable.
     default void noteNewest(String name) {}
 

@@ -88,6 +88,30 @@ class LogScrubTest {
         assertThat(log.damageEnd()).isPositive();
     }
 
+    /// The log would go on writing to files that no start can find.
+    @Test
+    void aFolderThatWasReplacedByItsCopyIsFoundAndCanBeTrimmedAway(@TempDir Path elsewhere) throws IOException {
+        for (int block = 0; block < 3; block++) {
+            append(4);
+        }
+        Path original = Files.move(folder, elsewhere.resolve("original"));
+        Files.createDirectory(folder);
+        for (String name : new RealDisk(original).list()) {
+            Files.copy(original.resolve(name), folder.resolve(name));
+        }
+        append(4);
+
+        scrub(1000);
+
+        assertThat(log.damageEnd()).isPositive();
+        long afterwards = append(4);
+        log.trim(log.damageEnd());
+        scrub(1000);
+        assertThat(log.damageEnd()).isZero();
+        assertThat(firstSegment()).isNotEmptyFile();
+        assertThat(log.start()).isEqualTo(afterwards);
+    }
+
     @Test
     void blocksThatAreBeingWrittenTrimmedOrWrittenOverAreNoDamage() {
         AtomicLong oldest = new AtomicLong(append(1));
