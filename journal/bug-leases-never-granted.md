@@ -14,6 +14,7 @@ A missing row as a long absence would have made a short power cut with one salva
 (`oneSuchStoreAndOneEmptyDiskNeedNoOrder`). That is safe since [one unaware voter keeps witnesses](bug-one-unaware-voter.md): such a voter could as well have been emptied.
 
 **A failed attempt.** At first founders had no row until the directory answered. Five of 400 seeds lost power before that, and then asked for an order.
+The first two fixes [were not enough](bug-leases-and-two-clocks.md): founders now wait for that answer before they say that they serve.
 
 **Cost.** A node that was emptied or salvaged counts as bad in a cold start without the directory until it has saved an answer, about a second after `status` shows it as sound. A founder flushes its store once more.
 On the other hand, one member that was long down no longer makes a short power cut with one lost disk need a command. No format has changed.

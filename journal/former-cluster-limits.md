@@ -7,7 +7,7 @@ P30 counts only a group's present five replicas. The manual excludes three retir
 | --- | --- | --- |
 | Two restored disks and two empty ones, within the lease | Yes | [Mended](bug-one-unaware-voter.md), unless the fifth is a retired node with its data. That is open |
 | Stores whose catalogs could not be salvaged | Yes | [Mended](bug-leases-never-granted.md) |
-| One restored disk and two empty ones, with two clocks that stood still | Yes (P50) | [Mended](bug-leases-never-granted.md), but for the race below |
+| One restored disk and two empty ones, with two clocks that stood still | Yes (P50) | Mended, in [two](bug-leases-never-granted.md) [steps](bug-leases-and-two-clocks.md) |
 | The same with three or more such clocks | No: P50 allows two | No fix exists |
 | Three restored disks, two of them of nodes that have left | Yes, if those two were not retired | No fix exists |
 | Five copies from before `init` returned | No: five replicas are bad | No fix exists |
@@ -61,13 +61,7 @@ and no command ends that. If that node is dead too, the group meanwhile survives
 
 A shorter lease, only for starts with two bad disks, would shorten the wait. It was not built. To fit the simulator's 60 s it must be shorter than a reboot, so nearly every power cut with two empty disks would need an order.
 
-## What was found by reading, and not mended
+## What was found by reading
 
-Each needs a restored disk and emptied ones as well, and none has a test.
-
-- A node goes by its own clock until it has compared it with its peers', which it tries every second. The search for a later configuration takes 2 s. If two nodes with wrong clocks answer a probe, and both fail before
-  they have compared, the others take their word. A node could count as away until it has compared, but then one that failed at that moment would make a short power cut need a command.
-- A node compares its clock with the members of its first group, which need not be those of the group that asks. If one of them is off, two wrong clocks are half of the readings, and each node keeps its own.
-  A tester's runs on real nodes were inconclusive. A probe's answer could carry the date of the lease and the node's clock, so that each member judges by all five.
-- A founder's first lease begins when it is told who it is. If it missed `init`, and is told over a minute after the directory's first election, that lease ends later than the directory thinks, until its first fetch arrives.
-- The directory and a node must have the same `--replace-after`, as the manual says.
+Two wrong clocks whose nodes could not compare them, and a founder's first lease, were shown in the simulator and are [mended](bug-leases-and-two-clocks.md).
+The directory and a node must have the same `--replace-after`, as the manual says.

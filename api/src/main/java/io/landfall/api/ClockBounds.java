@@ -27,11 +27,11 @@ public record ClockBounds(long least, long most) {
         return Math.max(earliest(nowNanos), Math.min(latest(nowNanos), ownMicros));
     }
 
-    private long earliest(long nowNanos) {
+    public long earliest(long nowNanos) {
         return least + slowMicros(nowNanos);
     }
 
-    private long latest(long nowNanos) {
+    public long latest(long nowNanos) {
         return most + fastMicros(nowNanos);
     }
 

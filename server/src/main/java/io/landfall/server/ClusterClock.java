@@ -8,9 +8,11 @@ import io.landfall.core.message.Address;
 import io.landfall.core.message.ToGateway;
 import io.landfall.server.gateway.AgeDating;
 import io.landfall.server.post.Post;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -32,9 +34,13 @@ final class ClusterClock implements AgeDating {
     /// These belong to the post's loop.
     private final Map<Integer, ClockBounds> readings = new HashMap<>();
 
+    private final Map<Integer, Long> readNanos = new HashMap<>();
     private List<Integer> asked = List.of();
+    private Runnable spanFound = () -> {};
 
     private volatile @Nullable ClockBounds median;
+    /// Without old readings, which have since gone by this node's clock, and so are as wrong as that is.
+    private volatile @Nullable ClockBounds recentMedian;
 
     ClusterClock(Post post, Supplier<Catalog> catalog, LongSupplier wallMicros) {
         this.post = post;
@@ -55,6 +61,18 @@ final class ClusterClock implements AgeDating {
         return median != null;
     }
 
+    @Override
+    public Optional<Span> span() {
+        long now = post.loop().nanoTime();
+        return Optional.ofNullable(recentMedian)
+                .map(bounds -> new Span(bounds.earliest(now), Math.max(bounds.earliest(now), bounds.latest(now))));
+    }
+
+    /// Tells the listener each time that there is a [#span] again. Call before [#keepAsking].
+    void whenSpanIsFound(Runnable listener) {
+        spanFound = listener;
+    }
+
     /// Call once, on the post's loop. A question's call number is when it was asked, and is never 0.
     void keepAsking() {
         List<Catalog.Group> groups = catalog.get().groups().stream().toList();
@@ -65,6 +83,8 @@ final class ClusterClock implements AgeDating {
                 .map(Catalog.Group::members)
                 .orElse(List.of());
         readings.keySet().retainAll(asked);
+        readNanos.keySet().retainAll(asked);
+        agree();
         Address from = new Address(post.self(), INBOX, post.loop().nanoTime() - startNanos + 1);
         asked.forEach(node -> post.sendTo(node, INBOX, from, new ToGateway.AskClock()));
         post.loop().schedule(TICK_NANOS, this::keepAsking);
@@ -81,21 +101,37 @@ final class ClusterClock implements AgeDating {
                         from.node(),
                         new ClockBounds(reading.least(), reading.most() + 1_000),
                         (old, newer) -> old.and(newer, now));
+                readNanos.put(from.node(), now);
                 agree();
             }
         });
     }
 
-    /// A majority of the members has reached the lower bound, and a majority has not passed the upper one.
     private void agree() {
-        int majority = asked.size() / 2 + 1;
-        if (readings.size() >= majority) {
-            median = new ClockBounds(
-                    ranked(ClockBounds::least, readings.size() - majority), ranked(ClockBounds::most, majority - 1));
+        median = medianOf(readings.values()).orElse(median);
+        long now = post.loop().nanoTime();
+        boolean hadNone = recentMedian == null;
+        recentMedian = medianOf(asked.stream()
+                        .filter(node -> readNanos.get(node) instanceof Long read && now - read < LONGEST_ANSWER_NANOS)
+                        .map(readings::get)
+                        .toList())
+                .orElse(null);
+        if (hadNone && recentMedian != null) {
+            spanFound.run();
         }
     }
 
-    private long ranked(ToLongFunction<ClockBounds> bound, int rank) {
-        return readings.values().stream().mapToLong(bound).sorted().toArray()[rank];
+    /// A majority of the members has reached the lower bound, and a majority has not passed the upper one.
+    private Optional<ClockBounds> medianOf(Collection<ClockBounds> clocks) {
+        int majority = asked.size() / 2 + 1;
+        return clocks.size() < majority
+                ? Optional.empty()
+                : Optional.of(new ClockBounds(
+                        ranked(clocks, ClockBounds::least, clocks.size() - majority),
+                        ranked(clocks, ClockBounds::most, majority - 1)));
+    }
+
+    private static long ranked(Collection<ClockBounds> clocks, ToLongFunction<ClockBounds> bound, int rank) {
+        return clocks.stream().mapToLong(bound).sorted().toArray()[rank];
     }
 }

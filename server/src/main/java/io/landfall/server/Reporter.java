@@ -10,6 +10,7 @@ import io.landfall.core.directory.Moves;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToDirectory.Report;
 import io.landfall.replication.Groups;
+import io.landfall.server.gateway.AgeDating;
 import io.landfall.server.gateway.CatalogCache;
 import io.landfall.server.member.Members;
 import io.landfall.server.post.Post;
@@ -17,7 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -81,7 +82,7 @@ final class Reporter {
     }
 
     private void glance() {
-        OptionalLong askedNanos = catalog.askedNanos();
+        Optional<AgeDating.Span> asked = catalog.lastAsked();
         Catalog known = catalog.get();
         if (known.version() != seenVersion) {
             sayIfFull(known);
@@ -90,8 +91,8 @@ final class Reporter {
         heardNanos = heardAPeer.getAndSet(false) ? now : heardNanos;
         boolean canHoldGroups = !groups.isStalled() && now - heardNanos < DEAF_AFTER_NANOS;
         boolean hasNews = known.version() != seenVersion || owesWord(known, catalog.savedVersion());
-        if (canHoldGroups && (moving || hasNews || isDue())) {
-            var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, askedNanos, held)));
+        if (canHoldGroups && (moving || hasNews || isDue() || catalog.couldTakeAFirstLease())) {
+            var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, asked, held)));
         } else {
             glanceLater();
         }
@@ -115,13 +116,13 @@ final class Reporter {
         wasFull = placed >= mostGroups;
     }
 
-    private void report(Catalog known, OptionalLong askedNanos, List<Groups.Status> held) {
+    private void report(Catalog known, Optional<AgeDating.Span> asked, List<Groups.Status> held) {
         boolean isAware = held.stream().noneMatch(group -> hasMissedAMove(post.self(), group, known));
         // The status shows the logs as they are in memory. A cold start sees only what has reached the disk.
         CompletableFuture<Void> durable = groups.whenMembersAreDurable();
         boolean isDurable = durable.isDone();
-        if (isAware && askedNanos.isPresent()) {
-            Runnable renew = () -> catalog.renewLease(askedNanos.getAsLong(), post.loop());
+        if (isAware && asked.isPresent()) {
+            Runnable renew = () -> catalog.renewLease(asked.get(), post.loop());
             if (isDurable) {
                 renew.run();
             } else {

@@ -3,6 +3,7 @@ package io.landfall.replication.member;
 import static io.landfall.replication.member.ScriptedGroup.FOUNDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.landfall.replication.Groups;
 import io.landfall.replication.Groups.Tie;
 import java.time.Duration;
 import java.util.List;
@@ -120,6 +121,15 @@ class RetirementTest {
         group.tell(
                 1,
                 new Note.Answer(
-                        ask.nonce(), ask.round(), end.term(), end, end, true, LogEnd.EMPTY, REMOVAL, REMOVAL, false));
+                        ask.nonce(),
+                        ask.round(),
+                        end.term(),
+                        end,
+                        end,
+                        true,
+                        LogEnd.EMPTY,
+                        REMOVAL,
+                        REMOVAL,
+                        Groups.Lease.ENDLESS));
     }
 }
