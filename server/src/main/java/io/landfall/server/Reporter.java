@@ -10,7 +10,7 @@ import io.landfall.core.directory.Moves;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToDirectory.Report;
 import io.landfall.replication.Groups;
-import io.landfall.server.gateway.AgeDating;
+import io.landfall.server.gateway.DirectoryContact;
 import io.landfall.server.gateway.CatalogCache;
 import io.landfall.server.member.Members;
 import io.landfall.server.post.Post;
@@ -82,7 +82,7 @@ final class Reporter {
     }
 
     private void glance() {
-        Optional<AgeDating.Span> asked = catalog.lastAsked();
+        Optional<DirectoryContact.Grant> grant = catalog.lastGrant();
         Catalog known = catalog.get();
         if (known.version() != seenVersion) {
             sayIfFull(known);
@@ -92,7 +92,7 @@ final class Reporter {
         boolean canHoldGroups = !groups.isStalled() && now - heardNanos < DEAF_AFTER_NANOS;
         boolean hasNews = known.version() != seenVersion || owesWord(known, catalog.savedVersion());
         if (canHoldGroups && (moving || hasNews || isDue() || catalog.couldTakeAFirstLease())) {
-            var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, asked, held)));
+            var _ = groups.status().thenAccept(held -> post.loop().execute(() -> report(known, grant, held)));
         } else {
             glanceLater();
         }
@@ -116,13 +116,14 @@ final class Reporter {
         wasFull = placed >= mostGroups;
     }
 
-    private void report(Catalog known, Optional<AgeDating.Span> asked, List<Groups.Status> held) {
+    private void report(Catalog known, Optional<DirectoryContact.Grant> grant, List<Groups.Status> held) {
         boolean isAware = held.stream().noneMatch(group -> hasMissedAMove(post.self(), group, known));
         // The status shows the logs as they are in memory. A cold start sees only what has reached the disk.
         CompletableFuture<Void> durable = groups.whenMembersAreDurable();
         boolean isDurable = durable.isDone();
-        if (isAware && asked.isPresent()) {
-            Runnable renew = () -> catalog.renewLease(asked.get(), post.loop());
+        if (isAware && grant.isPresent()) {
+            DirectoryContact.Grant taken = known.moves().haveAllEnded() ? grant.get() : grant.get().forThisNodeAlone();
+            Runnable renew = () -> catalog.renewLease(taken, post.loop());
             if (isDurable) {
                 renew.run();
             } else {

@@ -101,19 +101,52 @@ class LeaseTest {
         scene.awaitWhole();
     }
 
+    /// The directory waits for the dead node, so only nodes 2 and 3 can say that node 5 has a lease.
+    @Test
+    void aFounderOfACollectionThatHasJustJoinedIsNoThirdBadDisk() {
+        createBesideANewNodeThatIsOff();
+        scene.cluster.switchOff();
+        scene.world.wires().plugIn(5);
+        List.of(0, 1).forEach(node -> host(node).machine.wipeDisk());
+        List.of(0, 1, 2, 3, 5).forEach(node -> host(node).start());
+        scene.world.runFor(A_WHILE);
+        assertThat(scene.cluster.groupsWithALeader()).containsExactly("new");
+    }
+
+    @Test
+    void theDirectoryHonoursTheLeaseOfSuchANode() {
+        createBesideANewNodeThatIsOff();
+        IntStream.range(0, 2).forEach(_ -> scene.operator.join());
+        scene.world.runFor(A_WHILE);
+        List.of(1, 2).forEach(this::drain);
+        assertThat(scene.cluster.voters().get("new")).contains(host(2)).doesNotContain(host(1));
+    }
+
+    /// The directory's term is older than a lease by then, and so gives the new node none.
+    private void createBesideANewNodeThatIsOff() {
+        form();
+        scene.world.runFor(OVER_A_LEASE);
+        switchOff(4);
+        scene.world.wires().unplug(5);
+        scene.operator.replace(host(4));
+        scene.world.runFor(A_WHILE);
+        scene.workload.create("new");
+        scene.world.runFor(A_WHILE);
+        assertThat(scene.cluster.voters().get("new")).as("the scene").contains(host(5));
+    }
+
+    private void drain(int node) {
+        var _ = host(0).front()
+                .drain(DrainRequest.newBuilder().setNode(node).setForce(true).build());
+        scene.world.runFor(A_WHILE.multipliedBy(2));
+    }
+
     /// Nodes 1 and 2 leave at once, since 3 and 4 have outlived their leases. Node 0 is restored from just before.
     private void moveOnAndSpoilTheOtherThree() {
         Machine.Image backup = host(0).machine.copyDisk();
         IntStream.range(0, 4).forEach(_ -> scene.operator.join());
         scene.world.runFor(A_WHILE);
-        for (int node : List.of(4, 1, 2)) {
-            var _ = host(0).front()
-                    .drain(DrainRequest.newBuilder()
-                            .setNode(node)
-                            .setForce(true)
-                            .build());
-            scene.world.runFor(A_WHILE.multipliedBy(2));
-        }
+        List.of(4, 1, 2).forEach(this::drain);
         assertThat(requireNonNull(scene.cluster.voters().get("directory/0")))
                 .as("the scene")
                 .doesNotContain(host(1), host(2));

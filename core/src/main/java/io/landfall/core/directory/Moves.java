@@ -79,6 +79,10 @@ public final class Moves {
         return from != null && !from.contains(node);
     }
 
+    public boolean haveAllEnded() {
+        return unsettled.isEmpty();
+    }
+
     /// Whether a record that is later than that version keeps witnesses on the node's account.
     public boolean waitsFor(int node, int savedVersion) {
         return recorded.values().stream()

@@ -34,6 +34,15 @@ final class Witnesses {
         fetchedNanos.put(node, nowNanos);
     }
 
+    /// No node that is not retired, or that joins later, is taken to have a lease that began longer ago.
+    int oldestLeaseMillis(Catalog catalog, long nowNanos) {
+        long nanos = catalog.nodes().stream()
+                .filter(node -> !node.retired())
+                .mapToLong(node -> nowNanos - fetchedNanos.getOrDefault(node.id(), startNanos))
+                .reduce(0, Math::max);
+        return Math.clamp(Math.ceilDiv(nanos, 1_000_000), 0, Integer.MAX_VALUE);
+    }
+
     /// The records that the report's leaders need before they may remove a voter.
     List<Missed> reported(int node, Report report, Catalog catalog) {
         savedVersions.put(node, report.savedVersion());
