@@ -3,11 +3,15 @@ package io.landfall.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import io.landfall.api.DrainRequest;
 import io.landfall.core.directory.Balancing;
 import io.landfall.server.NodeSettings;
+import io.landfall.server.gateway.CatalogCache;
 import io.landfall.simulator.NodeRecoveryTest.Scene;
 import io.landfall.simulator.world.Machine;
+import io.landfall.simulator.world.SimulatedProcess;
+import io.landfall.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,6 +28,7 @@ class LeaseTest {
     private static final Duration OVER_A_LEASE = Duration.ofMinutes(6);
     private static final List<Integer> FOUNDERS = List.of(0, 1, 2, 3, 4);
     private static final List<Integer> THE_TWO = List.of(3, 4);
+    private static final byte[] LEASE_ROW = {'t'};
 
     @SuppressWarnings("NullAway.Init") // Each test forms its own.
     private Scene scene;
@@ -99,6 +104,26 @@ class LeaseTest {
         List.of(0, 1).forEach(node -> host(node).machine.wipeDisk());
         FOUNDERS.forEach(node -> host(node).start());
         scene.awaitWhole();
+    }
+
+    /// The pause begins while an answer is on its way. Afterwards the directory's logs hang, so no later one comes.
+    @Test
+    void anAnswerThatIsTakenInAfterALongPauseIsDatedByItsQuestion() {
+        for (int millis = 0; millis < 5000; millis += 500) {
+            form();
+            List.of(0, 1, 2, 3).forEach(node -> scene.world.wires().delay(node, 4, Duration.ofMillis(700)));
+            scene.world.runFor(Duration.ofMillis(millis));
+            SimulatedProcess paused = host(4).machine.process();
+            long pausedMicros = paused.wallMicros();
+            paused.pause();
+            scene.world.runFor(LEASE.dividedBy(5));
+            List.of(0, 1, 2, 3).forEach(node -> host(node).machine.hangLog(LEASE));
+            List.of(0, 1, 2, 3).forEach(node -> host(node).front().stepDown());
+            paused.resume();
+            scene.world.runFor(A_WHILE);
+            byte[] date = paused.store().readNow(CatalogCache.ROWS, rows -> rows.get(Store.Table.STATE, LEASE_ROW));
+            assertThat(Longs.fromByteArray(requireNonNull(date))).isLessThanOrEqualTo(pausedMicros);
+        }
     }
 
     /// The directory waits for the dead node, so only nodes 2 and 3 can say that node 5 has a lease.
