@@ -8,7 +8,7 @@ It found four. With the first two, one restored disk started a former cluster in
 | Two founders that died in their first seconds, or whose catalogs a salvage had lost, were never away. | A missing row counted as an answer at this start. | No row is no lease. Founders save one when they are formed. | `norDoTwoFoundersThatDiedBefore…`, `storesThatForgotTheirAbsence…` |
 | Nor were two whose clocks had stood still, although two wrong clocks must make no answer wrong. | Each went by its own clock. | They go by the median of five (`ClusterClock`). | `norDoTwoWhoseClocksStoodStill…` |
 | A node whose log took no writes got a new lease, and could free the witnesses. | Its saved catalog counted as knowing of the move. But other members see that catalog only if it arrives within 2 s, and the nodes that it names may have been emptied since. | While its log lacks a move, it neither renews its lease nor says that it has saved the record (`Reporter`). | `aNodeRenewsNoLeaseUntilItsLogShowsTheMoves` |
-| By reading: an answer that was taken in after a long pause. | It was dated by the latest report, which could be later than the question. | It is dated by its question. | None |
+| By reading: an answer that was taken in after a long pause. | It was dated by the latest report, which could be later than the question. | It is dated by its question. | `LeaseTest.anAnswerThatIsTakenIn…` |
 
 A missing row as a long absence would have made a short power cut with one salvaged store and one empty disk need a command. So a voter with no lease now counts as one bad disk, and the group waits only at three
 (`oneSuchStoreAndOneEmptyDiskNeedNoOrder`). That is safe since [one unaware voter keeps witnesses](bug-one-unaware-voter.md): such a voter could as well have been emptied.
@@ -19,15 +19,4 @@ The first two fixes [were not enough](bug-leases-and-two-clocks.md): founders no
 **Cost.** A node that was emptied or salvaged counts as bad in a cold start without the directory until it has saved an answer, about a second after `status` shows it as sound. A founder flushes its store once more.
 On the other hand, one member that was long down no longer makes a short power cut with one lost disk need a command. No format has changed.
 
-## Still open: a sound node with no lease
-
-Three of 5,000 seeds at `0b2b98cf` failed with "asks about other nodes, though nobody was away for long". Each had two bad disks and a third voter that was sound, but had no lease:
-
-- In 56001710 and 56002916 it had just joined, was a founder of a new collection, and had yet to save an answer of the directory. That collection's wait ends when the directory has a leader.
-- In 56000123 its store had been salvaged. One of its groups had no leader in the middle of a move, so it could not know that its log showed that move, and took no lease.
-
-The judge is right, and is unchanged. So a long campaign can still meet this.
-
-Such a voter cannot count as present: it holds just what it would if it had been replaced long ago, which is the first row above. A node that joins could be given a dated lease with its identity, but that changes
-the protocol, and does nothing for a salvaged store. Taking the lease from the first answer, without waiting for a report to be due, was tried and did not help 56000123.
-The expected failure is `knownIssueANodeThatHasJustRecoveredItsStoreStillCountsAsAThirdBadDisk`.
+It also made [a sound node with no lease](bug-sound-node-without-a-lease.md) count as bad, which has since been mended for the most part.

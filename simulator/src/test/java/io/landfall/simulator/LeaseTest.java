@@ -106,7 +106,8 @@ class LeaseTest {
         scene.awaitWhole();
     }
 
-    /// The pause begins while an answer is on its way. Afterwards the directory's logs hang, so no later one comes.
+    /// The pause begins while an answer is on its way. Afterwards the node can read most clocks, but no later
+    /// question reaches the directory.
     @Test
     void anAnswerThatIsTakenInAfterALongPauseIsDatedByItsQuestion() {
         for (int millis = 0; millis < 5000; millis += 500) {
@@ -117,8 +118,7 @@ class LeaseTest {
             long pausedMicros = paused.wallMicros();
             paused.pause();
             scene.world.runFor(LEASE.dividedBy(5));
-            List.of(0, 1, 2, 3).forEach(node -> host(node).machine.hangLog(LEASE));
-            List.of(0, 1, 2, 3).forEach(node -> host(node).front().stepDown());
+            scene.world.wires().cut(4, directoryLeader());
             paused.resume();
             scene.world.runFor(A_WHILE);
             byte[] date = paused.store().readNow(CatalogCache.ROWS, rows -> rows.get(Store.Table.STATE, LEASE_ROW));
@@ -138,19 +138,8 @@ class LeaseTest {
         assertThat(scene.cluster.groupsWithALeader()).containsExactly("new");
     }
 
-    @Test
-    void theDirectoryHonoursTheLeaseOfSuchANode() {
-        createBesideANewNodeThatIsOff();
-        IntStream.range(0, 2).forEach(_ -> scene.operator.join());
-        scene.world.runFor(A_WHILE);
-        List.of(1, 2).forEach(this::drain);
-        assertThat(scene.cluster.voters().get("new")).contains(host(2)).doesNotContain(host(1));
-    }
-
-    /// The directory's term is older than a lease by then, and so gives the new node none.
     private void createBesideANewNodeThatIsOff() {
         form();
-        scene.world.runFor(OVER_A_LEASE);
         switchOff(4);
         scene.world.wires().unplug(5);
         scene.operator.replace(host(4));
@@ -201,6 +190,14 @@ class LeaseTest {
         scene.world.runFor(A_WHILE);
         List.of("a", "b", "c").forEach(scene.workload::create);
         scene.world.runFor(A_WHILE);
+    }
+
+    private int directoryLeader() {
+        return host(0).status().getGroupsList().stream()
+                .filter(group -> group.getName().equals("directory/0"))
+                .findFirst()
+                .orElseThrow()
+                .getLeader();
     }
 
     private void switchOff(int node) {
