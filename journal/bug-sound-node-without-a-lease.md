@@ -24,6 +24,7 @@ A move that was under way would be neither, since the directory may have let its
 `norDoTwoFoundersThatDiedBefore…` has a voter that must not vouch. The ten seeds play differently now. They were also run on `46133bc1` with only the probe's new rule, and a voter's own date for the oldest, which leaves their faults the same. All pass. No judge has changed.
 
 **Cost.** A probe's answer has 8 more bytes, and the directory's up to 5, within version 7 of the wire. The cached catalog has one more row, which may be absent. A node that joins and never starts keeps witnesses for a lease, as one that has just died does.
+[A retired node that starts with its data](former-cluster-limits.md#the-retired-node) can now do its harm also if it has no record of a lease.
 
 **Rejected.** A lease with a new node's identity, or no vote until it has saved one. Neither helps a salvaged store, and the second would stop five nodes from making a collection until a replacement had started.
 

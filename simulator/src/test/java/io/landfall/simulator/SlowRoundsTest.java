@@ -36,7 +36,13 @@ class SlowRoundsTest {
     void underLoadATransactionCostsTwoRoundsAndTheHops() {
         List<Long> millis = insertMillis(1, DEPTH, FAR, _ -> {});
         assertThat(percentile(50, millis)).isLessThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
-        assertThat(percentile(99, millis)).isLessThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
+        // One run's p99 rests on its twenty slowest inserts, and varies by 5 ms with the seed.
+        List<Long> ofEightRuns = new ArrayList<>(millis);
+        for (int seed = 2; seed <= 8; seed++) {
+            ofEightRuns.addAll(insertMillis(seed, DEPTH, FAR, _ -> {}));
+        }
+        Collections.sort(ofEightRuns);
+        assertThat(percentile(99, ofEightRuns)).isLessThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
         assertThat(millis.getLast())
                 .as("not even the slowest pays for a third round")
                 .isLessThan(WORST_PLACEMENT_MILLIS + 2 * FAR.toMillis());
