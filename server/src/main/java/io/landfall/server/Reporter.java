@@ -10,8 +10,8 @@ import io.landfall.core.directory.Moves;
 import io.landfall.core.message.Address;
 import io.landfall.core.message.ToDirectory.Report;
 import io.landfall.replication.Groups;
-import io.landfall.server.gateway.DirectoryContact;
 import io.landfall.server.gateway.CatalogCache;
+import io.landfall.server.gateway.DirectoryContact;
 import io.landfall.server.member.Members;
 import io.landfall.server.post.Post;
 import java.util.ArrayList;
@@ -122,7 +122,8 @@ final class Reporter {
         CompletableFuture<Void> durable = groups.whenMembersAreDurable();
         boolean isDurable = durable.isDone();
         if (isAware && grant.isPresent()) {
-            DirectoryContact.Grant taken = known.moves().haveAllEnded() ? grant.get() : grant.get().forThisNodeAlone();
+            DirectoryContact.Grant taken =
+                    known.moves().haveAllEnded() ? grant.get() : grant.get().forThisNodeAlone();
             Runnable renew = () -> catalog.renewLease(taken, post.loop());
             if (isDurable) {
                 renew.run();
