@@ -96,3 +96,9 @@ No log of these was kept, so they can be neither proved nor refuted.
 - A node exited within seconds of `init`, on a machine where other clusters used nearby ports. It has not recurred in over 200 starts.
 - The system tests failed once at `5963baa`. Recovery has been replaced since.
 - The benchmark had 15 partials at the default hold at `d15b91a`. Two of its faults outlasted the hold, so they break no promise.
+
+## A new JVM's first call
+
+A tester saw it return up to 1.3 s after a deadline of 0.2 s, where 0.4 s are allowed, on a secured cluster and a machine with five runnable threads for each core. The answer, pending, was true.
+With three for each core, 5 of 11 such calls were late, by 12 to 217 ms. The client's timers share a thread with the setting up of gRPC and TLS. In the eight calls where that was measured, the thread had used 178 to 205 ms of CPU
+in all when the call returned, which fits the allowance if it has a core. So nothing was changed. It was not measured on a quiet machine.

@@ -3,6 +3,7 @@ package io.landfall.server.api;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
@@ -109,7 +110,11 @@ final class Methods {
                 yield backend.status(false);
             }
             case RevokeRequest revoke ->
-                changeDirectory(headers, waitedMillis, () -> backend.front().revoke(tokenId(revoke)));
+                changeDirectory(
+                        headers,
+                        waitedMillis,
+                        () -> backend.front().revoke(tokenId(revoke)),
+                        () -> lateRevocation(revoke.getTokenId()));
             case Retention retention ->
                 changeDirectory(headers, waitedMillis, () -> backend.front().retain(retention));
             case HopsRequest hops -> backend.front().hops(hops);
@@ -128,12 +133,29 @@ final class Methods {
     /// The change may still take effect after the caller's deadline, as after any error.
     private CompletableFuture<NodeStatus> changeDirectory(
             RequestHeaders headers, int waitedMillis, Supplier<CompletableFuture<Void>> change) {
+        return changeDirectory(headers, waitedMillis, change, Refusal::noMajority);
+    }
+
+    private CompletableFuture<NodeStatus> changeDirectory(
+            RequestHeaders headers,
+            int waitedMillis,
+            Supplier<CompletableFuture<Void>> change,
+            Supplier<Refusal> ifLate) {
         int leftMillis = Math.max(1, deadlineMillis(headers) - waitedMillis);
         return change.get()
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, leftMillis, TimeUnit.MILLISECONDS)
-                .thenCompose(
-                        done -> done ? backend.status(false) : CompletableFuture.failedFuture(Refusal.noMajority()));
+                .thenCompose(done -> done ? backend.status(false) : CompletableFuture.failedFuture(ifLate.get()));
+    }
+
+    /// A node confirms a revocation only once its own store has it, so it can be late though a majority has answered.
+    private Refusal lateRevocation(String tokenId) {
+        return backend.front().isRevoked(tokenId)
+                ? new Refusal(
+                        Status.Code.UNAVAILABLE,
+                        "this node refuses the token, but could not confirm in time that it has saved that;"
+                                + " send the same request again, and check its disk and `landfall status`")
+                : Refusal.noMajority();
     }
 
     private static String tokenId(RevokeRequest request) {

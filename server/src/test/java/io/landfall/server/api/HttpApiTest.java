@@ -164,6 +164,18 @@ class HttpApiTest {
         assertThat(response.body()).contains("no majority answered in time");
     }
 
+    @Test
+    void aRevocationThatIsKnownAndNotYetSavedIsNotBlamedOnTheMajority() throws Exception {
+        node.revocationSaved = new CompletableFuture<>();
+        HttpRequest request = HttpRequest.newBuilder(URI.create(node.url() + "/v1/admin/revoke"))
+                .header("Grpc-Timeout", "100m")
+                .POST(HttpRequest.BodyPublishers.ofString("{\"tokenId\": \"0123456789abcdef\"}"))
+                .build();
+        HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+        assertThat(response.statusCode()).isEqualTo(503);
+        assertThat(response.body()).contains("could not confirm in time that it has saved");
+    }
+
     private HttpResponse<String> failWith(Status status) throws Exception {
         node.answer = Answer.newBuilder()
                 .setFailure(Failure.newBuilder()
