@@ -71,7 +71,9 @@ final class Reads {
         Turn.Read read = new Turn.Read() {
             @Override
             public void answer(Turn turn) {
-                if (turn.tentative && !request.shared()) {
+                if (turn.tentative
+                        && !request.shared()
+                        && slots.stream().noneMatch(tentative::showsUncommittedDelete)) {
                     answerNow(from, slots, slot -> tentative.read(slot, turn), turn.blockedOnce);
                 } else if (turn.tentative && slots.stream().allMatch(tentative::isCommitted)) {
                     answerNow(from, slots, slot -> slot.state, turn.blockedOnce);

@@ -27,11 +27,18 @@ final class TentativeValues {
         revisions = new ProvisionalRevisions(term);
     }
 
-    /// Whether the slot's revision can never come to mean another write. What was read from the store has committed,
-    /// and an absent key is checked by its absence.
+    /// Whether the slot's revision can never come to mean another write. What was read from the store has committed.
     boolean isCommitted(Slot slot) {
-        return Keys.isElsewhere(slot.state)
-                || (slot.state.revision() <= replica.revision() && replica.appliedTerm() <= term);
+        return Keys.isElsewhere(slot.state) || hasCommitted(Math.max(slot.state.revision(), slot.deletedAt));
+    }
+
+    /// An absent key has no revision that could be provisional, so such a read must wait for the round.
+    boolean showsUncommittedDelete(Slot slot) {
+        return slot.state.revision() == 0 && slot.deletedAt > 0 && !hasCommitted(slot.deletedAt);
+    }
+
+    private boolean hasCommitted(long revision) {
+        return revision <= replica.revision() && replica.appliedTerm() <= term;
     }
 
     /// Readers take their turns after each pass over the waiting parts, and see those parts' claims.
