@@ -23,3 +23,6 @@ It named the wrong one, or waited for ever if that one had never joined.
 **Test.** `InterruptedLocalCommandsTest`, which fails without the fix.
 
 **Cost.** One more field in `cluster.json`, which earlier builds ignore.
+
+**A bug in that fix.** A tester interrupted the replacement of the new node too, and then repeated the first command. It started that retired node, and waited for it for ever. It now follows the replacements
+to a node that is still a member. `ClusterFileTest` fails without that.

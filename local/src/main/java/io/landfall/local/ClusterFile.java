@@ -61,6 +61,12 @@ final class ClusterFile {
                     .with(node(old).asRetired());
         }
 
+        /// The member that now has the place of a replaced node, or else the last one.
+        int standingInFor(int old) {
+            int fresh = replacements.getOrDefault(old, members().getLast().index());
+            return node(fresh).retired() ? standingInFor(fresh) : fresh;
+        }
+
         List<LocalNode> members() {
             return nodes.stream().filter(node -> !node.retired()).toList();
         }

@@ -210,7 +210,7 @@ public final class LocalCluster implements AutoCloseable {
         // An earlier try may have been interrupted while it waited, or have left its empty node running.
         boolean decided = node(index).retired() && old.getDraining();
         int fresh = decided
-                ? file.read().replacements().getOrDefault(index, members().getLast())
+                ? file.read().standingInFor(index)
                 : members().stream()
                         .filter(other -> health.nodes().stream()
                                 .noneMatch(known ->

@@ -30,6 +30,10 @@ public interface SharedLog extends AutoCloseable {
     /// Keeps a copy of all that was replayed, unless damage cut the replay short. Call before any append.
     void keepCopy();
 
+    /// Call once the log itself records that it has lost something. Until then every replay finds it `DAMAGED` if an
+    /// earlier one did. That ends before any later append is durable.
+    void forgetDamage();
+
     /// Takes ownership of the block. The callback gets its position once it is durable. Callbacks run in the order
     /// of the calls, on any thread.
     void append(ByteBuf block, LongConsumer durable);

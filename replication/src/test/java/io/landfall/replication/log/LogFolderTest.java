@@ -115,6 +115,7 @@ class LogFolderTest {
         try (SharedLog log =
                 new FileSharedLog(failing, new PositionNote.InMemory(), new LogThreads(), new Random(), 100_000)) {
             SharedLog.Condition condition = log.replay((_, bytes) -> replayed.add(bytes.readInt()));
+            log.forgetDamage();
             CompletableFuture<Long> durable = new CompletableFuture<>();
             log.append(Unpooled.copyInt(block), durable::complete);
             durable.join();

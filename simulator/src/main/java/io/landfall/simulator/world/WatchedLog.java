@@ -67,6 +67,11 @@ record WatchedLog(SharedLog log, ProcessWatcher watcher) implements SharedLog {
     }
 
     @Override
+    public void forgetDamage() {
+        log.forgetDamage();
+    }
+
+    @Override
     public void vouch(long run) {
         log.vouch(run);
     }

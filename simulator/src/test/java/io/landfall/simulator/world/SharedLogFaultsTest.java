@@ -164,8 +164,12 @@ class SharedLogFaultsTest {
                     assertThat(rig.replayed).isEqualTo(written);
                     continue;
                 }
-                assertThat(rig.boot()).as("%s at %d", name, offset).isNotEqualTo(CURRENT);
+                Condition found = rig.boot();
+                assertThat(found).as("%s at %d", name, offset).isNotEqualTo(CURRENT);
                 assertThat(rig.appended).containsAll(rig.replayed.values());
+                assertThat(rig.restart()).as("until the loss is recorded").isEqualTo(found);
+                rig.log().forgetDamage();
+                rig.settle();
                 assertThat(rig.restart()).isEqualTo(UNCONFIRMED);
             }
         }
