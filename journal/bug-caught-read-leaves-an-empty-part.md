@@ -7,3 +7,5 @@
 **Fix.** A part with no answered read and no action is left out, as in Java.
 
 **Test.** "a function that catches a failed read commits the rest", in `cluster.test.ts`, failed before. The fix costs nothing.
+
+A second tester found that a `giveUp` still named that collection, and so threw if its name was malformed. That is mended too, and "…can give up" failed before.

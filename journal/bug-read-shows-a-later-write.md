@@ -10,3 +10,5 @@ It took no fault, only an answer that came after the write. The blocking `Tx` an
 **Test.** All three tests of `OwnWritesTest` failed before. The tester's program now passes.
 
 **Cost.** One small list for each read.
+
+**A bug in that fix.** A second tester's function passed that revision 0 to `expect`, and was declined. Such a check is now left out, since it says nothing of what is stored. `theRevisionThatSuchAReadGivesCanBeExpected` fails without that.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.Check;
 import io.landfall.api.Entry;
 import io.landfall.api.Outcome.Kind;
 import io.landfall.api.ReadResponse;
@@ -55,6 +56,25 @@ class OwnWritesTest {
             read.add(tx.read("c", "k"));
         });
         assertThat(read).containsExactly(STORED, Entry.newBuilder().setKey("k").build());
+    }
+
+    @Test
+    void theRevisionThatSuchAReadGivesCanBeExpected() {
+        mayAnswer.countDown();
+        Outcome outcome = landfall.transact("b", tx -> {
+            tx.read("c", "k");
+            tx.delete("c", "k");
+            tx.expect("c", "k", tx.read("c", "k").getRevision()).put("c", "k", 1);
+        });
+
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+        assertThat(node.calls)
+                .filteredOn(Call::hasSubmit)
+                .singleElement()
+                .satisfies(call -> assertThat(call.getSubmit().getParts(0).getChecksList())
+                        .map(Check::getRevision)
+                        .containsExactly(3L))
+                .matches(call -> call.getSubmit().getParts(0).getActionsCount() == 1);
     }
 
     private void writeWhileReading(Consumer<AsyncTx> write) {

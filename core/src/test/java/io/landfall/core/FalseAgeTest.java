@@ -1,12 +1,14 @@
 package io.landfall.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.collection.CollectionReplica;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.wire.Bytes;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,7 +23,21 @@ class FalseAgeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anHonestReaderIsAnsweredAllTheSame(boolean whole) {
-        forge(whole);
+        waitForAnAnswer(() -> forge(whole));
+
+        assertThat(answersWith(2)).isPositive();
+    }
+
+    /// See "A caller that lies about its age" among the README's known issues.
+    @Test
+    void knownIssueButNotIfEachOfThoseNamesReadsAnotherKeyFirst() {
+        waitForAnAnswer(this::forgeInTwoReads);
+
+        assertThatThrownBy(() -> assertThat(answersWith(2)).isPositive()).isInstanceOf(AssertionError.class);
+    }
+
+    private void waitForAnAnswer(Runnable forger) {
+        forger.run();
         var honest = new ToCollection.TakeTurn(
                 new ToCollection.Read(List.of(KEY, Bytes.of("other"))),
                 Bytes.of("honest"),
@@ -33,17 +49,25 @@ class FalseAgeTest {
                 rig.receiveNow(honest);
             }
             rig.pass(10);
-            forge(whole);
+            forger.run();
         }
 
         assertThat(forged).isGreaterThan(10);
-        assertThat(answersWith(2)).isPositive();
     }
 
     private void forge(boolean whole) {
         while (forged - answersWith(1) < 3) {
             rig.receiveNow(new ToCollection.TakeTurn(
                     new ToCollection.Read(List.of(KEY)), Bytes.of("forged-" + forged++), 1, whole, 2_000));
+        }
+    }
+
+    private void forgeInTwoReads() {
+        while (forged - answersWith(1) < 3) {
+            Bytes name = Bytes.of("forged-" + forged++);
+            rig.receiveNow(
+                    new ToCollection.TakeTurn(new ToCollection.Read(List.of(name, name, name)), name, 1, false, 2_000));
+            rig.receiveNow(new ToCollection.TakeTurn(new ToCollection.Read(List.of(KEY)), name, 1, false, 2_000));
         }
     }
 
