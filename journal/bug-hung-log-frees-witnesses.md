@@ -10,7 +10,7 @@ although it may have been promoted since.
 **Fix.** The invariant is that the node's disk, after a power cut, would make a cold start wait for every present member.
 
 - The lease is renewed, and the version reported, only once every change of members that the status showed is durable (`Groups.whenMembersAreDurable`). That includes a snapshot and a retirement.
-- A follower is excused only the nodes that the move under way brings. If it is on record as unaware, and lacks entries that its leader has committed, its log must name those too, at least as learners.
+- A follower is excused only the nodes that the move under way brings. If it is on record as unaware, its log must name those too, at least as learners, unless it is level and shows that the move has given its group a sixth voter.
 - A learner's log must name every member.
 
 **Tests.** `FormerClusterTest.aNodeWhoseLogHasJustHungFreesNoWitnessAndRenewsNoLease` and `ReporterTest`.
@@ -18,5 +18,8 @@ although it may have been promoted since.
 **Cost.** A renewal waits for one sync, if a change of members is being written at that moment. No format has changed.
 
 **A failed attempt.** At first a node on record had to name the new members even when it was level with its leader. But a group with six voters adds nobody until a witness may leave, which waited for that node's report. Nine of 1,500 seeds waited in vain, such as 59000251.
+
+**A second one.** Next, any node that was level with its leader was excused. But one that hears its leader late takes itself to be level. With 30 s of delay on one link of real nodes, it freed the witnesses of a move that it lacked,
+a second drain ended, and two restored disks lost a write. The test is `aNodeThatHearsItsLeaderLateFreesNoWitness`.
 
 **Rejected.** Dropping the excuse for the report alone. The record would then outlast a follower that goes on renewing its lease, and expire before that lease does.

@@ -32,16 +32,23 @@ class ReporterTest {
     }
 
     @Test
-    void oneThatIsOnRecordAsUnawareMustNameTheNewMemberUnlessItIsLevelWithItsLeader() {
+    void oneThatIsOnRecordAsUnawareMustNameTheNewMemberUnlessItsGroupHasNoRoom() {
         move(FIRST);
         catalog = catalog.with(List.of(new Catalog.Missed(GROUP, List.of(SELF), List.of(0, 1, 2, 3))));
 
         assertThat(hasMissed(FOUNDERS, List.of())).isTrue();
         assertThat(hasMissed(FOUNDERS, List.of(5))).isFalse();
 
-        // Its leader may be unable to add that member until this node's report has freed a witness.
+        // It may only seem to be level, since it hears its leader late.
         behind = false;
-        assertThat(hasMissed(FOUNDERS, List.of())).isFalse();
+        assertThat(hasMissed(FOUNDERS, List.of())).isTrue();
+
+        // With six voters, its leader adds no member until this node's report has freed a witness.
+        move(SECOND);
+        List<Integer> six = List.of(0, 1, 2, 3, 4, 5);
+        assertThat(hasMissed(six, List.of())).isFalse();
+        behind = true;
+        assertThat(hasMissed(six, List.of())).isTrue();
     }
 
     @Test
