@@ -11,6 +11,7 @@ although it may have been promoted since.
 
 - The lease is renewed, and the version reported, only once every change of members that the status showed is durable (`Groups.whenMembersAreDurable`). That includes a snapshot and a retirement.
 - A follower is excused only the nodes that the move under way brings. If it is on record as unaware, its log must name those too, at least as learners, unless it is level and shows that the move has given its group a sixth voter.
+- A move that is given other members before it has settled may drop its record, so every follower then counts as on record. That is by reading.
 - A learner's log must name every member.
 
 **Tests.** `FormerClusterTest.aNodeWhoseLogHasJustHungFreesNoWitnessAndRenewsNoLease` and `ReporterTest`.

@@ -180,7 +180,7 @@ final class Reporter {
         boolean waitsForRoom = !group.behind()
                 && group.voters().size() > placed.members().size()
                 && group.voters().stream().anyMatch(node -> moves.isBringing(placed.id(), node));
-        boolean isInDoubt = !waitsForRoom && moves.missed(placed.id()).unaware().contains(self);
+        boolean isInDoubt = !waitsForRoom && moves.mayBeUnaware(placed.id(), self);
         Predicate<Integer> isExcused =
                 node -> group.learners().contains(node) || (!isInDoubt && moves.isBringing(placed.id(), node));
         return !lacking.isEmpty()

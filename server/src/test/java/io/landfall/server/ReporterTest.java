@@ -51,6 +51,17 @@ class ReporterTest {
         assertThat(hasMissed(six, List.of())).isTrue();
     }
 
+    /// Its lease had run out, so a voter may have left with no witness kept.
+    @Test
+    void soMustOneWhoseRecordWasDroppedBeforeTheMoveHadSettled() {
+        move(FIRST);
+        catalog = catalog.with(List.of(new Catalog.Missed(GROUP, List.of(SELF), List.of())));
+        move(SECOND);
+
+        assertThat(hasMissed(FOUNDERS, List.of())).isTrue();
+        assertThat(hasMissed(FIRST, List.of(6))).isFalse();
+    }
+
     @Test
     void aLearnerThatHasMissedItsPromotionMustNameLaterMembersToo() {
         List<Integer> others = List.of(0, 1, 2, 3, 7);

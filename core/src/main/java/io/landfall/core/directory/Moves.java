@@ -3,7 +3,9 @@ package io.landfall.core.directory;
 import io.landfall.core.directory.Catalog.Missed;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /// What a [Catalog] knows of the moves that have yet to end. It changes only while that catalog is being made.
 public final class Moves {
@@ -14,23 +16,28 @@ public final class Moves {
     /// Each with the members that it had when it last settled.
     private final Map<Integer, List<Integer>> unsettled = new TreeMap<>();
 
+    private final Set<Integer> redirected = new TreeSet<>();
     private final Map<Integer, Recorded> recorded = new TreeMap<>();
 
     Moves() {}
 
     void copy(Moves earlier) {
         unsettled.putAll(earlier.unsettled);
+        redirected.addAll(earlier.redirected);
         recorded.putAll(earlier.recorded);
     }
 
     void begin(int group, List<Integer> from) {
-        unsettled.putIfAbsent(group, from);
+        if (unsettled.putIfAbsent(group, from) != null) {
+            redirected.add(group);
+        }
         recorded.computeIfPresent(
                 group, (_, old) -> old.missed.kept().isEmpty() ? null : new Recorded(old.missed, old.version, false));
     }
 
     void settle(int group) {
         unsettled.remove(group);
+        redirected.remove(group);
     }
 
     void record(Missed missed, int version) {
@@ -81,6 +88,12 @@ public final class Moves {
 
     public boolean haveAllEnded() {
         return unsettled.isEmpty();
+    }
+
+    /// Whether the node may have missed a removal in the move under way. A move that is given other members
+    /// before it has settled may drop its record, and then that can be any node.
+    public boolean mayBeUnaware(int group, int node) {
+        return redirected.contains(group) || missed(group).unaware().contains(node);
     }
 
     /// Whether a record that is later than that version keeps witnesses on the node's account.
