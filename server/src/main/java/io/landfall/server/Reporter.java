@@ -159,11 +159,11 @@ final class Reporter {
     /// it, and the nodes that it names may since have left and been emptied. So a node whose log lacks a move
     /// neither renews its lease, nor tells the directory that it has saved the record of that move.
     ///
-    /// A member that follows is excused the steps that its leader may have yet to take. But it may follow from far
-    /// behind, so that holds only for the move under way. And if it is on record as unaware of that move, its
-    /// log must name the new members, at least as learners: a cold start waits for those too. It cannot tell that it
-    /// is level with its leader, whom it may hear late. But a group with a voter too many adds nobody until a witness
-    /// may leave, so then it is enough that its log shows that voter.
+    /// A member that follows is excused the steps that its leader may have yet to take. But it may follow from
+    /// far behind, so that holds only for the move under way. And if it is on record as unaware of that move,
+    /// its log must name the new members, at least as learners: a cold start waits for those too. It cannot
+    /// tell that it is level with its leader, whom it may hear late. But a group with a voter too many adds
+    /// nobody until a witness may leave, so then it is enough that its log shows that voter.
     static boolean hasMissedAMove(int self, Groups.Status group, Catalog known) {
         if (!(known.group(group.group()) instanceof Catalog.Group placed)) {
             return false;

@@ -34,18 +34,20 @@ class SlowRoundsTest {
 
     @Test
     void underLoadATransactionCostsTwoRoundsAndTheHops() {
-        List<Long> millis = insertMillis(1, DEPTH, FAR, _ -> {});
-        assertThat(percentile(50, millis)).isLessThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
-        // One run's p99 rests on its twenty slowest inserts, and varies by 5 ms with the seed.
-        List<Long> ofEightRuns = new ArrayList<>(millis);
-        for (int seed = 2; seed <= 8; seed++) {
-            ofEightRuns.addAll(insertMillis(seed, DEPTH, FAR, _ -> {}));
+        long limit = WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS;
+        List<Long> ofEightRuns = new ArrayList<>();
+        for (int seed = 1; seed <= 8; seed++) {
+            List<Long> millis = insertMillis(seed, DEPTH, FAR, _ -> {});
+            assertThat(percentile(50, millis)).isLessThan(limit);
+            assertThat(percentile(99, millis)).isLessThanOrEqualTo(limit);
+            assertThat(millis.getLast())
+                    .as("not even the slowest pays for a third round")
+                    .isLessThan(WORST_PLACEMENT_MILLIS + 2 * FAR.toMillis());
+            ofEightRuns.addAll(millis);
         }
+        // One run's p99 rests on its twenty slowest inserts, and varies by 5 ms with the seed.
         Collections.sort(ofEightRuns);
-        assertThat(percentile(99, ofEightRuns)).isLessThan(WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS);
-        assertThat(millis.getLast())
-                .as("not even the slowest pays for a third round")
-                .isLessThan(WORST_PLACEMENT_MILLIS + 2 * FAR.toMillis());
+        assertThat(percentile(99, ofEightRuns)).isLessThan(limit);
     }
 
     /// In the test above, loops wait for a core for up to 10 ms in one turn of a hundred.

@@ -3,6 +3,7 @@ package io.landfall.simulator.groups;
 import static io.landfall.replication.Groups.Blockage.Cause.ALL_LOST;
 import static io.landfall.replication.Groups.Blockage.Cause.MOST_LOST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.Groups;
 import io.landfall.replication.RaftSettings;
@@ -230,6 +231,22 @@ class LostDisksTest {
         replaceTheNamedNodeAndStartIt();
         assertThat(cluster.setAside).containsExactly(new Cluster.SetAside(4, 0));
         assertThat(cluster.count("copies_unmatched")).isZero();
+    }
+
+    /// See "`status` can say that confirmed writes may be lost" among the README's known issues.
+    @Test
+    void knownIssueItWarnsAllTheSameIfThoseThatHadItsEntriesNeverRebooted() {
+        settle();
+        List.of(2, 3).forEach(node -> cluster.machine(node).losePower());
+        IntStream.range(0, 30).forEach(_ -> cluster.awaitWrites(A_WHILE));
+        cluster.machine(4).losePower();
+        List.of(2, 3).forEach(cluster::boot);
+        cluster.node(0).proceedWithout(Set.of(4));
+        cluster.awaitWrites(A_WHILE);
+        replaceTheNamedNodeAndStartIt();
+
+        assertThatThrownBy(() -> assertThat(cluster.count("copies_unmatched")).isZero())
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
