@@ -241,7 +241,8 @@ class LostDisksTest {
         IntStream.range(0, 30).forEach(_ -> cluster.awaitWrites(A_WHILE));
         cluster.machine(4).losePower();
         List.of(2, 3).forEach(cluster::boot);
-        cluster.node(0).proceedWithout(Set.of(4));
+        cluster.world.runFor(A_WHILE);
+        cluster.node(2).proceedWithout(Set.of(4));
         cluster.awaitWrites(A_WHILE);
         replaceTheNamedNodeAndStartIt();
 
