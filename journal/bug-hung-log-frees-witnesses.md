@@ -23,4 +23,7 @@ although it may have been promoted since.
 **A second one.** Next, any node that was level with its leader was excused. But one that hears its leader late takes itself to be level. With 30 s of delay on one link of real nodes, it freed the witnesses of a move that it lacked,
 a second drain ended, and two restored disks lost a write. The test is `aNodeThatHearsItsLeaderLateFreesNoWitness`.
 
+**That made a deadlock too,** in 4 of 2,500 seeds, such as 62000150. A group that wants three new members has room for two learners, so no log could name them all, and the promotion waited for a witness that waited for that node's report.
+A node that is level is now also excused if the learners' places are full, and its log names three other nodes among the wanted members. A cold start waits for those, and at most two may be bad. The test is `ReporterTest.orUnlessItsLogNamesThree…`.
+
 **Rejected.** Dropping the excuse for the report alone. The record would then outlast a follower that goes on renewing its lease, and expire before that lease does.

@@ -163,7 +163,8 @@ final class Reporter {
     /// far behind, so that holds only for the move under way. And if it is on record as unaware of that move,
     /// its log must name the new members, at least as learners: a cold start waits for those too. It cannot
     /// tell that it is level with its leader, whom it may hear late. But a group with a voter too many adds
-    /// nobody until a witness may leave, so then it is enough that its log shows that voter.
+    /// nobody until a witness may leave, so then it is enough that its log shows that voter. Nor does a
+    /// group that has all the learners it may, so then it is enough that its log names three others of the members.
     static boolean hasMissedAMove(int self, Groups.Status group, Catalog known) {
         if (!(known.group(group.group()) instanceof Catalog.Group placed)) {
             return false;
@@ -177,9 +178,13 @@ final class Reporter {
         }
         boolean follows = group.leader() >= 0 && !group.catchingUp();
         Moves moves = known.moves();
-        boolean waitsForRoom = !group.behind()
-                && group.voters().size() > placed.members().size()
+        boolean hasAVoterTooMany = group.voters().size() > placed.members().size()
                 && group.voters().stream().anyMatch(node -> moves.isBringing(placed.id(), node));
+        boolean hasAllTheLearnersItMay = group.learners().size() >= Groups.MOST_LEARNERS
+                && lacking.containsAll(group.learners())
+                && group.voters().stream()
+                        .anyMatch(node -> node != self && placed.members().contains(node));
+        boolean waitsForRoom = !group.behind() && (hasAVoterTooMany || hasAllTheLearnersItMay);
         boolean isInDoubt = !waitsForRoom && moves.mayBeUnaware(placed.id(), self);
         Predicate<Integer> isExcused =
                 node -> group.learners().contains(node) || (!isInDoubt && moves.isBringing(placed.id(), node));

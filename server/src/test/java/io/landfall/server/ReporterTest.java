@@ -51,6 +51,22 @@ class ReporterTest {
         assertThat(hasMissed(six, List.of())).isTrue();
     }
 
+    /// Its leader adds no third learner, and may promote none until this node's report has freed a witness.
+    @Test
+    void orUnlessItsLogNamesThreeOfTheWantedAndHasNoRoomForALearner() {
+        move(List.of(3, 4, 5, 6, 7));
+        catalog = catalog.with(List.of(new Catalog.Missed(GROUP, List.of(SELF), List.of(0, 1, 2, 3))));
+        assertThat(hasMissed(FOUNDERS, List.of(5, 6))).isTrue();
+
+        behind = false;
+        assertThat(hasMissed(FOUNDERS, List.of(5, 6))).isFalse();
+        assertThat(hasMissed(FOUNDERS, List.of(5))).isTrue();
+        assertThat(hasMissed(FOUNDERS, List.of(5, 8))).isTrue();
+
+        move(List.of(8, 4, 5, 6, 7));
+        assertThat(hasMissed(FOUNDERS, List.of(5, 6))).isTrue();
+    }
+
     /// Its lease had run out, so a voter may have left with no witness kept.
     @Test
     void soMustOneWhoseRecordWasDroppedBeforeTheMoveHadSettled() {
