@@ -4,7 +4,8 @@
 
 **The cause.** The first answer for a name was judged, whichever copy got it.
 
-**The fix.** A copy that gets a replay leaves the judging to its twin, which made the decision. The refusal is still judged once, and as strictly.
+**The fix.** A copy that gets a replay leaves the judging to its twin, which made the decision. If the twin is never judged, this copy is, at the end.
+At first it was not, so two replays passed unjudged: a second reader found that (`ifBothAreToldThatTheOtherDid…`).
 
 **Test.** `AuditTest.ofTwoCopiesOfABookingTheOneThatDeclinedItMustExplainWhy`, which fails without the fix.
 

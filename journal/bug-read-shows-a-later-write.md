@@ -11,4 +11,6 @@ It took no fault, only an answer that came after the write. The blocking `Tx` an
 
 **Cost.** One small list for each read.
 
-**A bug in that fix.** A second tester's function passed that revision 0 to `expect`, and was declined. Such a check is now left out, since it says nothing of what is stored. `theRevisionThatSuchAReadGivesCanBeExpected` fails without that.
+A function that passes that 0 on to `expect` is now declined, as it already was without the first read: a check speaks of what is stored.
+
+**A failed attempt.** Such a check was left out for a while. But the 0 can be the caller's own, and a third tester's function then overwrote a rival's insert. That is undone, and `aCheckOfAbsenceStillSpeaksOfWhatIsStored` fails with it.

@@ -58,23 +58,20 @@ class OwnWritesTest {
         assertThat(read).containsExactly(STORED, Entry.newBuilder().setKey("k").build());
     }
 
+    /** The 0 may be the caller's own, from before a rival inserted the key. */
     @Test
-    void theRevisionThatSuchAReadGivesCanBeExpected() {
+    void aCheckOfAbsenceStillSpeaksOfWhatIsStored() {
         mayAnswer.countDown();
-        Outcome outcome = landfall.transact("b", tx -> {
-            tx.read("c", "k");
+        landfall.transact("b", tx -> {
             tx.delete("c", "k");
-            tx.expect("c", "k", tx.read("c", "k").getRevision()).put("c", "k", 1);
+            tx.read("c", "k");
+            tx.expect("c", "k", 0).put("c", "k", 1);
         });
 
-        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
         assertThat(node.calls)
                 .filteredOn(Call::hasSubmit)
-                .singleElement()
-                .satisfies(call -> assertThat(call.getSubmit().getParts(0).getChecksList())
-                        .map(Check::getRevision)
-                        .containsExactly(3L))
-                .matches(call -> call.getSubmit().getParts(0).getActionsCount() == 1);
+                .flatMap(call -> call.getSubmit().getParts(0).getChecksList())
+                .containsExactly(Check.newBuilder().setKey("k").build());
     }
 
     private void writeWhileReading(Consumer<AsyncTx> write) {

@@ -79,6 +79,7 @@ public final class Audit {
                 settle(batch.get(i), outcomes.get(i), settled);
             }
         }
+        answers.judgeDeferred();
     }
 
     private void settle(Answers.Unsettled pending, CompletableFuture<Outcome> resolved, Consumer<Outcome> settled) {
