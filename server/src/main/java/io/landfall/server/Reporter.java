@@ -178,7 +178,7 @@ final class Reporter {
         }
         boolean follows = group.leader() >= 0 && !group.catchingUp();
         Moves moves = known.moves();
-        boolean hasAVoterTooMany = group.voters().size() > placed.members().size()
+        boolean hasAVoterTooMany = group.votes() > placed.members().size()
                 && group.voters().stream().anyMatch(node -> moves.isBringing(placed.id(), node));
         boolean hasAllTheLearnersItMay = group.learners().size() >= Groups.MOST_LEARNERS
                 && lacking.containsAll(group.learners())

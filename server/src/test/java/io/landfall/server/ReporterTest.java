@@ -95,7 +95,21 @@ class ReporterTest {
     private boolean hasMissed(List<Integer> voters, List<Integer> learners) {
         List<Integer> none = List.of();
         var status = new Groups.Status(
-                GROUP, 2, false, 1, voters, learners, 0, false, behind, false, none, none, none, Groups.Blockage.NONE);
+                GROUP,
+                2,
+                false,
+                1,
+                voters,
+                voters.size(),
+                learners,
+                0,
+                false,
+                behind,
+                false,
+                none,
+                none,
+                none,
+                Groups.Blockage.NONE);
         return Reporter.hasMissedAMove(SELF, status, catalog);
     }
 
