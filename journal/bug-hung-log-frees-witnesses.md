@@ -27,6 +27,6 @@ a second drain ended, and two restored disks lost a write. The test is `aNodeTha
 A node that is level is now also excused if the learners' places are full, and its log names three other nodes among the wanted members. A cold start waits for those, and at most two may be bad. The test is `ReporterTest.orUnlessItsLogNamesThree…`.
 
 **And it counted the voters wrongly.** A third tester found that a learner which had been dropped passed for the sixth voter, since a status lists it with the voters. A late follower then freed the witnesses again.
-Only the latest configuration's votes now count (`norDoesOneWhoseLogShowsALearnerThatWasDropped`). Each of three testers found a way round this rule, so there may be more. All need two restored disks and emptied ones, within a lease of a move.
+Only the latest configuration's votes now count (`norDoesOneWhoseLogShowsALearnerThatWasDropped`). That tester's script now passes. Each of three testers found a way round this rule, so there may be more. All need two restored disks and emptied ones, within a lease of a move.
 
 **Rejected.** Dropping the excuse for the report alone. The record would then outlast a follower that goes on renewing its lease, and expire before that lease does.
