@@ -15,22 +15,22 @@
 
   <modules>
     <module>api</module>
-    <module>client</module>
-    <module>core</module>
-    <module>guarded-raft</module>
-    <module>replication</module>
-    <module>storage</module>
-    <module>security</module>
-    <module>server</module>
-    <module>local</module>
-    <module>bench</module>
-    <module>ycsb</module>
-    <module>checker</module>
-    <module>torture</module>
-    <module>simulator</module>
+    <module>clients/java</module>
+    <module>server/core</module>
+    <module>server/guarded-raft</module>
+    <module>server/replication</module>
+    <module>server/storage</module>
+    <module>server/security</module>
+    <module>server/node</module>
+    <module>tools/local</module>
+    <module>tools/bench</module>
+    <module>tools/ycsb</module>
+    <module>testing/checker</module>
+    <module>testing/torture</module>
+    <module>testing/simulator</module>
     <module>cli</module>
-    <module>release</module>
-    <module>system-tests</module>
+    <module>tools/release</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>

@@ -13,13 +13,13 @@ change 45. Killed under load with 15 GB of state and a full log, a node served a
 
 ## Old IDs
 
-`experiments/ageing/OldIds.java` had a p99 of 19.2 ms when idle, and 55 ms beside more bookings than those machines could take. The guess was the disk.
+`journal/experiments/ageing/OldIds.java` had a p99 of 19.2 ms when idle, and 55 ms beside more bookings than those machines could take. The guess was the disk.
 But a lookup also waited for a round, to confirm the leader. A stored commit of an untimed name can never change, so it is now answered at once.
 On the second cluster the p99 was 7.6 ms idle, and 11.9 ms under a lighter load. Other changes came between the two, so the gain is not separated.
 
 ## Is this key new?
 
-Half of a booking's lookups find nothing, and RocksDB asks a filter in each sorted run to learn that. `experiments/ageing/StoreLoad.java` gave these,
+Half of a booking's lookups find nothing, and RocksDB asks a filter in each sorted run to learn that. `journal/experiments/ageing/StoreLoad.java` gave these,
 in µs for an absent key after 3 and 6 million bookings. Each pair ran side by side on one machine.
 
 | Change | Without | With | Kept? |

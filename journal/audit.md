@@ -1,7 +1,7 @@
 # The independent audit
 
 **The problem.** The torture and the checker live beside the server and use its Java client. An audit should share nothing
-with either. `audit/` was written from the documents and the `.proto` files, without reading the code.
+with either. `testing/audit/` was written from the documents and the `.proto` files, without reading the code.
 
 **Choices.**
 

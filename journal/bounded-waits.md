@@ -3,12 +3,12 @@
 **The problem.** [Five of nine drawn workloads collapsed](drawn-workloads.md) with idle cores, to between 1,000 and 5,700 of 20,000 bookings a second.
 A booking that waited for a hot key kept its other parts staged, its claims and its other turns, so those keys grew queues too.
 
-**How it was studied.** A real collapse takes a whole machine for a minute. [`KeyWaits`](../experiments/contention/KeyWaits.java) runs the real
+**How it was studied.** A real collapse takes a whole machine for a minute. [`KeyWaits`](experiments/contention/KeyWaits.java) runs the real
 collections and coordinators on the benchmark's traffic in simulated time, with unlimited CPU, in about ten seconds. Its figures below are **the share of
 bookings that took over 100 ms**, at a hop of 0.3 ms and a round of 1.8, in one run each. They rank designs, and predict no real latency.
 
 ```sh
-./landfall java experiments/contention/KeyWaits.java 0.3 1.8 12 20 4114589 1367683@10000
+./landfall java journal/experiments/contention/KeyWaits.java 0.3 1.8 12 20 4114589 1367683@10000
 ```
 
 ## What was kept
@@ -63,7 +63,7 @@ nobody to retry it. So only a transaction that gives its `since_micros`, as `tra
 
 | Option | Verdict |
 | --- | --- |
-| Stage a part that *read* the holder's write, and tell it when the holder's COMMIT arrives | **Unsafe.** That was the planned next step. An election can lose the COMMIT, the holder's hold can then run out, and the reader has landed elsewhere on a value that never commits. [The model](../spec/ordered.pml) has it as `BUG_READER_GOES_BEHIND_ITS_WRITER`. Making the holder irrevocable would let a dead coordinator block a key for ever |
+| Stage a part that *read* the holder's write, and tell it when the holder's COMMIT arrives | **Unsafe.** That was the planned next step. An election can lose the COMMIT, the holder's hold can then run out, and the reader has landed elsewhere on a value that never commits. [The model](../testing/models/ordered.pml) has it as `BUG_READER_GOES_BEHIND_ITS_WRITER`. Making the holder irrevocable would let a dead coordinator block a key for ever |
 | Commit the hot part first, and the others on its answer | It takes the key's cycle to nothing. But if that collection then loses its majority, the others' holds run out before their COMMIT is even sent, which weakens promise 6 |
 | Order blind writes by timestamps, or by Skeen's algorithm | Nobody waits. But a transaction can then precede one that ended before it began, which breaks promise 7, unless clocks are trusted or every commit takes a third phase |
 | Tell a blind write when the holder's COMMIT arrives | Safe, with a cycle of two hops. It needs answers that no round has confirmed |
@@ -117,7 +117,7 @@ One key alone served 417 a second, in one run of 16 s with none of the old code 
 | --- | --- | --- | --- | --- |
 | 3982205 | held | 12, 20 | 100% | One key is used 1,769 times a second |
 | 2512312 | **collapsed** by the rule of 1% unserved, at 18,800/s (1.2) | 32, never | 95% | 3% of its bookings use a saturated key, and over 1% of the others were shed too |
-| 4139614 | **collapsed** to 1,100/s | never | 31% | No key is used over 12 times a second, so it is not contention. A booking writes 3 KB. [The benchmark shed its bookings, and not its reads](bug-benchmark-sheds-only-bookings.md) |
+| 4139614 | **collapsed** to 1,100/s | never | 31% | No key is used over 12 times a second, so it is not contention. A booking writes 3 KB. [The benchmark shed its bookings, and not its reads](bugs/benchmark-sheds-only-bookings.md) |
 | 3593764 | **collapsed** to 9,300/s | 7,188, never | 78% | A booking writes 3.8 KB, and its hottest key has 101 turns a second. Not examined |
 | 1352616, 9240261 | not run: they must write 1.3 and 1.5 GB a second | | | |
 

@@ -75,7 +75,7 @@ a loop is the next thing to try.
 
 | Tried | Result |
 | --- | --- |
-| Reno for BBR, which paces bursts and pauses to measure the path | Zones, 22,000/s: p50 61 and p99 109, against 57 and 98 with BBR. No gain on EPYC either. [The patch](../experiments/speed/reno.patch) |
+| Reno for BBR, which paces bursts and pauses to measure the path | Zones, 22,000/s: p50 61 and p99 109, against 57 and 98 with BBR. No gain on EPYC either. [The patch](experiments/speed/reno.patch) |
 | Sending every entry ahead of the last one's acknowledgement | Zones: p50 58 against 61, within the noise |
 | Short scheduler slices for the loops; the same with the store's threads at nice 5 | EPYC, 38,000/s: p99 111 and 99, against 98 |
 | The store's threads in the idle class | Loops waited for a core 5% of the time instead of 15%, but stalled on those threads' locks, and a node grew by 1 GiB |

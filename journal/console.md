@@ -28,7 +28,7 @@ histograms, because percentiles cannot be averaged. Looks within 0.7 s share one
   most 256. Across regions that would pass the page's limit of 8 s, and one shard without a majority hides the list.
   The page then says so. The partials feed has neither fault, but it does not report closures.
 
-**Not tested:** the console on 1,000 real nodes. `SurveyorTest` runs 1,000 real surveyors on made-up samples, and
+**Not tested:** the console on 1,000 real nodes. `OverviewCollectorTest` runs 1,000 real surveyors on made-up samples, and
 `ConsoleTest` gives the browser a made-up answer of that size.
 
 ## What counting costs

@@ -48,7 +48,7 @@ readers would be enough, and that a key which serves 450 a second alone would do
 
 [Bounded waits](bounded-waits.md) has what was built instead.
 
-[`queue-alone.patch`](../experiments/speed/queue-alone.patch) limits how long anyone waits while holding something. A part that has been blocked
+[`queue-alone.patch`](experiments/speed/queue-alone.patch) limits how long anyone waits while holding something. A part that has been blocked
 for 20 ms is refused as busy, and so is a read that would wait for longer. The client then gives up its other turns, queues for that one key,
 and runs its function again. Turn it on with `LANDFALL_NODE_JAVA_OPTS=-Dx.wait=20 LANDFALL_JAVA_OPTS=-Dx.pat=20`.
 

@@ -17,7 +17,7 @@ script. One gave a wrong answer. The fast path gave none, but had four defects t
 
 ## What held
 
-- Fences, terms, changes of members, the fsync and the checks for reads: [the model](../spec/fast-path.pml) has 1,622,676 states, and
+- Fences, terms, changes of members, the fsync and the checks for reads: [the model](../testing/models/fast-path.pml) has 1,622,676 states, and
   catches 14 planted mistakes. With three terms it has up to 1,774,990 states for a scenario, and with four entries 2,253,369.
   `FastPathLeaderTest` and `FastPathFollowerTest` hold the code to the same.
 - 30,000 fuzzed sequences of batches stopped neither a leader nor a follower.

@@ -1,7 +1,7 @@
 # Members that have left a group
 
-Five bugs had one kind of cause, a configuration that was no longer or not yet in force: [a returning member](bug-returning-member.md), [a former cluster](bug-former-cluster.md),
-[false health](bug-false-health.md), [an abandoned change](bug-abandoned-change.md) and [a node let go too soon](bug-let-go-too-soon.md). So we read every use of a configuration once more.
+Five bugs had one kind of cause, a configuration that was no longer or not yet in force: [a returning member](bugs/returning-member.md), [a former cluster](bugs/former-cluster.md),
+[false health](bugs/false-health.md), [an abandoned change](bugs/abandoned-change.md) and [a node let go too soon](bugs/let-go-too-soon.md). So we read every use of a configuration once more.
 
 ## The uses
 
@@ -18,7 +18,7 @@ Five bugs had one kind of cause, a configuration that was no longer or not yet i
 | `MemberLog.awaitedVoters`, `Sightings`, `Steward.drained` and `settled` | The latest voters, and those that a cold start would still wait for | A report counts only from a leader that has committed in its term, and whose catalog has the group's last placement. |
 | `Witnesses` | A leader's voters, as reported | A late report keeps more voters, and for longer. A new placement needs a new record. |
 | `Health`, `DrainWatch`, `Replacement` | That of the answer with the highest term | For display. A node may be switched off only once the directory has retired it. |
-| `Handshakes`, `CatalogCache.mayInvite` | The addresses in this node's catalog | It was wrong: [a stale catalog named an empty node](bug-wrong-identity.md). |
+| `Handshakes`, `CatalogCache.mayInvite` | The addresses in this node's catalog | It was wrong: [a stale catalog named an empty node](bugs/wrong-identity.md). |
 
 Nothing else was found. What is left is in [the limits](former-cluster-limits.md).
 

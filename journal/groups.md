@@ -46,7 +46,7 @@ partitions, lost, repeated and late messages, slow and failing disks, up to two 
 None of 20,000 seeds failed. They included 436,164 elections, 1,173,127 catch-ups from the log, 56,440 copies, 175,602
 rejoins, 81,917 membership changes and 744,138 checkpoints. Some paths are rare: 186 copies were abandoned, 174 floors
 were lowered, and 4 blocks could not be read. The seeds are not everything: review found three bugs that they missed
-(see [the bugs](bugs.md)).
+(see [the bugs](bugs/README.md)).
 
 To see that it can fail, we planted mistakes and ran 300 seeds on each:
 

@@ -22,7 +22,7 @@ Each rule closes a way to look good without being good:
 
 We replayed the bookings on two stores that commit across keys: five servers on one 32-core machine, fsync on.
 "Sustained" here is looser than our rule: 99% committed, with their p99 within 100 ms.
-[Details and caveats](../experiments/peers/RESULTS.md).
+[Details and caveats](../tools/peers/RESULTS.md).
 
 | Store | Trace | Sustained, bookings/s | CPU-ms a booking |
 | --- | --- | --- | --- |

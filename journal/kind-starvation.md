@@ -1,7 +1,7 @@
 # Every line and every retry loop
 
-Five bugs were starvation or an overload that did not end: [hot keys collapsed](bug-hot-keys-collapse.md), [writers starved a reader](bug-reader-starves.md), [a wrong clock starved a key](bug-wrong-clock-starves.md),
-[a transaction was renewed for ever](bug-renewed-for-ever.md), and [a line was too long](bug-uneven-turns.md). This is one pass over their siblings.
+Five bugs were starvation or an overload that did not end: [hot keys collapsed](bugs/hot-keys-collapse.md), [writers starved a reader](bugs/reader-starves.md), [a wrong clock starved a key](bugs/wrong-clock-starves.md),
+[a transaction was renewed for ever](bugs/renewed-for-ever.md), and [a line was too long](bugs/uneven-turns.md). This is one pass over their siblings.
 
 ## The check that stays
 
@@ -9,7 +9,7 @@ Five bugs were starvation or an overload that did not end: [hot keys collapsed](
 which submit once, retry as the clients do, or retry by hand with no age. Each kind, each pair and all together are offered 80 calls a second for 40 s, on keys that serve 22.
 Commits must go on in every 10 s, no call may last until its deadline, and 15 s after the surge nobody may be refused or slow. Other cases put one reader beside writers that never pause, and overload a key with slow functions.
 
-With the refusal of parts that would come too late taken out (`PartLine`, the second fix for [the collapse](bug-hot-keys-collapse.md)), 28 of its 88 mixes that do not cross fail.
+With the refusal of parts that would come too late taken out (`PartLine`, the second fix for [the collapse](bugs/hot-keys-collapse.md)), 28 of its 88 mixes that do not cross fail.
 It does not notice if the first of those fixes is taken out, which only halves the rate. That is left to `HotKeyOverloadTest`.
 
 ## What it found
@@ -58,7 +58,7 @@ These were read, and nothing was changed.
 | A coordinator's questions | Each part has one open question, which is sent again after half a second or more, so they do not multiply |
 | Renewals | Each has twice the window of the last |
 
-The benchmark's own limit [starved its bookings](bug-benchmark-sheds-only-bookings.md), and the window [let everything in on a very slow cluster](bug-overload-of-slow-nodes.md).
+The benchmark's own limit [starved its bookings](bugs/benchmark-sheds-only-bookings.md), and the window [let everything in on a very slow cluster](bugs/overload-of-slow-nodes.md).
 
 ## The log, the network and the store
 
@@ -67,23 +67,23 @@ Each queue and retry loop was read with three questions: what bounds it, can it 
 | Where | What bounds it | Starvation, and lasting overload |
 | --- | --- | --- |
 | Blocks that wait for the log's writer | 4 to 64 MiB for each loop (`LogWriter`). Past that, leaders start no round and followers take no entries | One queue, in order, so a vote waits for at most that much. A failed write halts the node, and is not tried again |
-| Reads of the log | One message at a time for each feed, and 8 feeds that are not level for each loop and follower | **They [waited for a spare](bug-read-behind-a-spare.md).** A feed keeps its slot until it is level, so other groups wait for it. `FeedPace` stays above the rate of writes, so it gets there if the link and the follower can take that |
+| Reads of the log | One message at a time for each feed, and 8 feeds that are not level for each loop and follower | **They [waited for a spare](bugs/read-behind-a-spare.md).** A feed keeps its slot until it is level, so other groups wait for it. `FeedPace` stays above the rate of writes, so it gets there if the link and the follower can take that |
 | Pieces of a spare, and trims | A spare is one segment, and the pieces that are left over then do nothing | A trim can wait for one spare |
 | `Rereads`, and the store's `Retries` | Eight pauses, 2.5 s in all | They then report damage |
 | A streaming voter (`AppendPipeline`) | The leader's bytes in flight, and the link's limit | A stalled voter is sent a heartbeat, not its entries again. After a refusal it gets one request at a time |
 | A feed's resends | 8 messages, and 1 after a timeout | A follower that keeps losing ground stops pinning the log |
-| Copies | One page at a time, and 4 copies for each loop. A repeated request resends only the latest page | `CopyRate` serves pages in order. A copy that is [outrun](bug-outrun-copy.md) slows the writers |
-| A link's unsent frames | 4 to 16 MiB waiting, and as much in the socket. Further messages are dropped | All kinds share it, heartbeats too, and every sender repeats. A link that stays [full and silent](bug-full-link.md) is closed, and its queue dropped |
+| Copies | One page at a time, and 4 copies for each loop. A repeated request resends only the latest page | `CopyRate` serves pages in order. A copy that is [outrun](bugs/outrun-copy.md) slows the writers |
+| A link's unsent frames | 4 to 16 MiB waiting, and as much in the socket. Further messages are dropped | All kinds share it, heartbeats too, and every sender repeats. A link that stays [full and silent](bugs/full-link.md) is closed, and its queue dropped |
 | Connecting | One attempt and one name lookup for each peer, 10 to 200 ms apart | A name lookup has no limit but the resolver's. It holds up only that peer |
 | Frames on their way to a loop | 8 to 128 MiB for each loop (`Dispatcher`), and 8 MiB for batches that are passed on. Further ones are dropped | In order, and with no limit on their age: see below |
 | Relayed messages | Each hop has fewer stops left, and a message is returned at most once | They use the links' queues |
 | A loop's tasks and timers | Their senders' limits, above | A turn runs all that was waiting, and puts off what it made itself after 2 ms, so neither sockets nor timers starve |
 | The store's four write lanes | `UnsavedWrites`, at 32 MiB a group, and one page for each copy | In order. The groups that write most are held back, so a small one waits for at most the budget |
-| Lookups | The charge of the request or part that needs them. **A cancelled part [gave that back too soon](bug-abandoned-lookups.md)** | In order. A batch that passes 256 KiB moves to other threads |
+| Lookups | The charge of the request or part that needs them. **A cancelled part [gave that back too soon](bugs/abandoned-lookups.md)** | In order. A batch that passes 256 KiB moves to other threads |
 | Scans and other long reads | `StoreReads`: one for each thread, with one thread left for copies | Tenants take turns, and a read stops once its caller has gone |
 | Flushes | One for the checkpoint, and one for each copy that is installed | Those that queue find little left to do |
 | RocksDB's flushes and compactions | `BackgroundRate`, which follows the writes and never falls under 96 MiB a second | A stall of writes blocks the lanes, and so pushes back as above |
 | Scrubbing, reclaiming and key filters | A thread each | The first two rest between steps |
 
 **One overload does outlast its cause, for a bounded time.** A message carries no time of sending, so a loop that is far behind handles requests whose callers have gone. Five nodes on a third of a core served
-again about 11 s after the last of 10,000 such calls had timed out. That is part of [the known issue of a sudden flood](bug-overload-of-slow-nodes.md). Which queue held that work was not measured.
+again about 11 s after the last of 10,000 such calls had timed out. That is part of [the known issue of a sudden flood](bugs/overload-of-slow-nodes.md). Which queue held that work was not measured.

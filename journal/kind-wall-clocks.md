@@ -1,6 +1,6 @@
 # Every reading of a wall clock
 
-Three bugs came of wall clocks: [a leap expired outcomes](bug-leap-of-all-clocks.md), [a wrong clock starved a key](bug-wrong-clock-starves.md), and [a step back stalled a store](bug-clock-set-back.md).
+Three bugs came of wall clocks: [a leap expired outcomes](bugs/leap-of-all-clocks.md), [a wrong clock starved a key](bugs/wrong-clock-starves.md), and [a step back stalled a store](bugs/clock-set-back.md).
 This is one pass over the other readings.
 
 ## What was found
@@ -18,13 +18,13 @@ This is one pass over the other readings.
 | Reading | Why |
 | --- | --- |
 | Retention | It takes a majority's time, and is limited by a monotonic clock |
-| The time of the directory's last answer | It must outlive a reboot, and [only adds a wait](bug-former-cluster.md) |
+| The time of the directory's last answer | It must outlive a reboot, and [only adds a wait](bugs/former-cluster.md) |
 | The expiry of tokens and certificates | It goes by each machine's clock, as the manual says. A node whose clock is ahead refuses, and both clients go on at another. One whose clock is behind accepts an expired token, but no revoked one |
 | The time in a UUIDv7 name | It is the application's. The manual says to choose a retention far longer than its clock's error |
 | MicroRaft | It is given `RaftClock`, which is monotonic |
 | The JVM's waits, Netty, Armeria, gRPC in Java, and timers in Node.js | Monotonic. The torture below steps the Java ones |
 | gRPC in Node.js | It closes an idle connection early after a step ahead. Its pauses before reconnecting read the clock only on a path that this client never takes |
-| RocksDB | Its rate limiter is woken by `LimiterWaker`. That misses a step ahead that is taken back within a quarter of a second, and the node is then found [stalled](bug-stalled-store.md) if no other write wakes it. Its timer only flushes its own log. Its ages of files only start compactions |
+| RocksDB | Its rate limiter is woken by `LimiterWaker`. That misses a step ahead that is taken back within a quarter of a second, and the node is then found [stalled](bugs/stalled-store.md) if no other write wakes it. Its timer only flushes its own log. Its ages of files only start compactions |
 
 The libraries' rows come from their documented behaviour and from the torture. Only gRPC for Node.js was read.
 

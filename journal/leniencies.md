@@ -7,8 +7,8 @@ A review of `630ad18` listed every place where a check excused something, or whe
 
 | It was | It is |
 | --- | --- |
-| The simulator excused a node that said `SERVING` while it missed a group. | The excuse hid [a bug](bug-false-health.md), and is gone. |
-| `true-refusals` allowed a "sold out" that missed a restocking. | It hid [a bug](bug-false-sold-out.md), and rejects that now. |
+| The simulator excused a node that said `SERVING` while it missed a group. | The excuse hid [a bug](bugs/false-health.md), and is gone. |
+| `true-refusals` allowed a "sold out" that missed a restocking. | It hid [a bug](bugs/false-sold-out.md), and rejects that now. |
 | Nothing compared the failures that `status` says the cluster can take with the truth. | `SickNodesTest` does, with whole nodes and every pair of ailments. |
 | No test in the suite offered lasting overload to real collections. | `HotKeyOverloadTest` does, in simulated time. |
 | The simulated operator repeated a `replace` that a late cancel had undone, and finished a drain that had been cancelled. | It does neither. A seed fails if a node is retired after its cancel, or goes on draining. |
@@ -26,7 +26,7 @@ A review of `630ad18` listed every place where a check excused something, or whe
 | The simulated operator gives `proceed-without`, so no seed fails because a rebooted majority waits for the dead. | That wait [is needed](../README.md#known-issues). The operator acts only if the seed's faults allow the wait and a status names the dead node. Any other wait fails the seed. |
 | It removes a node that only the others show as retired. | Nobody tells a retired node that has lost its disk who it was, and the manual has the operator remove it. After a cancel it fails the seed instead. |
 | `tools/overload.py cold` allows refusals in the first 10 s. | A hot key may refuse its excess, and a cold JVM serves half as much. No document promises otherwise. A wrong answer at any time, or a refusal after that, still fails it. |
-| `SessionTest` no longer bounds its refusals. | A session with no room now refuses and reads on, so that work which has begun gets through. The count is exact: every call that was not admitted. `refusalsCannotPileUpUnread` bounds their memory. |
+| `ServerSessionTest` no longer bounds its refusals. | A session with no room now refuses and reads on, so that work which has begun gets through. The count is exact: every call that was not admitted. `refusalsCannotPileUpUnread` bounds their memory. |
 | The torture's `coordinator-crash` reports the time to the last outcome, and does not judge it. | The command runs on any machine, at any rate. `CoordinatorCrashTest` plays the same three scenarios in the suite, and fails above 5 s. |
 | `watermarksThatTravelAlone…` waits 20 s, and not 10. | At four a second, its 64 collections need 16 s. The clock is simulated, and nothing promises a time. |
 | `true-refusals` accepts any `STALE` at a provisional check. | Only the leader that gave such a revision accepts it, and only while it remembers it, which no history shows. That loss lands nothing and may be tried again. That callers get through is for `HotKeyOverloadTest`. |
@@ -45,7 +45,7 @@ A review of `630ad18` listed every place where a check excused something, or whe
 
 | Taken out | First seed that fails |
 | --- | --- |
-| [The doubt about a failed `add`](bug-false-sold-out.md) beside a staged credit | 407 |
+| [The doubt about a failed `add`](bugs/false-sold-out.md) beside a staged credit | 407 |
 | The second try of a failed `add`, of the same fix | 1,762, so not in the suite's run. `SoldOutTest` has it |
 
 Of the 30 planted bugs that begin with `commit-`, `serial-` or `tentative-`, the 500 seeds catch 21. With nothing planted, the 20,000 seeds from 49,000,000 pass.

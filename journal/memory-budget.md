@@ -81,7 +81,7 @@ The long waits come in the first seconds of each new abuse, and while all run to
 ### Why it is missed
 
 There are at least three causes. None is mended in the code. A patch mends the first, with tests, but **the whole run's p99 is no
-better for it** alone. To go on from it, at `c723ed4`: `git apply experiments/hostile-client/threads-by-address.patch`.
+better for it** alone. To go on from it, at `c723ed4`: `git apply journal/experiments/hostile-client/threads-by-address.patch`.
 
 The diagnosis used four runs at 3,000 a second on a machine with a load average of 50 to 65, so its times are inflated. It had JFR,
 `-Xlog:gc*,gc+phases=debug`, and a temporary thread that gave each loop and API thread an empty task every 15 ms and took its stack
@@ -140,7 +140,7 @@ window, which the second cause shows can hold a booking that long.
 
 - A partial's row can hold a megabyte of actions, and nobody is charged for loading it. One message of 5 KB with 503 lookups of such
   partials killed a leader with 512 MiB, so a shard now loads about a megabyte of long rows in each round. Only a few shards of a node
-  [do so at a time](bug-uncharged-pages.md). 503 open repairs of them killed a leader too, so a repair is now charged for its partial's row.
+  [do so at a time](bugs/uncharged-pages.md). 503 open repairs of them killed a leader too, so a repair is now charged for its partial's row.
 - Checking a forged token's signature, and TLS handshakes, take the API's threads outside any turn.
 - Large answers share links and the log's fsync with Raft. They are paced, but not by what the network can carry.
 - Without security, clients behind one address are one tenant, and are kept apart only by connection.

@@ -1,7 +1,7 @@
 # What bounds each message
 
-The network drops a message of over 16 MiB, however often it is sent. [Receipts](bug-dropped-bodies.md), [a commit's overtakings](bug-entry-too-large.md) and
-[the catalog](bug-catalog-history-too-large.md) each outgrew that, and stopped something for good. So every message, entry, row and page was read once for its bound.
+The network drops a message of over 16 MiB, however often it is sent. [Receipts](bugs/dropped-bodies.md), [a commit's overtakings](bugs/entry-too-large.md) and
+[the catalog](bugs/catalog-history-too-large.md) each outgrew that, and stopped something for good. So every message, entry, row and page was read once for its bound.
 A *transaction* below is 1 MiB at most, by [the limits](../docs/reference/limits.md). *Full* is 1 MiB: nothing is added after that, so the last item comes on top.
 
 | What | Its bound |
@@ -15,8 +15,8 @@ A *transaction* below is 1 MiB at most, by [the limits](../docs/reference/limits
 | `Forget` | 250,000 tickets, about 2 MB. With more, the floor is lowered |
 | `Events`, `SharedCatalog` | 5,000 events of under 3 KiB |
 | `Report` | About 25 bytes for each of at most 20,257 groups |
-| `Surveyed` | The same groups, for 32 nodes, in under 3 MB; 200 pending transactions, 3.3 MB; keys, 2.5 MB. The keys [had no bound](bug-survey-too-large.md) |
-| `OtherHistory`, `OtherCatalog` | The last million terms in which the directory changed something, 13 MB. They [had no bound](bug-two-unbounded-messages.md) |
+| `Surveyed` | The same groups, for 32 nodes, in under 3 MB; 200 pending transactions, 3.3 MB; keys, 2.5 MB. The keys [had no bound](bugs/survey-too-large.md) |
+| `OtherHistory`, `OtherCatalog` | The last million terms in which the directory changed something, 13 MB. They [had no bound](bugs/two-unbounded-messages.md) |
 | Every other message of the protocol, and members' notes | A few numbers, and at most two IDs, three keys, a note, two addresses or a list of nodes |
 | A log entry | Full, and one decision. A leader stops its node sooner than log more than 12 MiB |
 | A collection's decision | One transaction or one watermark. Overtakings are spread over entries |
@@ -28,7 +28,7 @@ A *transaction* below is 1 MiB at most, by [the limits](../docs/reference/limits
 | A page of a copy | 512 KiB, and one row |
 | A key's row, a staged part's, a receipt with a body, an outcome's | One transaction |
 | A row of changes | 16 KiB, and one commit |
-| A collection's shared row of receipts | 4 MiB, and the shards' watermarks, which list 524,288 tickets in all, at most 8 MiB. Their sum [had no bound](bug-two-unbounded-messages.md) |
+| A collection's shared row of receipts | 4 MiB, and the shards' watermarks, which list 524,288 tickets in all, at most 8 MiB. Their sum [had no bound](bugs/two-unbounded-messages.md) |
 | A collection's ages, a shard's horizon, an event's row | Numbers, one for each step of the retention, or one event |
 | A hello | 1 MiB, of which 1,000 founders with the longest host names take 0.7 |
 

@@ -15,7 +15,7 @@ Applications think in names. The same review found that `giveUp` left no trace, 
 So `retryable` and the message are advice, and no longer part of the outcome that never changes. The session's `other_attempt` had
 said some of this, but only in sessions, and the clients had hidden the gap from us by using it.
 
-The submit that commits has no fate. It is answered before the ledger has it, and it is the hot path. [A repair](bug-repaired-partial-shown-open.md) waits, and has one.
+The submit that commits has no fate. It is answered before the ledger has it, and it is the hot path. [A repair](bugs/repaired-partial-shown-open.md) waits, and has one.
 
 ## Listing the attempts
 
@@ -88,7 +88,7 @@ The commands did the same to `é` and `ü` in the C locale. They now refuse an a
 | Check | Result |
 | --- | --- |
 | The simulator, with declines, second deliveries and other fingerprints | 12,000 new seeds, from 71,000,000 and 72,000,000. The first 6,000 had 41,154 declines, and 10,185 times a decline met an open attempt. One seed failed, through [a wrong guess of the checker](test-changes.md#names-and-their-fates) |
-| `audit/run --short`, plain, `--secure` and `--retention 5` | All passed. The secure run judged 69,483 cases of `name-fate`, 6,566 of `declined-for-good` and 41,530 of `replays-marked`, and each rejected its doctored record |
-| Six planted mistakes, `names-*` in [`experiments/planted-bugs/`](../experiments/planted-bugs) | All caught, five of them by 14 to 294 of 300 seeds. No seed caught a fingerprint that is not compared with an open attempt's; only `NameFateTest` did |
+| `testing/audit/run --short`, plain, `--secure` and `--retention 5` | All passed. The secure run judged 69,483 cases of `name-fate`, 6,566 of `declined-for-good` and 41,530 of `replays-marked`, and each rejected its doctored record |
+| Six planted mistakes, `names-*` in [`testing/planted-bugs/`](../testing/planted-bugs) | All caught, five of them by 14 to 294 of 300 seeds. No seed caught a fingerprint that is not compared with an open attempt's; only `NameFateTest` did |
 | The tests for clocks, unknown fields, surrogates, bounds and the guide's worker | Each failed with its fix taken out |
 | The nodes' CPU for 90,000 bookings at 2,000 a second, in turns | 370 and 297 s before, and 325 and 263 s after. Other work kept the machine at a load of 60 to 135, so this shows only that nothing got much slower. The headline was not run |

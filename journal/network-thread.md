@@ -46,7 +46,7 @@ A message between nodes took 6 ms, of which the idle network explains 1. The fou
 | Each loop pinned to a core, and other threads free | 99 to 120% | 67 | 235 | 1.5 |
 | Each loop pinned, and the other threads kept off those cores | 49 to 70% | 58 | 141 | 1.5 |
 | The same, with the collector's threads kept off too | not measured | 43 | 184 | 0.3 |
-| Three loops that spin in place of sleeping ([patch](../experiments/speed/spinning-loops.patch)) | 17 to 33% | 67 | 1,425 | 1.4 |
+| Three loops that spin in place of sleeping ([patch](experiments/speed/spinning-loops.patch)) | 17 to 33% | 67 | 1,425 | 1.4 |
 | Two such loops | 1 to 7% | 112 | never | 2.0 |
 
 **Giving the loops cores of their own is the one thing that helped,** by a fifth to two fifths of the median. It is not a default. Two nodes on one machine would choose the same cores, a container's

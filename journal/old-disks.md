@@ -4,7 +4,7 @@ The two rounds and the floor still stand. The last two sections describe rules t
 
 ## The model
 
-[`spec/old-disks.pml`](../spec/old-disks.pml) has five members, two of which may be rolled back or wiped any number of
+[`testing/models/old-disks.pml`](../testing/models/old-disks.pml) has five members, two of which may be rolled back or wiped any number of
 times. It checks that a term has one leader and that no committed entry is lost.
 
 Working out the model showed four holes in the first version of the rule. Spin confirms the first three and their
@@ -36,7 +36,7 @@ The default search catches all eight planted mistakes: the first three holes, as
 while unconfirmed, no floor, not treating the term as voted in, and rejoining on an entry that is not fresh.
 
 A first model kept every old request and acknowledgement. In 40 s it caught none of its planted mistakes, so we
-[reduced it](../spec/README.md#how-old-diskspml-stays-small).
+[reduced it](../testing/models/README.md#how-old-diskspml-stays-small).
 
 ## A founder with no record
 

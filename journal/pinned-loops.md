@@ -31,7 +31,7 @@ The hosts changed from minute to minute, so we also switched between the variant
 from such a thread would stay in it, and a busy neighbour could stop the store altogether.
 
 The same switching found nothing in three other ideas, whose medians were 44 to 51 against 47: no beat, sending the acknowledgement from the log's thread, and starting the fsync in the middle of a turn.
-[The patch](../experiments/speed/switching-variants.patch) has them all.
+[The patch](experiments/speed/switching-variants.patch) has them all.
 
 ## When a node does not pin
 

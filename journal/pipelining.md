@@ -48,7 +48,7 @@ No seed failed, with assertions on:
 
 On real processes, `torture --seed 1 --rate 200 --seconds 50` kept all 16 promises over 44,349 operations.
 
-An earlier draft failed 10 of 150 seeds: see [the bugs](bugs.md). A planted mistake, counting the whole log in place of
+An earlier draft failed 10 of 150 seeds: see [the bugs](bugs/README.md). A planted mistake, counting the whole log in place of
 its durable part, failed 1 of 150.
 
 ## Limits

@@ -24,9 +24,9 @@ Founders are sorted by zone and machine and dealt like cards, which spreads both
 by the cheapest addition. That is exact, because machines lie within zones.
 
 One trap: a single node with a mistyped third zone would be "needed" by every group of a large cluster. So a spread
-counts only if there is one such set for every 25 nodes. For zones that broke a promise, and [it now holds only for machines](bug-small-zone.md).
+counts only if there is one such set for every 25 nodes. For zones that broke a promise, and [it now holds only for machines](bugs/small-zone.md).
 
-From `StewardTest`, which runs the real decisions against scripted reports:
+From `PlacementSchedulerTest`, which runs the real decisions against scripted reports:
 
 | Case | Result |
 | --- | --- |
@@ -81,7 +81,7 @@ A drained node loses its power the moment that is said to be safe.
 | Seeds | Failed | Why |
 | --- | --- | --- |
 | 10,000 | 3 | A removed member emptied its state before its log said so. After a crash it counted as a bad disk. |
-| | 1 | A node that had held nothing was taken for a wiped one. See [bugs](bugs.md). |
+| | 1 | A node that had held nothing was taken for a wiped one. See [bugs](bugs/README.md). |
 | | 1 | The census asked a member that had just left. See [changed tests](test-changes.md). |
 | 20,000, twice | 1 | The limit on faults beside a dead node was lifted early, and its first repair fell short. See the same. |
 | 12,000 | 0 | 7,542 joins, 2,219 drains, 2,156 nodes given up on, 44,776 swaps and 11,127 moves for load. |

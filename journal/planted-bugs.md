@@ -1,7 +1,7 @@
 # Planted bugs
 
 A check that has never failed may be unable to. So every `BUG_` flag of the six models, and three more mistakes, is a
-patch in [`experiments/planted-bugs/`](../experiments/planted-bugs). Its `run.sh` applies one at a time to a scratch
+patch in [`testing/planted-bugs/`](../testing/planted-bugs). Its `run.sh` applies one at a time to a scratch
 copy, and runs the simulator's seeds 0 to 299 and the tests of the part that was changed. All of those are in CI.
 
 **The first run, at `6fab94f`, missed 10 of the 39, marked †. The second, at `5fe8381`, caught all 39.**

@@ -22,7 +22,7 @@ We chose the third. No decision is logged: a successor asks the parts, and its q
 ## How far it is checked
 
 At first only one ticket was modelled. The other rules were argued by hand, and their first draft had five holes, so
-we modelled them too. [The models' README](../spec/README.md) lists the properties. Every search below is exhaustive,
+we modelled them too. [The models' README](../testing/models/README.md) lists the properties. Every search below is exhaustive,
 and none found a violation.
 
 | Model | Default bounds | States | Larger bounds (`DEEP=1`) | States | Planted mistakes caught |
@@ -41,7 +41,7 @@ violation so far. The sixth model is in [Old disks](old-disks.md). All 65 defaul
 ## What was guessed wrong
 
 The models found no hole in the nine rules. Reading the first code against them found five mistakes in what the rules
-leave open, which are in [the list of bugs](bugs.md). Two were about holds. "Renew a hold that is running out" sounds
+leave open, which are in [the list of bugs](bugs/README.md). Two were about holds. "Renew a hold that is running out" sounds
 harmless, but a question that is merely repeated must not renew it, and an old answer must not pass for a renewal.
 `holds.pml` was written after that, and plants both. It also shows why the younger of two revoked transactions must
 wait out a hold twice: with equal patience they can revoke each other for ever.

@@ -17,8 +17,8 @@ Each ran 300 groups x 5 replicas at that rate, as five JVMs on one 32-core machi
 | **MicroRaft 0.9 with a shared log of ours** | **3-6 ms** (7.5 paced) | **7** (3.5 paced) | 48 | yes |
 
 "Paced" means a least gap between a group's entries. On five 4-core machines in three zones 2 ms apart, MicroRaft's
-round took 6 ms at the median and 11-25 ms at p99. Details: [Ratis and SOFAJRaft](../experiments/raft-libraries/results-ratis-jraft.md),
-[MicroRaft](../experiments/raft-libraries/results-microraft.md).
+round took 6 ms at the median and 11-25 ms at p99. Details: [Ratis and SOFAJRaft](experiments/raft-libraries/results-ratis-jraft.md),
+[MicroRaft](experiments/raft-libraries/results-microraft.md).
 
 The cost is per log entry, not per operation, and a log for each group is what made the stock libraries slow here:
 changing only SOFAJRaft's log store took it from at most 4,207 entries a second to 22,000-32,000.
@@ -47,13 +47,13 @@ The other two libraries were not audited. If a defect that loses data cannot be 
 | 14. A failed candidate skips the pre-vote | Its term rises 56 in 60 s | `Patch.PRE_VOTE_AGAIN` |
 
 With all the guards, 0 of 300,000 fault seeds failed: 61 million writes, 15 million crashes and 2.9 million membership
-changes ([details](../experiments/raft-libraries/results-microraft-guards.md)). Defect 14 showed in one seed of 100,000,
+changes ([details](experiments/raft-libraries/results-microraft-guards.md)). Defect 14 showed in one seed of 100,000,
 so rarer ones are likely. That simulation has no real disk, socket or serialization, and only one group.
 
 ## How the guards ship
 
 We found no clean public hook for defects 1, 5 and 6. A fork would mean owning 17,000 lines to change ten methods.
-Instead the build of [`guarded-raft`](../guarded-raft) checks the released jar's SHA-256, inlines our changes with
+Instead the build of [`guarded-raft`](../server/guarded-raft) checks the released jar's SHA-256, inlines our changes with
 Byte Buddy and puts the result in its own jar. `Guarded.require()` checks the classes that are really loaded.
 
 - Each guard has a scripted test that runs twice: without that one guard, where the defect must show, and as shipped.

@@ -19,7 +19,7 @@ They also run in every test of groups alone. They take the shared log's word for
 
 ## What the seeds catch now
 
-Failing seeds among 0 to 299, at `456ac62`, with one patch of `experiments/planted-bugs/` applied and `./landfall simulate --seeds 300`.
+Failing seeds among 0 to 299, at `456ac62`, with one patch of `testing/planted-bugs/` applied and `./landfall simulate --seeds 300`.
 
 | Patch, after `fast-path-` | Before | Now |
 | --- | --: | --: |

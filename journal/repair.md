@@ -19,7 +19,7 @@ A name lands at most once, so it has at most one partial, and so the repair's na
 The shard is now the hash of the ID up to its first `~`, which moves no existing ID.
 
 **Why it lands at most once.** It is a name like any other: an attempt is admitted only while no other is open or has
-landed. That rule was already modelled (`spec/ledger.pml`) and simulated. Three rules are new, and all are decided by one
+landed. That rule was already modelled (`testing/models/ledger.pml`) and simulated. Three rules are new, and all are decided by one
 leader in one log:
 
 1. A repair begins only if its partial is recorded and open. Its BEGIN follows the partial's record in the log.
@@ -28,7 +28,7 @@ leader in one log:
    that, so an open repair may have landed already. A successor inherits the ticket, and with it the refusal. A repair whose
    BEGIN was not durable has sent no COMMIT, and never can.
 
-[A later rule](bug-repaired-partial-shown-open.md) answers a repair only once that entry has committed.
+[A later rule](bugs/repaired-partial-shown-open.md) answers a repair only once that entry has committed.
 
 So a partial is closed once, by one of the two. A repair after an acknowledgement is lost, with `PARTIAL_CLOSED`. A repair of
 something that is not a partial is an error and records nothing, since a pending transaction may yet become one.
@@ -65,7 +65,7 @@ partials at once. The fault `STRAND` makes partials on purpose, and hands open r
 `partials-feed` judge what they were told. Seeds 0 to 1,499 kept every promise, with 2,598 partials, 991 closed by a repair and 850 acknowledged.
 An acknowledgement met an open repair 1,587 times, and a repair came too late 1,082 times.
 
-Five mistakes were planted (`experiments/planted-bugs/repair-*`). **Seeds 0 to 299 missed two at first.**
+Five mistakes were planted (`testing/planted-bugs/repair-*`). **Seeds 0 to 299 missed two at first.**
 
 | Mistake | Seeds that failed | Since |
 | --- | --- | --- |
@@ -84,7 +84,7 @@ busy with other work, so what a follower costs was not measured. Each page with 
 ## Wrong guesses
 
 - The error for a reused ID was to carry the first outcome without its closure, and the checker allowed that. The audit
-  showed that it then advises a repair which would be refused. See [bugs.md](bugs.md).
+  showed that it then advises a repair which would be refused. See [bugs.md](bugs/README.md).
 - A repair cannot simply be `transact` under another name. That treats "sold out" as the name's last word, which would
   rule out a credit note after a failed rebooking. So the clients skip a repair's earlier losses.
 - `landfall partials --cluster X acknowledge ID` gave the option to the list, and acknowledged on the default cluster. It is now refused.

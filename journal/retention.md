@@ -53,8 +53,8 @@ order from its start, so the simulator copies history rows as they are saved. Ex
 Seeds 200,000 to 211,999 and, on a later commit, 300,000 to 311,999 kept every promise. In the first 12,000, an ID was refused as
 expired in 3,343 seeds, a reader fell behind in 2,116, values were moved in 3,644, and a read had to start again in 4.
 
-The first 800 found [a bug in retiring a member](bugs.md#a-retired-member-dropped-its-state-before-its-log). Review found
-[two more](bugs.md#a-leader-that-could-not-hear-the-directory-pruned-by-an-old-retention). The guess had been that a stale catalog could do little harm.
+The first 800 found [a bug in retiring a member](bugs/README.md#a-retired-member-dropped-its-state-before-its-log). Review found
+[two more](bugs/README.md#a-leader-that-could-not-hear-the-directory-pruned-by-an-old-retention). The guess had been that a stale catalog could do little harm.
 The Spin models leave retention out.
 
 On five real processes, 45,000 bookings were pruned under a retention of a minute. One node moved 126,135 values, its 24 MB of

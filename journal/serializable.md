@@ -29,7 +29,7 @@ committed add overtake is simple and safe, but one booking too many on a lane wo
 stranded there. So a commit spares the revoked adds that still fit, all together, beside the staged ones. That walks the
 key's revoked adds at each commit to it. With no revoked part, a commit pays for a few tests of an empty map.
 
-`spec/serial.pml` tries every order of the transactions at the end of each run, instead of trusting a graph. The rule holds
+`testing/models/serial.pml` tries every order of the transactions at the end of each run, instead of trusting a graph. The rule holds
 in 2.1 million states, and in 1.2 million more for every three kinds of part. Eight wrong rules break the order, the old one
 among them. Two that are too strict break promise 6.
 
@@ -43,10 +43,10 @@ is placed after the first such time began and before the last ended.
 Neither finds an order that fails only by the bounds of adds, which would take a search. The model and `OvertakingTest` cover it.
 
 The simulator, the torture and the audit now also race rivals with no hold, whose parts only check or blindly write. With
-that the old rule fails 381 of seeds 0 to 999. On real processes it failed the first run of `audit/run --short`, and the
+that the old rule fails 381 of seeds 0 to 999. On real processes it failed the first run of `testing/audit/run --short`, and the
 first 20 s of the torture, each time by a cycle.
 
-Each wrong rule of the model is also a patch in `experiments/planted-bugs`, and `OvertakingTest` catches all ten. The
+Each wrong rule of the model is also a patch in `testing/planted-bugs`, and `OvertakingTest` catches all ten. The
 simulator, in seeds 0 to 299, catches six:
 
 | Patch | Seeds that failed | By |
@@ -93,6 +93,6 @@ five members of a ledger shard then kept moving on to a member to which it had n
 failed at 15 nodes. Now all the members are probed, unless the node follows the leader itself.
 
 It also sent every hop through the relay of a large cluster. That reaches a node only from its porter, so no detour could
-go round that one link. Hops within a cell are now direct. `DetoursTest` breaks each link of a dozen relayed routes in turn.
+go round that one link. Hops within a cell are now direct. `DetourRouterTest` breaks each link of a dozen relayed routes in turn.
 
 Clients' requests and the catalog do not take detours. They hold no keys, and a client can ask another node.

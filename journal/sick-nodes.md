@@ -6,16 +6,16 @@ Five bugs had one cause: a node was heard from, and so was taken to be of use. T
 
 | Place | What it goes by | Finding |
 | --- | --- | --- |
-| A leader's quorum (`Followers`, `LeaderStalls`) | answers, which wait for the log | Mended earlier, for [a hung log](bug-hung-leader.md) and [a stalled store](bug-stalled-store.md) |
+| A leader's quorum (`Followers`, `LeaderStalls`) | answers, which wait for the log | Mended earlier, for [a hung log](bugs/hung-leader.md) and [a stalled store](bugs/stalled-store.md) |
 | A follower's loyalty (`Elections`) | heartbeats, which need no disk | Sound, because a stalled leader hands over or steps down |
-| A successor, and going home (`Mover`) | keeping up, and not having stalled | A [slow store](bug-slow-store.md) kept its groups and got them back. Mended |
+| A successor, and going home (`Mover`) | keeping up, and not having stalled | A [slow store](bugs/slow-store.md) kept its groups and got them back. Mended |
 | A change of members (`Mover`) | a majority of the next voters answers | A stalled newcomer could get a vote that the group then needed. It no longer counts towards that majority |
 | Feeds (`Feeder`) | answers | Sound: each follower has its own slots |
 | A cold start (`RecoveryProbe`) | the content of each answer | Sound, by reading. It waits on purpose |
-| Porters (`Relay`) | a ping | [One that reached no later stop](bug-mute-porter.md) was used. Mended |
+| Porters (`Relay`) | a ping | [One that reached no later stop](bugs/mute-porter.md) was used. Mended |
 | A coordinator's `Contacts` | answers from a collection | Sound, by reading: only a leader answers |
-| The directory (`Presence`) | reports, which need no disk | [A hung node got groups, and was never replaced](bug-stalled-node-gets-groups.md). Nor was one that nobody could call. Mended |
-| `status` and the console | each member's word, and its leader's | [An idle hung disk](bug-idle-hung-disk.md) and a backlogged node were counted, and [a handover](bug-handover-counted-as-failure.md) was not. Mended |
+| The directory (`Presence`) | reports, which need no disk | [A hung node got groups, and was never replaced](bugs/stalled-node-gets-groups.md). Nor was one that nobody could call. Mended |
+| `status` and the console | each member's word, and its leader's | [An idle hung disk](bugs/idle-hung-disk.md) and a backlogged node were counted, and [a handover](bugs/handover-counted-as-failure.md) was not. Mended |
 | A node's state, and `/healthz` | whether its groups have leaders | A stalled node stays `SERVING`, because it still passes calls on. `status` names it |
 
 ## The checks

@@ -19,7 +19,7 @@ Seeds 0 to 100,299 at commit `cb97dbc`: 39 minutes on 12 threads of a busy machi
 calls, with 4,411,482 transactions committed, 5,630,805 lost and 51,753 partial. **Eight seeds failed. None lost data or
 gave a wrong answer.**
 
-| Seeds | Cause (see [bugs](bugs.md)) |
+| Seeds | Cause (see [bugs](bugs/README.md)) |
 | --- | --- |
 | 26477, 39639, 51123, 97012 | a replacement was reported done too early, so a cold start waited for the dead node |
 | 9306, 60199 | a resend was blocked by its own orphan |

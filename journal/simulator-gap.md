@@ -88,7 +88,7 @@ saw harm from it alone.
 
 ## On the new code
 
-The seeds, and the tests around them, found [ten defects](bugs.md#found-by-the-larger-simulator-in-the-new-recovery-code) in the
+The seeds, and the tests around them, found [ten defects](bugs/README.md#found-by-the-larger-simulator-in-the-new-recovery-code) in the
 redesigned code. One lost confirmed writes. We did not reach 100,000 seeds on one commit: the machine was shared, and the code
 kept changing. Three campaigns:
 

@@ -60,7 +60,7 @@ minute. The machine was busy, and each is one run.
 | Saving: rows out of the history, sorting, inserting | 55 | 45, before the hint below |
 | Flushing | 17 | 17, with half as many bytes again |
 
-The rest was measured with [`ValueLoad`](../experiments/values/ValueLoad.java), in µs for a booking on **one** replica, each pair side by side.
+The rest was measured with [`ValueLoad`](experiments/values/ValueLoad.java), in µs for a booking on **one** replica, each pair side by side.
 
 **Saving** went from 8.9 to 7.1.
 
@@ -117,9 +117,9 @@ alternately. Every answer was right, and **eleven runs of twelve missed a p99 of
 | | Committed/s | p50 | p99 | Thousands shed | CPU ms |
 | --- | --- | --- | --- | --- | --- |
 | `737dd9d` | 24,344; 28,173; 28,314 | 78; 100; 29 | never; 7,340; never | 199; 8; 197 | 0.59; 0.64; 0.65 |
-| With [every stored key looked up off the loop](../experiments/values/lookups-off-the-loop.patch) | 29,092; 29,981; 26,985 | 78; 22; 61 | 5,739; 91; never | 196; 168; 105 | 0.65; 0.67; 0.64 |
+| With [every stored key looked up off the loop](experiments/values/lookups-off-the-loop.patch) | 29,092; 29,981; 26,985 | 78; 22; 61 | 5,739; 91; never | 196; 168; 105 | 0.65; 0.67; 0.64 |
 | `1fb6383` | 22,962; 28,599; 25,047 | 151; 63; 107 | never | 284; 210; 146 | 0.53; 0.60; 0.62 |
-| With [slower background writes](../experiments/values/slower-background-writes.patch) | 29,358; 26,049; 25,399 | 115; 68; 85 | never | 94; 163; 107 | 0.58; 0.62; 0.63 |
+| With [slower background writes](experiments/values/slower-background-writes.patch) | 29,358; 26,049; 25,399 | 115; 68; 85 | never | 94; 163; 107 | 0.58; 0.62; 0.63 |
 
 Neither patch made a difference beyond the spread, and neither was kept. The host took up to 3.5 cores in the first run of each row. The last
 six runs were sampled each second:

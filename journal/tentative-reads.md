@@ -17,7 +17,7 @@ The first two leave the rules for staging and committing alone, since the rival'
 
 ## What a check names
 
-A check of a write that has not committed cannot use its revision. [The model](../spec/tentative.pml) has each rejected option as a `BUG_`.
+A check of a write that has not committed cannot use its revision. [The model](../testing/models/tentative.pml) has each rejected option as a `BUG_`.
 
 | Option | Why not |
 | --- | --- |
@@ -95,4 +95,4 @@ Each ran against the core's tests and the simulator's seeds 0 to 299, before the
 | `tentative-refused-on-a-staged-value` | 3 | `true-refusals` |
 | `tentative-sold-out-before-other-checks` | 151 | `true-refusals` |
 | `tentative-plain-read-is-not-confirmed` | 17 | `linearizable`, `true-refusals` |
-| `tentative-restage-checks-the-number`, since removed: a staged part is now [logged with real revisions](bug-failed-check-is-redone.md) | 0 | |
+| `tentative-restage-checks-the-number`, since removed: a staged part is now [logged with real revisions](bugs/failed-check-is-redone.md) | 0 | |

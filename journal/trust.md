@@ -149,7 +149,7 @@ beyond the promise. The rules for an ordinary old or empty disk have held since 
 
 ## The model
 
-[`spec/recovery.pml`](../spec/recovery.pml) adds a change of membership, an older run and a birth. (`proceed-without` has since moved to [`closed-runs.pml`](../spec/closed-runs.pml).) It uses
+[`testing/models/recovery.pml`](../testing/models/recovery.pml) adds a change of membership, an older run and a birth. (`proceed-without` has since moved to [`closed-runs.pml`](../testing/models/closed-runs.pml).) It uses
 three voters, because [five with two frail disks](old-disks.md) was already at the limit of what Spin could search.
 
 Its first bounds were too small: four of its planted mistakes went unnoticed, the learner's among them, because the last

@@ -36,7 +36,7 @@ one after another. The write buffers used to fill between two checkpoints, so ea
 
 ## What it gave
 
-[`ValueLoad`](../experiments/values/ValueLoad.java) applied 18 million bookings to one replica's store, at 90,000 a second on a memory file system. The two builds ran side by side, once, on a busy machine.
+[`ValueLoad`](experiments/values/ValueLoad.java) applied 18 million bookings to one replica's store, at 90,000 a second on a memory file system. The two builds ran side by side, once, on a busy machine.
 
 | For one booking on one replica | Before | After |
 | --- | --- | --- |
@@ -56,7 +56,7 @@ In a run of 32 s the five nodes' disk still writes 15 to 17 KB for a booking, wh
 
 ## Reads
 
-`experiments/reads/run.sh 800000 2`: 800,000 records of 1 KB in random order, heaps of 1 GiB, and each kind of read as fast as it is served, for 2 s. Another client sends 1,000 small transactions a second
+`journal/experiments/reads/run.sh 800000 2`: 800,000 records of 1 KB in random order, heaps of 1 GiB, and each kind of read as fast as it is served, for 2 s. Another client sends 1,000 small transactions a second
 throughout. Each cell has the range of three alternating runs on one 32-core machine, whose host took up to 7 cores. Every value was right.
 
 | | Thousands of values a second: before | After | Small transactions' p99 in ms, after |

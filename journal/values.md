@@ -9,10 +9,10 @@ Since this was written, [the history has stopped holding a second copy](values-o
 
 ## Three candidates
 
-[`ValueLoad`](../experiments/values/ValueLoad.java) applies one node's share of Tidewell to real replicas on a real store, and then reads
+[`ValueLoad`](experiments/values/ValueLoad.java) applies one node's share of Tidewell to real replicas on a real store, and then reads
 through a new leader each time, so that no cache of ours answers. The files were in the page cache. Figures are for one booking on one replica.
 
-| | Values in their rows | [Blob files](../experiments/values/blob-files.patch) | [A pointer into the history](../experiments/values/pointer-into-the-history.patch) |
+| | Values in their rows | [Blob files](experiments/values/blob-files.patch) | [A pointer into the history](experiments/values/pointer-into-the-history.patch) |
 | --- | --- | --- | --- |
 | **Tidewell at 50,000 a second,** for 60 s; and for 100 s | | | |
 | Reading an order, µs | 51; 100 | 64; 60 | 103; 117 |

@@ -65,7 +65,7 @@ The nodes' counters, which a kill resets, showed over 1,300 parts staged behind 
 | Load | Result |
 | --- | --- |
 | `./landfall torture --cluster … --seconds 120 --rate 100 --seed 8311` | 43,720 operations. Every promise was kept. `closed-once` had no case |
-| `audit/run record … --seconds 125 --rate 40 --transact-rate 40` | 18,180 calls, and 6,248 of `transact`. It passed. It was not told of the faults, so the checks that need them were not exercised |
+| `testing/audit/run record … --seconds 125 --rate 40 --transact-rate 40` | 18,180 calls, and 6,248 of `transact`. It passed. It was not told of the faults, so the checks that need them were not exercised |
 | `./landfall bench --workload drawn --seed 8311 --rate 150`, set to 10 collections, 60% blind puts and a `record_skew` of 1.2 | Of 17,139 offered, none was partial at the default hold, and every answer agreed with the data. 52 were shed and 2 starved, 51 of them in the first 14 s |
 | `./landfall simulate --from 83100000 --seeds 400` | Every promise was kept. A COMMIT waited in 204 seeds |
 

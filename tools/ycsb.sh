@@ -58,8 +58,8 @@ clean_up() {
 trap clean_up EXIT
 for workload; do properties "$workload" >/dev/null; done
 rm -rf "$lib"
-mvn -q -B -f "$root/pom.xml" -Dquick -DskipTests -Dycsb="$lib" -pl ycsb -am package >&2
-cp "$root"/ycsb/target/landfall-ycsb-*.jar "$lib"
+mvn -q -B -f "$root/pom.xml" -Dquick -DskipTests -Dycsb="$lib" -pl tools/ycsb -am package >&2
+cp "$root"/tools/ycsb/target/landfall-ycsb-*.jar "$lib"
 if [[ -z ${CLUSTER:-} ]]; then
   port=${BASE_PORT:-7400}
   CLUSTER=$(seq -s, -f '127.0.0.1:%g' "$port" $((port + 4)))

@@ -19,7 +19,7 @@ final class AcknowledgeCommand implements Runnable {
     String note = "";
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public void run() {

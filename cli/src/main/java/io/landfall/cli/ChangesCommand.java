@@ -30,10 +30,10 @@ final class ChangesCommand implements Runnable {
     boolean follow;
 
     @Mixin
-    Limit limit = new Limit();
+    LimitOption limit = new LimitOption();
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public void run() {

@@ -4,8 +4,8 @@ import io.landfall.api.NodeStatus;
 import io.landfall.local.ClusterException;
 import io.landfall.local.Health;
 import io.landfall.local.LocalCluster;
+import io.landfall.local.LocalSettings;
 import io.landfall.local.Poll;
-import io.landfall.local.Settings;
 import io.landfall.security.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,14 +70,15 @@ final class ClusterCommand {
         @Parameters(paramLabel = "OPTION", description = "After --: options for each `landfall node` of a new cluster.")
         List<String> nodeOptions = new ArrayList<>();
 
-        Settings forNewCluster() {
-            return Settings.of(nodes == null ? DEFAULT_NODES : nodes, basePort == null ? DEFAULT_BASE_PORT : basePort)
+        LocalSettings forNewCluster() {
+            return LocalSettings.of(
+                            nodes == null ? DEFAULT_NODES : nodes, basePort == null ? DEFAULT_BASE_PORT : basePort)
                     .withLedgerShards(ledgerShards)
                     .withTestFaults(testFaults)
                     .withNodeOptions(nodeOptions.toArray(String[]::new));
         }
 
-        Settings forRestartOf(Settings old, Path dir) {
+        LocalSettings forRestartOf(LocalSettings old, Path dir) {
             if ((nodes != null && nodes != old.nodes())
                     || (basePort != null && basePort != old.basePort())
                     || (ledgerShards != 0 && ledgerShards != old.ledgerShards())) {

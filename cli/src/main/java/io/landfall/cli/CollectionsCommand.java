@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
         footer = "%nExample: landfall collections --create orders capacity")
 final class CollectionsCommand implements Runnable {
     @Mixin
-    Connection connection = new Connection();
+    ConnectionOptions connection = new ConnectionOptions();
 
     @Option(
             names = "--create",

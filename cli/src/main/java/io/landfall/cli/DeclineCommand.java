@@ -28,7 +28,7 @@ final class DeclineCommand implements Callable<Integer> {
     private static final int COMMITTED = 7;
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectionOptions connection = new ConnectionOptions();
 
     @Parameters(paramLabel = "NAME", description = "Such as booking-81.")
     String name = "";

@@ -8,7 +8,7 @@ import io.landfall.cli.demo.Story;
 import io.landfall.client.Landfall;
 import io.landfall.local.FreePorts;
 import io.landfall.local.LocalCluster;
-import io.landfall.local.Settings;
+import io.landfall.local.LocalSettings;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -50,7 +50,8 @@ final class DemoCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--rate must be positive, and --collections 15, 20, 25 or so on");
         }
         int port = basePort != null ? basePort : FreePorts.base(ClusterCommand.DEFAULT_BASE_PORT);
-        Settings settings = Settings.of(ClusterCommand.DEFAULT_NODES, port).withTestFaults(true);
+        LocalSettings settings =
+                LocalSettings.of(ClusterCommand.DEFAULT_NODES, port).withTestFaults(true);
         LocalCluster cluster = LocalCluster.create(Files.createTempDirectory("landfall-demo-"), settings);
         // Every way out passes here: Ctrl-C, a failure, and the end of --seconds.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

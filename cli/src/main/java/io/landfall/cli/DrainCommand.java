@@ -26,7 +26,7 @@ final class DrainCommand implements Runnable {
 
     /// Lets a drain end where the remaining nodes cannot keep groups spread over zones. There is no gain to
     /// measure. Off, because the loss of one zone could then stop those groups. Turn it on when a zone is gone
-    /// for good. See journal/bug-drain-waits-in-silence.md and journal/bug-small-zone.md.
+    /// for good. See journal/bugs/drain-waits-in-silence.md and journal/bugs/small-zone.md.
     @Option(names = "--force", description = "Even if groups would then no longer survive the loss of a zone.")
     boolean force;
 

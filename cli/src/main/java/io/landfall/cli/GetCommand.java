@@ -21,7 +21,7 @@ final class GetCommand implements Runnable {
     List<String> keys = new ArrayList<>();
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public void run() {

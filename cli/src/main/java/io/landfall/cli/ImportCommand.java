@@ -35,7 +35,7 @@ final class ImportCommand implements Callable<Integer> {
     List<Path> paths = new ArrayList<>();
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public Integer call() throws IOException {

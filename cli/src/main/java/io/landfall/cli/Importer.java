@@ -8,7 +8,7 @@ import io.landfall.client.Draft;
 import io.landfall.client.Fate;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
-import io.landfall.server.Limits;
+import io.landfall.server.common.RequestLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -97,7 +97,7 @@ final class Importer {
         }
         String digest = file.sha256().substring(0, DIGEST_CHARS);
         Transaction inserts = draft.build("import-" + digest + "-" + (batched + 1) + "-" + (batched + batch.size()));
-        if (inserts.getSerializedSize() + ATTEMPT_BYTES > Limits.TRANSACTION_BYTES) {
+        if (inserts.getSerializedSize() + ATTEMPT_BYTES > RequestLimits.TRANSACTION_BYTES) {
             batch.forEach(entry -> tooLarge.add(entry.getKey()));
         } else {
             awaitAllBut(BATCHES_IN_FLIGHT - 1);

@@ -34,7 +34,7 @@ abstract class OutcomeReport {
     private static final int LOST = 3;
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectionOptions connection = new ConnectionOptions();
 
     int report(Outcome outcome) {
         print(outcome, connection.json);

@@ -36,10 +36,10 @@ final class PartialsCommand implements Runnable {
     String cursor = "";
 
     @Mixin
-    Limit limit = new Limit();
+    LimitOption limit = new LimitOption();
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public void run() {

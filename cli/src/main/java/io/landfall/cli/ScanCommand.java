@@ -29,10 +29,10 @@ final class ScanCommand implements Runnable {
     String end = "";
 
     @Mixin
-    Limit limit = new Limit();
+    LimitOption limit = new LimitOption();
 
     @Mixin
-    Connection connection = new Connection();
+    ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public void run() {

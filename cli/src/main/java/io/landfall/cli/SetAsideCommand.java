@@ -1,6 +1,6 @@
 package io.landfall.cli;
 
-import io.landfall.server.SetAsideCopy;
+import io.landfall.server.process.SetAsideCopy;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

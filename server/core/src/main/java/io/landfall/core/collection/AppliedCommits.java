@@ -1,0 +1,133 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.model.Action;
+import io.landfall.core.model.Change;
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/// Steps through commits as a replica applied them, and through each one's writes, without copying or allocating.
+///
+/// A commit is its revision, its transaction's ID, its part's body, and its [WriteMetadata].
+final class AppliedCommits {
+    final byte[] bytes;
+
+    long revision;
+    int idAt;
+    int idBytes;
+
+    int keyAt;
+    int keyBytes;
+
+    private final Decoder commits;
+    private final Decoder body;
+    private final Decoder notes;
+    private int touchesLeft;
+
+    /// Where a put's encoded [Value] is, or an add's sum.
+    private int valueAt;
+
+    private int valueBytes;
+    private boolean isSum;
+    private long note;
+    private boolean mayDisplace;
+
+    AppliedCommits(Encoder buffer) {
+        bytes = buffer.buffer();
+        commits = new Decoder(bytes, buffer.size());
+        body = new Decoder(bytes, 0);
+        notes = new Decoder(bytes, 0);
+    }
+
+    /// Moves to the next commit, and says whether there is one.
+    boolean next() {
+        if (!commits.hasMore()) {
+            return false;
+        }
+        revision = commits.number();
+        idBytes = commits.skipArray();
+        idAt = commits.position() - idBytes;
+        commits.enterArray(body);
+        commits.enterArray(notes);
+        mayDisplace = notes.flag();
+        var _ = body.signed();
+        touchesLeft = body.integer();
+        return true;
+    }
+
+    /// False if none of the commit's writes displaces a value.
+    boolean mayDisplace() {
+        return mayDisplace;
+    }
+
+    /// Moves to the commit's next write, and says whether there is one.
+    boolean nextWrite() {
+        while (touchesLeft > 0) {
+            touchesLeft--;
+            keyBytes = body.skipArray();
+            keyAt = body.position() - keyBytes;
+            var _ = body.signed();
+            int action = Action.skipToValue(body);
+            if (action != Action.NONE) {
+                isSum = action == Action.ADD;
+                note = isSum ? WriteMetadata.ORDINARY : notes.number();
+                Decoder source = isSum ? notes : body;
+                valueAt = source.position();
+                if (isSum) {
+                    var _ = notes.signed();
+                } else {
+                    Value.skip(body);
+                }
+                valueBytes = source.position() - valueAt;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    Bytes key() {
+        return copy(keyAt, keyBytes);
+    }
+
+    /// Where in the write's key the commit's ID is, or -1.
+    int findIdInKey() {
+        return ShortIds.find(bytes, idAt, idBytes, bytes, keyAt, keyBytes);
+    }
+
+    /// Whether the write creates its key, with a value that the history leaves out.
+    boolean isFirstValue() {
+        return note == WriteMetadata.FIRST_VALUE;
+    }
+
+    /// The revision of the value that the write displaces, or 0.
+    long displacedRevision() {
+        return Math.max(0, note - 1);
+    }
+
+    boolean deletes() {
+        return !isSum && bytes[valueAt] == Value.ABSENT;
+    }
+
+    /// Writes the [Value] that the write leaves.
+    void writeValue(Encoder out) {
+        (isSum ? out.number(Value.INT) : out).raw(bytes, valueAt, valueBytes);
+    }
+
+    /// Decodes the commit. None of its writes may have been stepped through.
+    Change toChange() {
+        List<Change.Write> writes = new ArrayList<>(touchesLeft);
+        while (nextWrite()) {
+            Decoder value = new Decoder(bytes, valueAt, valueAt + valueBytes);
+            writes.add(new Change.Write(key(), isSum ? new Value.Int(value.signed()) : Value.read(value)));
+        }
+        return new Change(revision, copy(idAt, idBytes), writes);
+    }
+
+    private Bytes copy(int at, int length) {
+        return new Bytes(Arrays.copyOfRange(bytes, at, at + length));
+    }
+}

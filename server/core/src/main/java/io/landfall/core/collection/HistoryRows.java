@@ -1,0 +1,193 @@
+package io.landfall.core.collection;
+
+import static io.landfall.core.runtime.GroupRows.Table.HISTORY;
+import static io.landfall.core.runtime.GroupRows.Table.KEYS;
+
+import io.landfall.core.model.Change;
+import io.landfall.core.model.KeyState;
+import io.landfall.core.model.Value;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.SizeLimits;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/// The stored form of a collection's commits, in [GroupRows.Table#HISTORY]. Many share a row, under the last one's
+/// revision.
+///
+/// The history leaves out the value that a key was created with, unless it is small, because the key's row holds it. So
+/// data that is written once is stored once. The commit that overwrites or deletes such a value *displaces* it: the
+/// key's row is first copied into the history, under the revision that wrote it.
+///
+/// Invariant: each value that an unpruned commit leaves out is in its key's row, or in a displaced copy of that row.
+final class HistoryRows {
+    /// The first byte of a row's key. Displaced rows come first, so a scan of the commits never meets one.
+    private static final int DISPLACED = 0;
+
+    private static final int COMMITS = 1;
+
+    private static final int FULL_ROW_BYTES = 16 << 10;
+
+    /// A row is its first revision, and then each commit's ID, its writes, and this. A write is its key and its value.
+    private static final int END_OF_WRITES = 0;
+
+    /// Stands where an encoded [Value] would start.
+    private static final int LEFT_OUT = 4;
+
+    private record Version(long revision, Bytes key) {}
+
+    private HistoryRows() {}
+
+    /// Writes the rows of the history and of the keys.
+    ///
+    /// @param applied the commits after `savedThrough`, as [AppliedCommits] reads them
+    /// @param prunedThrough as this save records it
+    static void save(
+            List<Encoder> applied, long savedThrough, long prunedThrough, SizeLimits sizes, GroupRows.Writer rows) {
+        Set<Version> shortLived = displace(applied, savedThrough, prunedThrough, rows);
+        Encoder row = new Encoder(applied.isEmpty() ? 0 : applied.getFirst().size() / 2);
+        Encoder id = new Encoder();
+        Encoder keyRow = new Encoder(KeyRows.HEAD_BYTES);
+        long revision = savedThrough;
+        for (Encoder buffer : applied) {
+            for (AppliedCommits commit = new AppliedCommits(buffer); commit.next(); ) {
+                revision = commit.revision;
+                ShortIds.write(commit.bytes, commit.idAt, commit.idBytes, id.clear());
+                (row.size() == 0 ? row.number(revision) : row).raw(id.buffer(), 0, id.size());
+                while (commit.nextWrite()) {
+                    int idInKey = commit.findIdInKey();
+                    writeKey(commit, idInKey, row);
+                    if (commit.isFirstValue()
+                            && (shortLived.isEmpty() || !shortLived.contains(new Version(revision, commit.key())))) {
+                        row.number(LEFT_OUT);
+                    } else {
+                        commit.writeValue(row);
+                    }
+                    KeyRows.save(commit, idInKey, id, keyRow, rows);
+                }
+                if (row.number(END_OF_WRITES).size() >= Math.min(FULL_ROW_BYTES, sizes.fullRowBytes())) {
+                    rows.put(HISTORY, key(COMMITS, revision), row);
+                    row.clear();
+                }
+            }
+        }
+        if (row.size() > 0) {
+            rows.put(HISTORY, key(COMMITS, revision), row);
+        }
+    }
+
+    /// Copies the stored rows that these commits displace. Returns the values that they both write and displace, which
+    /// no key's row will ever hold.
+    private static Set<Version> displace(
+            List<Encoder> applied, long savedThrough, long prunedThrough, GroupRows.Writer rows) {
+        Set<Version> shortLived = new HashSet<>();
+        for (Encoder buffer : applied) {
+            for (AppliedCommits commit = new AppliedCommits(buffer); commit.next(); ) {
+                while (commit.mayDisplace() && commit.nextWrite()) {
+                    long revision = commit.displacedRevision();
+                    if (revision > savedThrough) {
+                        shortLived.add(new Version(revision, commit.key()));
+                    } else if (revision > prunedThrough) {
+                        rows.copyToHistory(commit.key().array(), displacedKey(revision, commit.key()));
+                    }
+                }
+            }
+        }
+        return shortLived;
+    }
+
+    /// Deletes the rows that end after one revision and at or before another, and what those revisions left out.
+    static void drop(long after, long through, GroupRows.Writer rows) {
+        rows.deleteRange(HISTORY, key(DISPLACED, after + 1), key(DISPLACED, through + 1));
+        rows.deleteRange(HISTORY, key(COMMITS, after + 1), key(COMMITS, through + 1));
+    }
+
+    /// Visits the commits after a revision, which must not be pruned, until the visitor returns false.
+    static void scan(GroupRows.View rows, long after, Predicate<Change> visitor) {
+        rows.scan(HISTORY, key(COMMITS, after + 1), (key, row) -> read(key, row, rows, after, visitor));
+    }
+
+    /// The same, for one row. Says whether the visitor wants more.
+    static boolean read(byte[] rowKey, byte[] row, GroupRows.View rows, long after, Predicate<Change> visitor) {
+        if (rowKey[0] != COMMITS) {
+            return true;
+        }
+        Decoder in = new Decoder(row);
+        for (long revision = in.number(); in.hasMore(); revision++) {
+            Bytes id = ShortIds.read(in, Bytes.EMPTY.array());
+            List<Change.Write> writes = new ArrayList<>(1);
+            for (int head = in.integer(); head != END_OF_WRITES; head = in.integer()) {
+                Bytes key = readKey(head, in, id.array());
+                boolean isLeftOut = row[in.position()] == LEFT_OUT;
+                if (isLeftOut) {
+                    in.skip(1);
+                }
+                if (revision > after) {
+                    writes.add(new Change.Write(key, isLeftOut ? find(rows, revision, key) : Value.read(in)));
+                } else if (!isLeftOut) {
+                    Value.skip(in);
+                }
+            }
+            if (revision > after && !visitor.test(new Change(revision, id, writes))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static Value find(GroupRows.View rows, long revision, Bytes key) {
+        KeyState state = KeyRows.state(key, rows.get(KEYS, key.array()));
+        if (state.revision() != revision) {
+            state = KeyRows.state(key, rows.get(HISTORY, displacedKey(revision, key)));
+        }
+        if (state.revision() != revision) {
+            throw new IllegalStateException("the rows lack the value that revision " + revision + " gave " + key);
+        }
+        return state.value();
+    }
+
+    /// A key starts with twice its stored length, plus 2, plus 1 if the ID was cut out of it. Then comes that place.
+    private static void writeKey(AppliedCommits write, int idInKey, Encoder out) {
+        if (idInKey < 0) {
+            out.number(2L * write.keyBytes + 2).raw(write.bytes, write.keyAt, write.keyBytes);
+        } else {
+            int afterId = idInKey + write.idBytes;
+            out.number(2L * (write.keyBytes - write.idBytes) + 3)
+                    .number(idInKey)
+                    .raw(write.bytes, write.keyAt, idInKey)
+                    .raw(write.bytes, write.keyAt + afterId, write.keyBytes - afterId);
+        }
+    }
+
+    private static Bytes readKey(int head, Decoder in, byte[] id) {
+        int stored = head / 2 - 1;
+        int idInKey = head % 2 == 0 ? -1 : in.integer();
+        int at = in.skip(stored);
+        if (idInKey < 0) {
+            return new Bytes(Arrays.copyOfRange(in.buffer(), at, at + stored));
+        }
+        return new Bytes(new Encoder(stored + id.length)
+                .raw(in.buffer(), at, idInKey)
+                .raw(id, 0, id.length)
+                .raw(in.buffer(), at + idInKey, stored - idInKey)
+                .buffer());
+    }
+
+    private static byte[] key(int kind, long revision) {
+        return new Encoder().number(kind).fixed(revision).toArray();
+    }
+
+    private static byte[] displacedKey(long revision, Bytes key) {
+        return new Encoder()
+                .number(DISPLACED)
+                .fixed(revision)
+                .raw(key.array(), 0, key.array().length)
+                .toArray();
+    }
+}

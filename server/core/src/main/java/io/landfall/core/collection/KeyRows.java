@@ -1,0 +1,121 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.KeyState;
+import io.landfall.core.model.Value;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.PageBudget;
+import io.landfall.core.runtime.SizeLimits;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// A collection's present values, one row of [GroupRows.Table#KEYS] for each key that exists.
+///
+/// A row holds the whole value, whatever its size, so reading a key never needs the [CommitHistory], and pruning that
+/// never touches a key. `journal/values.md` has the alternatives.
+///
+/// A row starts with twice its revision, plus one if [HistoryRows] has no copy of its value. Then come the writer's ID
+/// and the value.
+final class KeyRows {
+    /// A leader loads no more of a row than this, which is more than an integer's row can be. So the memory that a
+    /// request needs follows from the number of its keys, whatever they hold.
+    static final int HEAD_BYTES = 512;
+
+    /// Stands in for a value that was not loaded. Like it, it is not an integer.
+    private static final Value NOT_LOADED = new Value.Binary(Bytes.EMPTY);
+
+    private KeyRows() {}
+
+    /// Saves the write that `write` is at, as [#row] would encode it.
+    ///
+    /// @param idInKey where in the key the commit's ID is, or -1
+    /// @param id that ID as [ShortIds] writes it by itself
+    static void save(AppliedCommits write, int idInKey, Encoder id, Encoder scratch, GroupRows.Writer rows) {
+        if (write.deletes()) {
+            rows.delete(GroupRows.Table.KEYS, write.key().array());
+            return;
+        }
+        scratch.clear().number(2 * write.revision + (write.isFirstValue() ? 1 : 0));
+        if (idInKey < 0) {
+            scratch.raw(id.buffer(), 0, id.size());
+        } else {
+            ShortIds.writeInKey(idInKey, write.idBytes, scratch);
+        }
+        write.writeValue(scratch);
+        rows.put(GroupRows.Table.KEYS, write.bytes, write.keyAt, write.keyBytes, scratch.buffer(), 0, scratch.size());
+    }
+
+    /// Null for a key that does not exist.
+    static byte @Nullable [] row(Bytes key, KeyState state, boolean isOnlyCopy) {
+        if (state.value() instanceof Value.Absent) {
+            return null;
+        }
+        Encoder row = new Encoder(state.size() + 32).number(2 * state.revision() + (isOnlyCopy ? 1 : 0));
+        byte[] id = state.transaction().array();
+        int idInKey = ShortIds.find(id, 0, id.length, key.array(), 0, key.array().length);
+        if (idInKey < 0) {
+            ShortIds.write(id, 0, id.length, row);
+        } else {
+            ShortIds.writeInKey(idInKey, id.length, row);
+        }
+        state.value().write(row);
+        return row.toArray();
+    }
+
+    static KeyState state(Bytes key, byte @Nullable [] row) {
+        if (row == null) {
+            return KeyState.ABSENT;
+        }
+        Decoder in = new Decoder(row);
+        return new KeyState(in.number() / 2, ShortIds.read(in, key.array()), Value.read(in));
+    }
+
+    /// As [#state], but of a row of [#HEAD_BYTES] or more it takes only the revision, which is all that a check needs.
+    static KeyState stateOfHead(Bytes key, byte @Nullable [] row) {
+        return row == null || row.length < HEAD_BYTES
+                ? state(key, row)
+                : new KeyState(new Decoder(row).number() / 2, Bytes.EMPTY, NOT_LOADED);
+    }
+
+    /// Leaves out a value that [#stateOfHead] would not load.
+    static KeyState headOf(KeyState state) {
+        return state.value().size() < HEAD_BYTES ? state : new KeyState(state.revision(), Bytes.EMPTY, NOT_LOADED);
+    }
+
+    /// Whether the history has left the row's value out.
+    static boolean isOnlyCopy(byte @Nullable [] row) {
+        return row != null && new Decoder(row).number() % 2 == 1;
+    }
+
+    /// Whether the state lacks its value and its transaction, because only the head of its row was loaded.
+    static boolean isElsewhere(KeyState state) {
+        return state.revision() > 0 && state.transaction().isEmpty();
+    }
+
+    static ToGateway.Page scan(GroupRows.View rows, ToCollection.Scan request, SizeLimits sizes) {
+        List<Bytes> keys = new ArrayList<>();
+        List<KeyState> states = new ArrayList<>();
+        PageBudget budget = new PageBudget(request.limit(), sizes);
+        Bytes start = request.start().compareTo(request.prefix()) > 0 ? request.start() : request.prefix();
+        rows.scan(GroupRows.Table.KEYS, start.array(), (stored, row) -> {
+            Bytes key = new Bytes(stored);
+            if (!key.startsWith(request.prefix()) || (!request.end().isEmpty() && key.compareTo(request.end()) >= 0)) {
+                return false;
+            }
+            keys.add(key);
+            if (budget.isSpent()) {
+                return false;
+            }
+            states.add(state(key, row));
+            budget.spend(stored.length + states.getLast().size());
+            return true;
+        });
+        Bytes next = keys.size() > states.size() ? keys.removeLast() : Bytes.EMPTY;
+        return new ToGateway.Page(keys, new ToGateway.KeyStates(CommitHistory.revision(rows), states), next);
+    }
+}

@@ -1,0 +1,424 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Action;
+import io.landfall.core.model.KeyState;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionHeader;
+import io.landfall.core.model.Value;
+import io.landfall.core.model.Watermark;
+import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.Metric;
+import io.landfall.core.runtime.ProposalBatcher;
+import io.landfall.core.runtime.RowCache;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/// The leader's record of where each part stands, and the only way to change that. Each change is logged as it is
+/// made, and the part's asker is told once it has committed.
+final class PartTable {
+    private static final byte[] NOTHING = new byte[0];
+
+    /// The most that one overtaking takes in an entry, apart from its key.
+    private static final long OVERTAKE_BYTES = 24;
+
+    private final GroupContext context;
+    private final ProposalBatcher proposals;
+    private final RowCache<KeyLock> cache;
+    private final KeyLock whole;
+    private Map<Ticket, LivePart> live = new LinkedHashMap<>();
+    private final FinishedParts receipts = new FinishedParts();
+    private RevokedParts revoked = new RevokedParts();
+    private final Watermarks watermarks = new Watermarks();
+    private final RecentDeletions deletions;
+
+    /// Parts that were finished before their keys had been fetched.
+    private final Set<LivePart> stillFetching = new HashSet<>();
+
+    private int open;
+    private long chargedForBodies;
+
+    /// Takes over the replica's parts. Their holds start again, since the last leader's clock is not ours.
+    PartTable(
+            GroupContext context,
+            ProposalBatcher proposals,
+            RowCache<KeyLock> cache,
+            KeyLock whole,
+            CollectionReplica replica) {
+        this.context = context;
+        this.proposals = proposals;
+        this.cache = cache;
+        this.whole = whole;
+        deletions = new RecentDeletions(replica.revision());
+        replica.receipts().watermarks().forEach(watermarks::raise);
+        replica.receipts().forEach((ticket, partState) -> receipts.add(ticket, partState, true));
+        open = replica.openParts().size();
+        replica.openParts().entrySet().stream()
+                .sorted(Comparator.comparingLong(logged -> logged.getValue().place()))
+                .forEach(logged -> inherit(logged.getKey(), logged.getValue()));
+    }
+
+    /// The parts that share a key must reserve it in the order in which they were staged.
+    private void inherit(Ticket ticket, CollectionReplica.OpenPart logged) {
+        LivePart part = add(ticket, logged.header(), logged.body());
+        context.memory().charge(part.client, Part.stagedBytes(part.body));
+        part.inherited = true;
+        part.partState = PartState.revoked();
+        part.place = logged.place();
+        part.doublings = logged.doublings();
+        part.committing = logged.committing();
+        part.frozenBelow = logged.frozenBelow();
+        part.overtakenAt = logged.overtakenAt();
+        if (!logged.revoked()) {
+            part.reserve(context.nanoTime());
+        } else if (part.overtakenAt == null) {
+            revoked.add(part);
+        }
+    }
+
+    Collection<LivePart> live() {
+        return live.values();
+    }
+
+    /// How many are staged or revoked.
+    int open() {
+        return open;
+    }
+
+    void shrink() {
+        if (live.isEmpty()) {
+            live = new LinkedHashMap<>();
+            revoked = new RevokedParts();
+        }
+    }
+
+    /// For the end of the term.
+    void releaseMemory() {
+        live.values().forEach(this::releaseMemory);
+        stillFetching.forEach(this::releaseMemory);
+        stillFetching.clear();
+        chargeForBodies(0);
+    }
+
+    private void releaseMemory(LivePart part) {
+        context.memory().release(part.client, Part.stagedBytes(part.body));
+    }
+
+    /// A lookup cannot be taken back, and it keeps its part on the heap. Only this charge bounds the store's queue.
+    private void releaseMemoryOnceFetched(LivePart part) {
+        stillFetching.add(part);
+        cache.whenLoaded(part.locks, () -> {
+            if (stillFetching.remove(part)) {
+                releaseMemory(part);
+            }
+        });
+    }
+
+    private void chargeForBodies(long bytes) {
+        if (bytes != chargedForBodies) {
+            context.memory().addStaged(bytes - chargedForBodies);
+            chargedForBodies = bytes;
+        }
+    }
+
+    @Nullable
+    LivePart live(Ticket ticket) {
+        return live.get(ticket);
+    }
+
+    /// Where a part that is not live stands.
+    PartState finished(Ticket ticket) {
+        FinishedParts.Receipt receipt = receipts.get(ticket);
+        return receipt == null ? PartState.absent() : receipt.partState();
+    }
+
+    boolean finishedUnderAnEarlierLeader(Ticket ticket) {
+        FinishedParts.Receipt receipt = receipts.get(ticket);
+        return receipt != null && receipt.inherited();
+    }
+
+    boolean isForgotten(Ticket ticket) {
+        return watermarks.cover(ticket);
+    }
+
+    /// Nothing is logged until the part is staged or refused. The caller charges for its memory, and finishing it
+    /// releases that.
+    LivePart add(Ticket ticket, TransactionHeader header, byte[] body) {
+        LivePart part = new LivePart(ticket, header, body, whole, cache);
+        part.lastContactNanos = context.nanoTime();
+        live.put(ticket, part);
+
+        return part;
+    }
+
+    void stage(LivePart part) {
+        if (part.isNew()) {
+            open++;
+            part.place = part.placeBehindHolders();
+            Encoder decision;
+            if (part.place == 0) {
+                decision = CollectionReplica.Decision.STAGE.of(part.ticket, proposals);
+            } else {
+                decision = CollectionReplica.Decision.STAGE_BEHIND
+                        .of(part.ticket, proposals)
+                        .number(part.place);
+                context.mark(Metric.STAGED_BEHIND);
+            }
+            takeRealRevisions(part);
+            part.header.write(decision).array(part.body);
+        } else {
+            CollectionReplica.Decision.RESTAGE.of(part.ticket, proposals);
+            context.mark(Metric.RESTAGED);
+        }
+        reserve(part);
+        tellAsker(part, part.partState);
+    }
+
+    /// Every leader then gives back the same body if the part is dropped.
+    private void takeRealRevisions(LivePart part) {
+        if (part.checksProvisionally()) {
+            releaseMemory(part);
+            part.body = part.bodyWithRealRevisions();
+            context.memory().charge(part.client, Part.stagedBytes(part.body));
+        }
+    }
+
+    /// It is logged, because the coordinator relies on it under a later leader too.
+    void widenWindow(LivePart part, int doublings) {
+        for (; part.doublings < doublings; part.doublings++) {
+            CollectionReplica.Decision.DOUBLE_WINDOW.of(part.ticket, proposals);
+        }
+    }
+
+    void revoke(LivePart part) {
+        CollectionReplica.Decision.REVOKE.of(part.ticket, proposals);
+        part.release();
+        revoked.add(part);
+        context.mark(Metric.REVOKED);
+    }
+
+    /// It also takes back a COMMIT or a RESTAGE that waits. Another part has been dropped, so they could only make a
+    /// partial.
+    void freeze(LivePart part, long question) {
+        CollectionReplica.Decision.FREEZE.of(part.ticket, proposals).number(question);
+        part.frozenBelow = question;
+        part.committing = false;
+        part.waiting = false;
+    }
+
+    /// The part must be staged, with a rival ahead of it.
+    void deferCommit(LivePart part) {
+        CollectionReplica.Decision.COMMIT_WAITS.of(part.ticket, proposals);
+        part.committing = true;
+        context.mark(Metric.COMMIT_WAITED);
+    }
+
+    /// The part must be staged with no rival ahead of it, or have just passed admission.
+    void commit(LivePart part) {
+        if (!part.isStaged()) {
+            reserve(part);
+        }
+        Encoder decision = overtakeRivals(part);
+        long revision = part.writes ? whole.state.revision() + 1 : 0;
+        CollectionReplica.Decision.COMMIT.of(part.ticket, decision).number(revision);
+        WriteMetadata notes = new WriteMetadata();
+        Bytes transaction = part.header.id().bytes();
+        for (LockRequest lockRequest : part.lockRequests) {
+            if (lockRequest.touch.action() instanceof Action.Put(Value value)) {
+                notes.put(lockRequest.lock, value);
+                if (value instanceof Value.Absent && lockRequest.lock.state.revision() != 0) {
+                    deletions.add(lockRequest.lock.key, revision);
+                    lockRequest.lock.deletedAt = revision;
+                }
+                write(
+                        lockRequest,
+                        value instanceof Value.Absent ? KeyState.ABSENT : new KeyState(revision, transaction, value));
+            } else if (lockRequest.touch.action() instanceof Action.Add add) {
+                long sum = Math.addExact(Escrow.number(lockRequest.lock.state.value()), add.delta());
+                notes.add(sum);
+                write(lockRequest, new KeyState(revision, transaction, new Value.Int(sum)));
+            }
+        }
+        notes.write(decision);
+        if (part.writes) {
+            whole.state = new KeyState(revision, transaction, Value.absent());
+        }
+        finish(part, new PartState.Committed(revision));
+    }
+
+    /// Refuses a part that was never staged, and drops one that was.
+    ///
+    /// @param keepBody whether a partial outcome may yet need its actions
+    void bar(LivePart part, Reason reason, Bytes key, boolean keepBody) {
+        PartState partState = part.isNew()
+                ? new PartState.Refused(reason, key)
+                : new PartState.Dropped(reason, key, keepBody ? part.body : NOTHING);
+        partState.write(CollectionReplica.Decision.BAR.of(part.ticket, proposals));
+        finish(part, partState);
+    }
+
+    /// Refuses a part that is absent, so that its PEND can never stage it.
+    PartState shutOut(Ticket ticket, Reason reason) {
+        PartState refused = new PartState.Refused(reason, Bytes.EMPTY);
+        refused.write(CollectionReplica.Decision.BAR.of(ticket, proposals));
+        receipts.add(ticket, refused, false);
+        return refused;
+    }
+
+    /// Forgets finished parts only. An open one stays until it has asked the ledger, which gives its ID an outcome.
+    void forget(Watermark told) {
+        Watermark watermark = watermarks.loweredToFit(told, context.sizes().listedTickets());
+        watermark.write(proposals.decide().choice(CollectionReplica.Decision.FORGET));
+        watermarks.raise(watermark);
+        receipts.forget(watermark);
+        chargeForBodies(receipts.bodyBytes());
+    }
+
+    /// For a standing that was decided earlier. Nothing records which writers were open then, so as the answer to a
+    /// PEND it is doubtful.
+    void tell(ReplyAddress to, Ticket ticket, long question, PartState partState) {
+        boolean doubtful = question == ToCollection.Pend.QUESTION;
+        proposals.answer(to, new ToLedger.PartReply(ticket, context.group(), question, partState, false, doubtful));
+    }
+
+    /// The part stays refused. The answer is doubtful unless its add still fails and the given checks still pass,
+    /// whatever the open writers do.
+    void recheck(ReplyAddress from, ToCollection.Recheck request) {
+        if (!(finished(request.ticket()) instanceof PartState.Refused refused)) {
+            return;
+        }
+        KeyLock lock = cache.pin(refused.key());
+        List<KeyLock> locks = new ArrayList<>(List.of(lock));
+        Part checks = request.checks();
+        checks.touches().forEach(check -> locks.add(cache.pin(check.key())));
+        cache.whenLoaded(locks, () -> {
+            boolean doubtful = Escrow.obstacle(lock.state.value(), request.add()) != refused.reason()
+                    || mayGetRoom(lock, request.add())
+                    || mayFailCheck(whole, checks.revision());
+            for (int i = 0; i < checks.touches().size(); i++) {
+                doubtful |=
+                        mayFailCheck(locks.get(1 + i), checks.touches().get(i).revision());
+            }
+            locks.forEach(cache::unpin);
+            proposals.answer(
+                    from,
+                    new ToLedger.PartReply(
+                            request.ticket(), context.group(), request.question(), refused, false, doubtful));
+        });
+    }
+
+    private boolean mayFailCheck(KeyLock lock, long revision) {
+        return revision != Part.UNCHECKED
+                && (revision != lock.state.revision()
+                        || lock.isHeldAgainst(LockMode.CHECK)
+                        || !revoked.writersOf(lock).isEmpty());
+    }
+
+    private void reserve(LivePart part) {
+        revoked.remove(part);
+        part.reserve(context.nanoTime());
+    }
+
+    /// Returns where to write the commit. That is the entry of its overtakings, so that no later leader has one without
+    /// the other. If they need several entries, the first says that the commit is due, so any leader finishes it.
+    private Encoder overtakeRivals(LivePart part) {
+        Map<LivePart, Bytes> losers = revoked.overtakenBy(part);
+        boolean isSpread = !losers.isEmpty()
+                && overtakingBytes(losers.values()) > context.sizes().fullBytes();
+        Encoder decision = proposals.decide();
+        if (isSpread) {
+            CollectionReplica.Decision.COMMIT_WAITS.of(part.ticket, decision);
+        }
+        for (Map.Entry<LivePart, Bytes> loser : losers.entrySet()) {
+            decision = isSpread ? proposals.decide() : decision;
+            overtake(loser.getKey(), loser.getValue(), decision);
+        }
+        return decision;
+    }
+
+    private static long overtakingBytes(Collection<Bytes> keys) {
+        return keys.stream()
+                .mapToLong(key -> OVERTAKE_BYTES + key.array().length)
+                .sum();
+    }
+
+    /// The part stays open until its coordinator asks. If its BEGIN was lost, only an open part gives its ID an
+    /// outcome.
+    private void overtake(LivePart part, Bytes key, Encoder decision) {
+        CollectionReplica.Decision.OVERTAKE.of(part.ticket, decision).bytes(key);
+        part.overtakenAt = key;
+        revoked.remove(part);
+    }
+
+    private void write(LockRequest lockRequest, KeyState state) {
+        lockRequest.lock.state = state;
+        lockRequest.lock.provisionalRevision = lockRequest.provisionalRevision;
+        cache.written(lockRequest.lock);
+    }
+
+    private void finish(LivePart part, PartState partState) {
+        boolean wasNew = part.isNew();
+        open -= wasNew ? 0 : 1;
+        revoked.remove(part);
+        part.release();
+        part.waiting = false;
+        part.partState = partState;
+        part.lockRequests.forEach(lockRequest -> lockRequest.lock.forget(lockRequest));
+        part.locks.forEach(cache::unpin);
+        live.remove(part.ticket);
+        if (wasNew) {
+            releaseMemoryOnceFetched(part);
+        } else {
+            releaseMemory(part);
+        }
+        receipts.add(part.ticket, partState, false);
+        chargeForBodies(receipts.bodyBytes());
+        tellAsker(part, partState);
+    }
+
+    private void tellAsker(LivePart part, PartState partState) {
+        if (part.asker != null) {
+            proposals.answer(
+                    part.asker,
+                    new ToLedger.PartReply(
+                            part.ticket,
+                            context.group(),
+                            part.question,
+                            partState,
+                            part.blockedOnce,
+                            revoked.mayChangeWhatIsCheckedBy(part) || mayGetRoom(part),
+                            part.queuedMillis(),
+                            deletions.absentSince(part)));
+            part.asker = null;
+        }
+    }
+
+    /// Whether it was refused for an add that an open writer may yet let through.
+    private boolean mayGetRoom(LivePart part) {
+        return part.partState instanceof PartState.Refused refused
+                && refused.reason().isFailedAdd()
+                && part.lockRequests.stream()
+                        .anyMatch(lockRequest -> lockRequest.lock.key.equals(refused.key())
+                                && lockRequest.touch.action() instanceof Action.Add add
+                                && mayGetRoom(lockRequest.lock, add));
+    }
+
+    /// A staged or revoked writer may have landed in another collection already, where the add's caller has seen it.
+    private boolean mayGetRoom(KeyLock lock, Action.Add add) {
+        return lock.mayGetRoomFor(add, revoked.writersOf(lock));
+    }
+}

@@ -1,0 +1,72 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.model.Retention;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/// How old a collection's revisions are at least, and so which changes are no longer kept.
+///
+/// Its clock is the sum of the times that leaders have logged as passing (see [AgeClock]). It falls behind when the
+/// collection has no leader and never runs ahead, so a change is never pruned early, whatever wall clocks say.
+final class RevisionAges {
+    private static final Bytes ROW = Bytes.of("ages");
+
+    /// The revision had been reached by then.
+    private record Stamp(long millis, long revision) {}
+
+    private final Deque<Stamp> stamps = new ArrayDeque<>();
+    private long clockMillis;
+    private long prunedThrough;
+    private boolean changed;
+
+    RevisionAges(GroupRows.View saved) {
+        byte[] row = saved.get(GroupRows.Table.STATE, ROW.array());
+        if (row != null) {
+            Decoder in = new Decoder(row);
+            prunedThrough = in.number();
+            clockMillis = in.number();
+            stamps.addAll(in.list(each -> new Stamp(each.number(), each.number())));
+        }
+    }
+
+    /// Changes up to this revision are given to nobody, whether or not their rows have been dropped yet.
+    long prunedThrough() {
+        return prunedThrough;
+    }
+
+    /// Whether any time has been logged, which happens only under a retention.
+    boolean hasBegun() {
+        return prunedThrough > 0 || !stamps.isEmpty();
+    }
+
+    void pass(long millis, long keptMillis, long revision) {
+        changed = true;
+        clockMillis += millis;
+        while (!stamps.isEmpty() && clockMillis - stamps.getFirst().millis >= keptMillis) {
+            prunedThrough = stamps.removeFirst().revision;
+        }
+        Stamp last = stamps.peekLast();
+        boolean isDue = last == null || clockMillis - last.millis >= keptMillis / Retention.STEPS;
+        if (isDue && revision > (last == null ? prunedThrough : last.revision)) {
+            stamps.add(new Stamp(clockMillis, revision));
+        }
+    }
+
+    Consumer<GroupRows.Writer> takeUnsaved() {
+        if (!changed) {
+            return _ -> {};
+        }
+        changed = false;
+        byte[] row = new Encoder()
+                .number(prunedThrough)
+                .number(clockMillis)
+                .list(stamps, (stamp, out) -> out.number(stamp.millis).number(stamp.revision))
+                .toArray();
+        return rows -> rows.put(GroupRows.Table.STATE, ROW.array(), row);
+    }
+}

@@ -1,0 +1,44 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Encoder;
+
+/// What a leader logs about each write of a commit, so that replicas can apply it without looking the key up: an add's
+/// sum, and what [HistoryRows] must do for a put.
+///
+/// The notes start with a byte that says whether any put displaces a value, which spares most commits one pass.
+final class WriteMetadata {
+    /// The note of a put is one of these, or else one more than the revision of the value that it displaces.
+    static final long ORDINARY = 0;
+
+    static final long FIRST_VALUE = 1;
+
+    /// Leaving a shorter value out of the history would not be worth a lookup to each reader of it.
+    private static final int LEAST_LEFT_OUT_BYTES = 48;
+
+    private final Encoder notes = new Encoder(24).flag(false);
+
+    static boolean mayBeLeftOut(Value value) {
+        return value.size() >= LEAST_LEFT_OUT_BYTES;
+    }
+
+    /// Call before the slot takes the value.
+    void put(KeyLock lock, Value value) {
+        boolean isFirst = lock.state.revision() == 0 && mayBeLeftOut(value);
+        if (lock.holdsOnlyCopy) {
+            notes.number(lock.state.revision() + 1).buffer()[0] = 1;
+        } else {
+            notes.number(isFirst ? FIRST_VALUE : ORDINARY);
+        }
+        lock.holdsOnlyCopy = isFirst;
+    }
+
+    /// An integer is never left out, and no add follows any other value. So an add displaces nothing.
+    void add(long sum) {
+        notes.signed(sum);
+    }
+
+    void write(Encoder decision) {
+        decision.number(notes.size()).raw(notes.buffer(), 0, notes.size());
+    }
+}

@@ -1,0 +1,470 @@
+package io.landfall.core.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.landfall.core.ledger.BeginRecord;
+import io.landfall.core.ledger.LedgerRecord;
+import io.landfall.core.ledger.LedgerShard;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.CallOrigin;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionHeader;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.Metric;
+import io.landfall.core.runtime.OpenTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// Takes one ticket to its outcome, as its first coordinator or as a successor.
+///
+/// Invariants:
+/// - COMMIT is sent only once BEGIN is durable and every part has been staged.
+/// - A loss is recorded only if no COMMIT can ever have been sent: a part is refused, or the first coordinator gave
+///   up before sending one. Any other outcome waits until every part is final.
+/// - Silence proves nothing. The only response to it is to ask again.
+final class CoordinatedTransaction {
+    private enum Phase {
+        /// A successor that has yet to ask.
+        INHERITED,
+        /// Waiting for answers to PEND, INQUIRE, RESTAGE or FREEZE.
+        STAGING,
+        /// Waiting for every part to be final, after COMMIT or CANCEL.
+        SETTLING,
+        CLOSED
+    }
+
+    /// A shorter hold may not outlast a round trip, so it is renewed once at most.
+    private static final long ALWAYS_RENEWED_HOLD_NANOS = SECONDS.toNanos(1);
+
+    /// The heap for one part, apart from its body. The ID and the ticket take three times as much.
+    private static final int LEG_BYTES = 384;
+
+    private final GroupContext context;
+    private final LedgerShard ledger;
+    private final TransactionTable transactions;
+    private final Ticket ticket;
+    private final BeginRecord binding;
+    private final TransactionHeader header;
+    private final LedgerRecord record;
+    private final List<Participant> participants;
+    private final WaitingCallers callers;
+    private final @Nullable InheritedRequests requests;
+    private final long startNanos;
+    private Phase phase = Phase.INHERITED;
+    private boolean durablyBegun;
+    private boolean renewed;
+    /// Whether it has sent FREEZE, and whether a round since then has shown that it has no successor yet.
+    private boolean freezing;
+
+    private boolean ledAfterFreezing;
+    private boolean waited;
+    private boolean retried;
+    private long deadlineNanos;
+    private int client;
+    private long chargedBytes;
+    /// When COMMIT was sent, if every part was staged first.
+    private long stagedNanos;
+    private boolean staged;
+    private @Nullable FailedAddCheck failedAdd;
+
+    CoordinatedTransaction(
+            GroupContext context,
+            LedgerShard ledger,
+            TransactionTable transactions,
+            Ticket ticket,
+            BeginRecord binding) {
+        this.context = context;
+        this.ledger = ledger;
+        this.transactions = transactions;
+        this.ticket = ticket;
+        startNanos = context.nanoTime();
+        this.binding = binding;
+        header = binding.header();
+        record = ledger.pin(header.id());
+        participants = new ArrayList<>(binding.collections().size());
+        // Each successor numbers its questions apart from those of earlier terms.
+        long question = ToCollection.Pend.QUESTION + ((long) (ledger.proposals().term() - ticket.term()) << 32);
+        binding.collections()
+                .forEach(collection -> participants.add(new Participant(
+                        context, transactions.collectionTracker().of(collection), ticket, question)));
+        callers = new WaitingCallers(context, ledger.proposals(), record, this::soFar);
+        requests = isInherited() ? new InheritedRequests(context, participants, question) : null;
+    }
+
+    /// Starts as the first coordinator. If a collection has gone quiet, the others are asked only once it answers, so
+    /// that a transaction which cannot finish does not hold their keys.
+    void pend(ToLedger.Submit submit, int forClient) {
+        phase = Phase.STAGING;
+        client = forClient;
+        chargedBytes = heapBytes(submit, record);
+        deadlineNanos = startNanos + MILLISECONDS.toNanos(submit.timeoutMillis());
+        boolean anyQuiet = any(Participant::isQuiet);
+        int timeoutMillis = submit.timeoutMillis();
+        retried = submit.retried();
+        // A part that is alone holds nothing while it waits.
+        int patienceMillis = retried && participants.size() > 1 ? transactions.patienceMillis() : timeoutMillis;
+        for (int i = 0; i < participants.size(); i++) {
+            Participant participant = participants.get(i);
+            byte[] body = submit.bodies().get(i);
+            participant.prepare(new ToCollection.Pend(ticket, header, body, timeoutMillis, patienceMillis, client));
+            if (!anyQuiet || participant.isQuiet()) {
+                participant.start();
+            }
+        }
+        ledger.proposals().hold(() -> {
+            durablyBegun = true;
+            advance();
+        });
+    }
+
+    /// Starts as a successor.
+    void inquire() {
+        phase = Phase.STAGING;
+        durablyBegun = true;
+        askAll(Verb.INQUIRE);
+        advance();
+    }
+
+    void hear(ToLedger.PartReply partReply) {
+        if (partReply.waited()) {
+            waited = true;
+            callers.hindered();
+        }
+        for (Participant participant : participants) {
+            if (participant.collection() == partReply.collection()) {
+                participant.hear(partReply);
+            }
+        }
+        advance();
+        if (requests != null) {
+            requests.hear(partReply);
+        }
+    }
+
+    void blocked(int collection) {
+        for (Participant participant : participants) {
+            if (participant.collection() == collection) {
+                participant.blocked();
+            }
+        }
+        advance();
+    }
+
+    /// Gives way to an older rival, unless it is waiting for no collection and so cannot be part of a deadlock. One
+    /// that will be retried has parts that give way by themselves, but only until they have first been staged, and
+    /// not in a late attempt. A lone part never holds keys while it waits.
+    void wound() {
+        if (mayGiveUp() && participants.size() > 1 && any(this::mayBeInDeadlock)) {
+            context.mark(Metric.WOUNDED);
+            giveUp(Reason.BUSY);
+        }
+    }
+
+    /// If word of a late attempt's wait is lost, its part still gives way once its line stands still.
+    private boolean mayBeInDeadlock(Participant participant) {
+        if (!retried) {
+            return participant.isUnanswered();
+        }
+        return participant.isRestaging()
+                || (header.id().isLateAttempt() && participant.isUnanswered() && participant.wasEverBlocked());
+    }
+
+    void tick(long nowNanos) {
+        if (mayGiveUp() && nowNanos - deadlineNanos >= 0) {
+            context.mark(Metric.GAVE_UP);
+            giveUp(Reason.TIMED_OUT);
+            return;
+        }
+        for (Participant participant : participants) {
+            participant.askAgainIfDue(nowNanos);
+        }
+        callers.answerImpatient(nowNanos);
+        if (requests != null) {
+            requests.askAgainIfDue(nowNanos);
+        }
+    }
+
+    private void advance() {
+        if (phase == Phase.STAGING) {
+            advanceStaging();
+        }
+        if (phase == Phase.SETTLING
+                && !any(participant -> !participant.partState().isFinal())) {
+            close(TransactionOutcome.of(shares()));
+        }
+    }
+
+    private void advanceStaging() {
+        if (anyIs(PartState.Refused.class)) {
+            onRefusal();
+        } else if (anyIs(PartState.Committed.class)) {
+            settle(Verb.COMMIT);
+        } else if (any(Participant::isUnanswered)) {
+            if (!any(Participant::isAsking)) {
+                participants.forEach(Participant::start);
+            }
+            tellLastPart();
+        } else if (anyIs(PartState.Dropped.class)) {
+            abandon();
+        } else if (anyIs(PartState.Revoked.class)) {
+            participants.stream()
+                    .filter(participant -> participant.partState() instanceof PartState.Revoked)
+                    .forEach(participant -> participant.ask(Verb.RESTAGE));
+        } else if (durablyBegun) {
+            renewOrCommit();
+        }
+    }
+
+    /// Staging the last part fixes the transaction's place in the serial order. A collection that knows this can stage
+    /// the next writer at once, without waiting for this one's COMMIT.
+    private void tellLastPart() {
+        Participant last = null;
+        for (Participant participant : participants) {
+            if (!(participant.partState() instanceof PartState.Staged)) {
+                if (last != null) {
+                    return;
+                }
+                last = participant;
+            }
+        }
+        if (last != null) {
+            last.tellLastIfBlocked();
+        }
+    }
+
+    private void renewOrCommit() {
+        long hold = header.holdNanos();
+        long now = context.nanoTime();
+        boolean renewable = hold >= ALWAYS_RENEWED_HOLD_NANOS || (hold > 0 && !renewed);
+        if (renewable && any(participant -> !participant.isFresh(hold, now))) {
+            context.mark(Metric.RENEWED);
+            if (renewed) {
+                participants.forEach(Participant::renewForLonger);
+            } else {
+                askAll(Verb.RESTAGE);
+            }
+            renewed = true;
+        } else {
+            staged = true;
+            stagedNanos = now;
+            if (!waited && !isInherited()) {
+                transactions.stagedWithoutWaiting(now - startNanos);
+            }
+            settle(Verb.COMMIT);
+        }
+    }
+
+    /// A part can never commit, and none was committed when it answered. A successor cannot know that no COMMIT is on
+    /// its way. If one part is open, it cancels and reports whatever then proves to have landed. If more are, that
+    /// COMMIT could land one while CANCEL drops another, so it shuts it out first.
+    private void abandon() {
+        if (mayGiveUp()) {
+            giveUp(TransactionOutcome.cause(shares()));
+        } else if (ledAfterFreezing
+                || participants.stream()
+                                .filter(participant -> !participant.partState().isFinal())
+                                .count()
+                        <= 1) {
+            context.mark(Metric.CANCELLED_BY_SUCCESSOR);
+            settle(Verb.CANCEL);
+        } else if (!freezing) {
+            freeze();
+        }
+    }
+
+    /// A later coordinator's COMMIT would pass. But one that begins after this round finds the part that was dropped.
+    private void freeze() {
+        freezing = true;
+        askAll(Verb.FREEZE);
+        ledger.proposals().hold(() -> {
+            ledAfterFreezing = true;
+            advance();
+        });
+    }
+
+    private void settle(Verb verb) {
+        phase = Phase.SETTLING;
+        askAll(verb);
+    }
+
+    /// A failed add ends the client's request, so it is reported only once every check of the transaction has passed.
+    /// A successor does not have the parts, and so reports a loss that can be tried again.
+    private void onRefusal() {
+        Reason cause = TransactionOutcome.cause(shares());
+        if (!cause.isFailedAdd()) {
+            loseToRefusal(cause);
+        } else if (isInherited()) {
+            loseToRefusal(Reason.INTERRUPTED);
+        } else if (mayHaveOutrunItsWriter()
+                || any(Participant::hasDoubtfulChecks)
+                || any(Participant::hasDoubtfulAdd)) {
+            loseToRefusal(Reason.BUSY);
+        } else if (any(Participant::mayFailACheck)) {
+            context.mark(Metric.REFUSAL_AWAITED_CHECKS);
+            participants.forEach(Participant::start);
+        } else if (!failedAdd().canBeConfirmed()) {
+            loseToRefusal(Reason.BUSY);
+        } else if (failedAdd().isConfirmed()) {
+            loseToRefusal(cause);
+        }
+    }
+
+    private FailedAddCheck failedAdd() {
+        failedAdd = failedAdd == null ? new FailedAddCheck(participants) : failedAdd;
+        return failedAdd;
+    }
+
+    /// Whether the transaction read a staged write, whose writer may not have reached another of its collections yet.
+    /// That writer may be about to change what an add met there, or what a check passed on before its hold ran out.
+    @SuppressWarnings("ReferenceEquality")
+    private boolean mayHaveOutrunItsWriter() {
+        return any(reader -> reader.checksProvisionally()
+                && any(other -> other != reader && (other.hasFailedAnAdd() || other.checks())));
+    }
+
+    /// The refusal itself rules out any COMMIT, so the other parts can go at once. If BEGIN is not durable they wait,
+    /// since after a crash they are all that could give the ID an outcome.
+    private void loseToRefusal(Reason cause) {
+        close(TransactionOutcome.lost(cause, shares()));
+        if (durablyBegun) {
+            discard();
+        } else {
+            ledger.proposals().hold(this::discard);
+        }
+    }
+
+    /// Until the loss is durable a successor may still commit, so the parts stay until then.
+    private void giveUp(Reason reason) {
+        close(TransactionOutcome.lost(reason, shares()));
+        ledger.proposals().hold(this::discard);
+    }
+
+    private boolean mayGiveUp() {
+        return phase == Phase.STAGING && !isInherited();
+    }
+
+    private void discard() {
+        participants.forEach(Participant::discard);
+    }
+
+    private void close(TransactionOutcome found) {
+        phase = Phase.CLOSED;
+        TransactionOutcome outcome = found.stamped(binding.stamp());
+        ledger.close(ticket, record, binding, outcome);
+        participants.forEach(Participant::close);
+        transactions.remove(this);
+        callers.answerAll(outcome);
+        if (requests != null) {
+            requests.releaseAll();
+        }
+        if (staged) {
+            markWaits();
+        }
+    }
+
+    private void markWaits() {
+        context.mark(Metric.STAGE);
+        context.mark(Metric.STAGE_MICROS, NANOSECONDS.toMicros(stagedNanos - startNanos));
+        context.mark(Metric.COMMIT);
+        context.mark(Metric.COMMIT_MICROS, NANOSECONDS.toMicros(context.nanoTime() - stagedNanos));
+    }
+
+    private void askAll(Verb verb) {
+        for (Participant participant : participants) {
+            participant.ask(verb);
+        }
+    }
+
+    private boolean anyIs(Class<? extends PartState> standing) {
+        return any(participant -> standing.isInstance(participant.partState()));
+    }
+
+    private boolean any(Predicate<Participant> test) {
+        for (Participant participant : participants) {
+            if (test.test(participant)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private List<TransactionOutcome.Share> shares() {
+        List<TransactionOutcome.Share> shares = new ArrayList<>(participants.size());
+        participants.forEach(participant ->
+                shares.add(new TransactionOutcome.Share(participant.collection(), participant.partState())));
+        return shares;
+    }
+
+    TransactionOutcome soFar() {
+        return TransactionOutcome.pending(shares()).stamped(binding.stamp());
+    }
+
+    /// Only this coordinator has the parts, so a successor could not stage them. One that waits for a quiet
+    /// collection does not count, since it is unlikely to be staged by anyone. But a collection is also silent
+    /// about a part that waits for a rival.
+    boolean isStaging() {
+        return mayGiveUp() && !any(participant -> participant.isQuiet() && !participant.wasEverBlocked());
+    }
+
+    OpenTransaction describe(long nowNanos) {
+        return new OpenTransaction(
+                header.id(),
+                nowNanos - startNanos,
+                participants.stream().map(Participant::collection).toList(),
+                participants.stream()
+                        .filter(Participant::isAsking)
+                        .map(Participant::collection)
+                        .toList());
+    }
+
+    boolean isInherited() {
+        return ticket.term() != ledger.proposals().term();
+    }
+
+    Ticket ticket() {
+        return ticket;
+    }
+
+    TransactionHeader header() {
+        return header;
+    }
+
+    CallOrigin origin() {
+        return binding.origin();
+    }
+
+    LedgerRecord record() {
+        return record;
+    }
+
+    /// Null for the first coordinator, which knows what callers have been told.
+    @Nullable
+    InheritedRequests requests() {
+        return requests;
+    }
+
+    WaitingCallers callers() {
+        return callers;
+    }
+
+    /// What a first coordinator holds for the transaction until it has an outcome.
+    static long heapBytes(ToLedger.Submit submit, LedgerRecord record) {
+        return submit.bodyBytes()
+                + record.repairedBytes()
+                + (3L + submit.bodies().size()) * LEG_BYTES;
+    }
+
+    void releaseMemory() {
+        context.memory().release(client, chargedBytes);
+        participants.forEach(Participant::releaseMemory);
+    }
+}

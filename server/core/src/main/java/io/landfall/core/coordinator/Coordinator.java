@@ -1,0 +1,305 @@
+package io.landfall.core.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.landfall.core.ledger.LedgerRecord;
+import io.landfall.core.ledger.LedgerShard;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.AttemptStamp;
+import io.landfall.core.model.CallOrigin;
+import io.landfall.core.model.NameFate;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.Retention;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionHeader;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.LeaderRole;
+import io.landfall.core.runtime.Metric;
+import io.landfall.core.runtime.OpenTransaction;
+import io.landfall.core.runtime.ProposalBatcher;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/// A ledger shard's leader. It gives each ID at most one ticket and one outcome, and runs a [CoordinatedTransaction]
+/// for every open ticket, its predecessors' too.
+///
+/// This class decides what a submit, a lookup or a decline gets. [PartialsHandler] and [OrphanResolver] take the other
+/// requests.
+public final class Coordinator implements LeaderRole {
+
+    private final GroupContext context;
+    private final LedgerShard ledger;
+    private final ProposalBatcher proposals;
+    private final TransactionTable transactions;
+    private final LedgerRecordLoader records;
+    private final PartialsHandler partials;
+    private final OrphanResolver orphans;
+
+    /// Submits that came while the log or the store was behind. They may hold turns, so they wait here instead of being
+    /// refused, and their delay tells clients to slow down. Each is charged to its client as an open request.
+    private final SequencedMap<ReplyAddress, ToLedger.Submit> awaitingRoom = new LinkedHashMap<>();
+
+    public Coordinator(GroupContext context, LedgerShard ledger) {
+        this.context = context;
+        this.ledger = ledger;
+        proposals = ledger.proposals();
+        transactions = new TransactionTable(context, ledger);
+        records = new LedgerRecordLoader(context, ledger, transactions);
+        partials = new PartialsHandler(context, ledger, transactions);
+        orphans = new OrphanResolver(context, ledger, transactions, records);
+        ledger.applied().forEach(transactions::takeOver);
+    }
+
+    @Override
+    public void receive(ReplyAddress from, Message message) {
+        CoordinatedTransaction inherited = inheritedRunOf(message);
+        if (inherited == null) {
+            serve(from, message);
+            return;
+        }
+        if (message instanceof ToLedger.Submit submit
+                && submit.header().id().equals(inherited.header().id())) {
+            context.mark(Metric.HIDDEN_BEGIN);
+        }
+        long sinceNanos = context.nanoTime();
+        requireNonNull(inherited.requests())
+                .add(from, () -> serve(from, afterWaiting(message, context.nanoTime() - sinceNanos)));
+    }
+
+    /// The run that a request must hear from before it is served; see [InheritedRequests].
+    private @Nullable CoordinatedTransaction inheritedRunOf(Message message) {
+        CoordinatedTransaction open = switch (message) {
+            case ToLedger.Submit submit ->
+                transactions.ofName(submit.header().id().name());
+            case ToLedger.Lookup lookup -> transactions.ofName(lookup.id().name());
+            case ToLedger.DeclineName request -> transactions.ofName(request.name());
+            case ToLedger.Acknowledge request ->
+                transactions.ofName(request.id().name());
+            default -> null;
+        };
+        return open != null && open.isInherited() ? open : null;
+    }
+
+    private static Message afterWaiting(Message request, long nanos) {
+        IntUnaryOperator left = millis -> (int) Math.max(0, millis - NANOSECONDS.toMillis(nanos));
+        return switch (request) {
+            case ToLedger.Submit submit -> submit.waiting(left.applyAsInt(submit.waitMillis()));
+            case ToLedger.Lookup lookup -> lookup.waiting(left.applyAsInt(lookup.waitMillis()));
+            case ToLedger.DeclineName decline -> decline.waiting(left.applyAsInt(decline.waitMillis()));
+            default -> request;
+        };
+    }
+
+    private void serve(ReplyAddress from, Message message) {
+        switch (message) {
+            case ToLedger.Submit submit ->
+                records.unlessRefused(
+                        from, submit.header().id(), submit.origin(), record -> submit(from, submit, record));
+            case ToLedger.Lookup lookup -> lookUp(from, lookup);
+            case ToLedger.DeclineName request ->
+                records.unlessRefused(
+                        from,
+                        new TransactionId(request.name(), 1),
+                        request.origin(),
+                        record -> decline(from, request, record));
+            case ToLedger.PartReply partReply ->
+                transactions.ifOpen(partReply.ticket(), transaction -> transaction.hear(partReply));
+            case ToLedger.Blocked(Ticket ticket, int collection) ->
+                transactions.ifOpen(ticket, transaction -> transaction.blocked(collection));
+            case ToLedger.Wound(Ticket ticket) -> transactions.ifOpen(ticket, CoordinatedTransaction::wound);
+            case ToLedger.Overdue overdue -> orphans.overdue(overdue);
+            case ToLedger.AwaitsWatermark(int collection) ->
+                transactions.collectionTracker().of(collection).touch();
+            case ToLedger.ListPartials request -> partials.list(from, request);
+            case ToLedger.FeedPartials request -> partials.feed(from, request);
+            case ToLedger.Acknowledge request ->
+                records.unlessRefused(
+                        from, request.id(), CallOrigin.NONE, record -> partials.acknowledge(from, request, record));
+            default -> {}
+        }
+    }
+
+    private void submit(ReplyAddress from, ToLedger.Submit submit, LedgerRecord record) {
+        TransactionHeader header = submit.header();
+        TransactionOutcome known = record.outcome();
+        CoordinatedTransaction open = transactions.ofName(header.id().name());
+        if (known != null) {
+            boolean reused = record.differsFrom(header);
+            if (reused) {
+                context.mark(Metric.ID_REUSED);
+            } else if (record.wasRecordedBefore(proposals.term())) {
+                context.mark(Metric.HIDDEN_OUTCOME);
+            }
+            answer(from, header.id(), record, known, reused);
+        } else if (open != null && open.header().id().equals(header.id())) {
+            join(from, submit, open);
+        } else if (open != null || record.landedAttempt() != 0) {
+            loseToOtherAttempt(
+                    from, submit, record, open != null ? open.header().id().attempt() : record.landedAttempt());
+
+        } else if (record.hasNothingToRepair()) {
+            proposals.answer(
+                    from,
+                    new ToGateway.Declined(
+                            ToGateway.Declined.Why.NOT_PARTIAL,
+                            "'" + header.id().repairedName() + "' has no partial"));
+        } else if (record.isTooLateToRepair()) {
+            context.mark(Metric.REPAIRED_TOO_LATE);
+            loseUnbegun(from, submit, record, Reason.PARTIAL_CLOSED, 0);
+        } else if (proposals.isFull()) {
+            awaitingRoom.put(from, submit);
+        } else if (!context.memory().tryCharge(from.client(), CoordinatedTransaction.heapBytes(submit, record))) {
+            context.mark(Metric.OVERLOADED);
+            context.reply(from, ToGateway.Declined.NO_ROOM);
+        } else {
+            transactions
+                    .begin(record.aged(header), submit, from.client())
+                    .callers()
+                    .addFirstSubmit(from, submit);
+        }
+    }
+
+    private void answer(
+            ReplyAddress to, TransactionId id, LedgerRecord record, TransactionOutcome outcome, boolean reused) {
+        proposals.answer(to, new ToGateway.OutcomeReply(outcome, reused, transactions.fateOf(id.name(), record)));
+    }
+
+    private void join(ReplyAddress from, ToLedger.Submit submit, CoordinatedTransaction transaction) {
+        if (transaction.header().fingerprint() != submit.header().fingerprint()) {
+            context.mark(Metric.ID_REUSED);
+            answer(from, submit.header().id(), transaction.record(), transaction.soFar(), true);
+            return;
+        }
+        if (!transaction.isInherited()) {
+            context.mark(Metric.JOINED);
+        }
+        transaction.callers().addSubmit(from, submit.waitMillis());
+    }
+
+    /// A name admits an attempt only while no other is open or has landed, so it lands at most once.
+    private void loseToOtherAttempt(ReplyAddress from, ToLedger.Submit submit, LedgerRecord record, int other) {
+        context.mark(Metric.OTHER_ATTEMPT);
+        loseUnbegun(from, submit, record, Reason.OTHER_ATTEMPT, other);
+    }
+
+    private void loseUnbegun(ReplyAddress from, ToLedger.Submit submit, LedgerRecord record, Reason reason, int other) {
+        List<TransactionOutcome.Share> parts = submit.collections().stream()
+                .map(collection -> new TransactionOutcome.Share(collection, PartState.absent()))
+                .toList();
+        TransactionOutcome loss =
+                new TransactionOutcome(TransactionOutcome.Kind.LOST, reason, other, parts, AttemptStamp.NONE);
+        ledger.lose(record, submit.header(), submit.origin().call(), loss);
+        answer(from, submit.header().id(), record, requireNonNull(record.outcome()), false);
+    }
+
+    private void lookUp(ReplyAddress from, ToLedger.Lookup lookup) {
+        records.unlessRefused(from, lookup.id(), lookup.origin(), record -> lookUp(from, lookup, record));
+    }
+
+    private void lookUp(ReplyAddress from, ToLedger.Lookup lookup, LedgerRecord record) {
+        if (record.isCommittedForGood()) {
+            // Even a deposed leader is right about this, so it needs no round.
+            context.reply(from, new ToGateway.OutcomeReply(requireNonNull(record.outcome()), false, record.fate()));
+            return;
+        }
+        CoordinatedTransaction open = transactions.ofId(lookup.id());
+        if (open != null) {
+            open.callers().addLookup(from, lookup.waitMillis());
+            return;
+        }
+        if (record.outcome() == null && lookup.resolve()) {
+            context.mark(Metric.RESOLVED);
+            ledger.lose(record, null, 0, TransactionOutcome.lost(Reason.RESOLVED, List.of()));
+        }
+        TransactionOutcome outcome = record.outcome();
+        if (outcome != null) {
+            answer(from, lookup.id(), record, outcome, false);
+        } else {
+            NameFate fate = transactions.fateOf(lookup.id().name(), record);
+            proposals.answer(
+                    from, new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, "", fate.isBlank() ? null : fate));
+        }
+    }
+
+    /// An open attempt may already have landed, also one that a predecessor began, so a decline waits for its outcome.
+    /// The answer is the outcome that decided the name, whichever that is.
+    private void decline(ReplyAddress from, ToLedger.DeclineName request, LedgerRecord record) {
+        CoordinatedTransaction open = transactions.ofName(request.name());
+        if (open != null) {
+            context.mark(Metric.DECLINE_WAITED);
+            open.callers().addTask(from, request.waitMillis(), () -> {
+                if (!records.refusedAsOtherRequest(from, request.name(), request.origin(), open.record())) {
+                    decline(from, request, open.record());
+                }
+            });
+            return;
+        }
+        if (!record.isDecided()) {
+            context.mark(Metric.DECLINED);
+            ledger.decline(record, request.why(), request.origin());
+        }
+        NameFate fate = record.fate();
+        proposals.answer(from, new ToGateway.OutcomeReply(requireNonNull(fate.outcome()), false, fate));
+    }
+
+    @Override
+    public void cancelled(ReplyAddress from, Message request) {
+        boolean waitedForParts = inheritedRunOf(request) instanceof CoordinatedTransaction transaction
+                && requireNonNull(transaction.requests()).cancel(from);
+        if (waitedForParts || awaitingRoom.remove(from) != null) {
+            context.reply(from, ToGateway.Declined.NO_ROOM);
+        }
+    }
+
+    @Override
+    public void end() {
+        transactions.oldestFirst().forEach(CoordinatedTransaction::releaseMemory);
+    }
+
+    @Override
+    public boolean tick() {
+        while (!awaitingRoom.isEmpty() && !proposals.isFull()) {
+            var first = awaitingRoom.pollFirstEntry();
+            receive(first.getKey(), first.getValue());
+        }
+        boolean hasRuns = transactions.tick();
+        boolean hasWatchers = partials.tick();
+        return ledger.trim() || hasRuns || hasWatchers || !awaitingRoom.isEmpty();
+    }
+
+    @Override
+    public void age(Retention retention, long wallMillis) {
+        ledger.age(retention, wallMillis);
+    }
+
+    @Override
+    public int open() {
+        return transactions.size();
+    }
+
+    @Override
+    public void forEachOpenLongerThan(long nanos, Consumer<OpenTransaction> viewer) {
+        long now = context.nanoTime();
+        transactions
+                .oldestFirst()
+                .map(transaction -> transaction.describe(now))
+                .takeWhile(open -> open.openNanos() > nanos)
+                .forEach(viewer);
+    }
+
+    @Override
+    public boolean isStaging() {
+        return transactions.oldestFirst().anyMatch(CoordinatedTransaction::isStaging);
+    }
+}

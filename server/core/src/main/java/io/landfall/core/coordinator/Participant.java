@@ -1,0 +1,259 @@
+package io.landfall.core.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToCollection.Step.Verb;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Action;
+import io.landfall.core.model.HoldTiming;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.runtime.GroupContext;
+import org.jspecify.annotations.Nullable;
+
+/// A coordinator's conversation with one part: the question that it keeps asking, and the last answer.
+final class Participant {
+    private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(500);
+
+    private final GroupContext context;
+    private final CollectionTracker.Contact contact;
+    private final Ticket ticket;
+    /// Its collection had reached this revision before the transaction began.
+    private final long revisionBefore;
+
+    private PartState partState = PartState.absent();
+    /// Null once answered.
+    private @Nullable ToCollection request;
+
+    /// The encoded part, which only the first coordinator has.
+    private byte @Nullable [] body;
+
+    private long question;
+    private int doublings;
+    private boolean wantsFinalAnswer;
+    private boolean started;
+    private boolean doubtful;
+    private long absentSince;
+    /// Whether its collection has said that it waits for a rival, and has not since been told that it is the last.
+    private boolean blocked;
+
+    private boolean wasEverBlocked;
+    private long askedNanos;
+    /// The hold that the last answer speaks of began no earlier than this.
+    private long protectedSinceNanos;
+    private long sentNanos;
+    private int sentRoute;
+
+    Participant(GroupContext context, CollectionTracker.Contact contact, Ticket ticket, long question) {
+        this.question = question;
+        this.context = context;
+        this.contact = contact;
+        this.ticket = ticket;
+        revisionBefore = contact.revision();
+    }
+
+    void prepare(ToCollection.Pend pend) {
+        request = pend;
+        body = pend.body();
+    }
+
+    /// Sends the prepared PEND, unless that has been done.
+    void start() {
+        if (!started && request != null) {
+            sendFirst(request);
+        }
+    }
+
+    void ask(Verb verb) {
+        if (!partState.isFinal()) {
+            wantsFinalAnswer = verb == Verb.COMMIT || verb == Verb.CANCEL;
+            request = new ToCollection.Step(verb, ticket, ++question, doublings);
+            sendFirst(request);
+        }
+    }
+
+    /// Asks once, beside the question that is open.
+    void peek(long otherQuestion) {
+        if (!partState.isFinal()) {
+            contact.send(new ToCollection.Step(Verb.PEEK, ticket, otherQuestion));
+        }
+    }
+
+    /// Renews the hold, with a window that is twice as wide as the last.
+    void renewForLonger() {
+        doublings = Math.min(doublings + 1, HoldTiming.MOST_DOUBLINGS);
+        ask(Verb.RESTAGE);
+    }
+
+    /// Asks whether its add, if that is why it was refused, would fail now too.
+    void recheckAdd(boolean withChecks) {
+        if (body != null && partState instanceof PartState.Refused refused) {
+            Part part = Part.decode(body);
+            for (Part.Touch touch : part.touches()) {
+                if (touch.key().equals(refused.key()) && touch.action() instanceof Action.Add add) {
+                    request = new ToCollection.Recheck(
+                            ticket, ++question, add, withChecks ? part.onlyChecks() : Part.EMPTY);
+                    sendFirst(request);
+                }
+            }
+        }
+    }
+
+    /// A final answer is true for ever. Any other counts only for the question that is open.
+    void hear(ToLedger.PartReply partReply) {
+        contact.heard();
+        contact.reached(
+                partReply.partState() instanceof PartState.Committed(long revision)
+                        ? revision
+                        : partReply.absentSince());
+        boolean current = request != null && !wantsFinalAnswer && partReply.question() == question;
+        if (!partState.isFinal() && (partReply.partState().isFinal() || current)) {
+            partState = partReply.partState();
+            countBody(1);
+            answered(partReply);
+        } else if (current) {
+            answered(partReply);
+        }
+    }
+
+    void releaseMemory() {
+        countBody(-1);
+    }
+
+    /// A dropped part's answer brings its actions, which stay here for as long as any other part is open.
+    private void countBody(long sign) {
+        if (partState.bodyBytes() > 0) {
+            context.memory().addStaged(sign * partState.bodyBytes());
+        }
+    }
+
+    private void answered(ToLedger.PartReply partReply) {
+        protectedSinceNanos = askedNanos + MILLISECONDS.toNanos(partReply.queuedMillis());
+        doubtful |= partReply.doubtful();
+        absentSince = Math.max(absentSince, partReply.absentSince());
+        request = null;
+    }
+
+    void blocked() {
+        blocked = true;
+        wasEverBlocked = true;
+    }
+
+    boolean wasEverBlocked() {
+        return wasEverBlocked;
+    }
+
+    /// A part that is not blocked will be staged before the message could help, so most transactions send none.
+    void tellLastIfBlocked() {
+        if (blocked) {
+            blocked = false;
+            contact.send(new ToCollection.Last(ticket));
+        }
+    }
+
+    void askAgainIfDue(long nowNanos) {
+        if (request == null || !started) {
+            return;
+        }
+        if (context.route(collection()) != sentRoute) {
+            send(request, nowNanos);
+        } else if (nowNanos - sentNanos >= context.patienceNanos(ASK_AGAIN_NANOS)) {
+            contact.unanswered(askedNanos);
+            send(request, nowNanos);
+        }
+    }
+
+    /// Sent once. If it is lost, the part will ask about itself.
+    void discard() {
+        if (started && !partState.isFinal()) {
+            contact.send(new ToCollection.Step(Verb.DISCARD, ticket, 0));
+        }
+    }
+
+    void close() {
+        request = null;
+        contact.touch();
+    }
+
+    int collection() {
+        return contact.collection;
+    }
+
+    PartState partState() {
+        return partState;
+    }
+
+    boolean isUnanswered() {
+        return request != null;
+    }
+
+    boolean isRestaging() {
+        return request instanceof ToCollection.Step step && step.verb() == Verb.RESTAGE;
+    }
+
+    /// Whether the part has checks that its collection has yet to pass.
+    boolean mayFailACheck() {
+        return request != null && checks();
+    }
+
+    boolean checks() {
+        return body != null && Part.decode(body).checks();
+    }
+
+    /// Whether a key that it wants absent may have been deleted since the transaction began.
+    boolean mayRestOnADeletion() {
+        return absentSince > revisionBefore;
+    }
+
+    boolean canRepeatChecks() {
+        return body != null && Part.decode(body).onlyChecks().touches().size() <= ToCollection.Recheck.MOST_CHECKS;
+    }
+
+    /// Whether a revoked writer may yet change what its checks passed on, or it has itself been revoked for one. Only a
+    /// commit would overtake that writer.
+    boolean hasDoubtfulChecks() {
+        return (doubtful || partState instanceof PartState.Revoked) && checks();
+    }
+
+    /// Whether a writer that has yet to land here may let its failed add through.
+    boolean hasDoubtfulAdd() {
+        return doubtful && hasFailedAnAdd();
+    }
+
+    boolean checksProvisionally() {
+        return body != null && Part.decode(body).checksProvisionally();
+    }
+
+    boolean hasFailedAnAdd() {
+        return partState instanceof PartState.Refused refused
+                && refused.reason().isFailedAdd();
+    }
+
+    boolean isAsking() {
+        return request != null && started;
+    }
+
+    boolean isQuiet() {
+        return contact.isQuiet();
+    }
+
+    /// Whether a COMMIT that is sent now has the whole hold to arrive.
+    boolean isFresh(long holdNanos, long nowNanos) {
+        boolean renewed = question != ToCollection.Pend.QUESTION;
+        return nowNanos - protectedSinceNanos <= HoldTiming.commitWindowNanos(holdNanos, renewed, doublings);
+    }
+
+    private void sendFirst(ToCollection message) {
+        started = true;
+        askedNanos = context.nanoTime();
+        send(message, askedNanos);
+    }
+
+    private void send(ToCollection message, long nowNanos) {
+        sentNanos = nowNanos;
+        sentRoute = context.route(collection());
+        contact.send(message);
+    }
+}

@@ -1,0 +1,135 @@
+package io.landfall.core.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.landfall.core.ledger.BeginRecord;
+import io.landfall.core.ledger.LedgerRecord;
+import io.landfall.core.ledger.LedgerShard;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.NameFate;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionHeader;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.Metric;
+import io.landfall.core.runtime.RunningMedian;
+import io.landfall.core.wire.Bytes;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// A coordinator's open tickets, at most one for each name.
+final class TransactionTable {
+    /// A key is held for about as long as staging takes. So a part may wait for this many holders in a row.
+    private static final int PATIENCE_IN_STAGINGS = 3;
+
+    /// Until stagings have been timed, a cluster is taken to be slow, so that a part gives way only on evidence.
+    private static final long UNTIMED_STAGING_NANOS = MILLISECONDS.toNanos(100);
+
+    private final RunningMedian usualStaging = new RunningMedian(UNTIMED_STAGING_NANOS);
+    private final GroupContext context;
+    private final LedgerShard ledger;
+    private final CollectionTracker collectionTracker;
+    private final Map<Ticket, CoordinatedTransaction> byTicket = new LinkedHashMap<>();
+    private final Map<Bytes, CoordinatedTransaction> byName = new HashMap<>();
+
+    TransactionTable(GroupContext context, LedgerShard ledger) {
+        this.context = context;
+        this.ledger = ledger;
+        collectionTracker = new CollectionTracker(context, ledger);
+    }
+
+    /// BEGIN and the PENDs go out together. The caller has charged the client for
+    /// [CoordinatedTransaction#heapBytes].
+    CoordinatedTransaction begin(TransactionHeader header, ToLedger.Submit submit, int client) {
+        BeginRecord binding = new BeginRecord(header, submit.collections(), submit.origin(), context.wallMillis());
+        CoordinatedTransaction transaction = add(ledger.begin(binding), binding);
+        transaction.pend(submit, client);
+
+        return transaction;
+    }
+
+    void takeOver(Ticket ticket, BeginRecord binding) {
+        CoordinatedTransaction transaction = add(ticket, binding);
+        context.mark(Metric.TAKEN_OVER);
+        ledger.whenLoaded(transaction.record(), transaction::inquire);
+    }
+
+    /// How long a part may wait for older rivals. Its transaction's other parts stay staged meanwhile, and those who
+    /// wait for them hold yet more keys. If that could go on for long, one hot key would stop the whole cluster.
+    int patienceMillis() {
+        long nanos = Math.max(context.settings().patience().toNanos(), PATIENCE_IN_STAGINGS * usualStaging.nanos());
+        return (int) Math.min(NANOSECONDS.toMillis(nanos), Integer.MAX_VALUE);
+    }
+
+    void stagedWithoutWaiting(long nanos) {
+        usualStaging.record(nanos);
+    }
+
+    void remove(CoordinatedTransaction transaction) {
+        byTicket.remove(transaction.ticket());
+        byName.remove(transaction.header().id().name());
+        transaction.releaseMemory();
+        ledger.release(transaction.record());
+    }
+
+    @Nullable
+    CoordinatedTransaction ofName(Bytes name) {
+        return byName.get(name);
+    }
+
+    @Nullable
+    CoordinatedTransaction ofId(TransactionId id) {
+        CoordinatedTransaction transaction = byName.get(id.name());
+        return transaction != null && transaction.header().id().equals(id) ? transaction : null;
+    }
+
+    /// @param record that of any ID of the name
+    NameFate fateOf(Bytes name, LedgerRecord record) {
+        CoordinatedTransaction open = byName.get(name);
+        return open == null ? record.fate() : open.record().fateWhileOpen(open.soFar());
+    }
+
+    boolean isOpen(Ticket ticket) {
+        return byTicket.containsKey(ticket);
+    }
+
+    void ifOpen(Ticket ticket, Consumer<CoordinatedTransaction> task) {
+        CoordinatedTransaction transaction = byTicket.get(ticket);
+        if (transaction != null) {
+            task.accept(transaction);
+        }
+    }
+
+    Stream<CoordinatedTransaction> oldestFirst() {
+        return byTicket.values().stream();
+    }
+
+    int size() {
+        return byTicket.size();
+    }
+
+    CollectionTracker collectionTracker() {
+        return collectionTracker;
+    }
+
+    /// Says whether anything is left to do.
+    boolean tick() {
+        long now = context.nanoTime();
+        for (CoordinatedTransaction transaction : byTicket.values().toArray(CoordinatedTransaction[]::new)) {
+            transaction.tick(now);
+        }
+        return collectionTracker.sendWatermarks() || !byTicket.isEmpty();
+    }
+
+    private CoordinatedTransaction add(Ticket ticket, BeginRecord binding) {
+        CoordinatedTransaction transaction = new CoordinatedTransaction(context, ledger, this, ticket, binding);
+        byTicket.put(ticket, transaction);
+        byName.put(binding.header().id().name(), transaction);
+        return transaction;
+    }
+}

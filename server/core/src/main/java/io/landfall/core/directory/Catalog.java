@@ -1,0 +1,408 @@
+package io.landfall.core.directory;
+
+import io.landfall.core.model.Retention;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/// The cluster's nodes and groups at one version. It is the sum of the directory's events, which every node caches.
+///
+/// Group 0 is the directory, the ledger's shards come next, and the rest are collections.
+public final class Catalog {
+    public static final int DIRECTORY = 0;
+
+    /// Says what a node or a group is from now on.
+    public sealed interface Event {
+        default void write(Encoder out) {
+            switch (this) {
+                case Node node -> node.writeFields(out.number(1));
+                case Group group ->
+                    group.birth
+                            .write(out.number(0).number(group.id).text(group.name))
+                            .integers(group.members)
+                            .number(group.home)
+                            .number(group.cell);
+                case Run run -> out.number(3).number(run.node).fixed(run.run);
+                case Revocation revocation -> out.number(2).text(revocation.tokenId);
+                case Retained retained -> retained.retention.write(out.number(7));
+                case DrainOrder order -> out.number(9).number(order.node).flag(order.force);
+                case Heap heap -> out.number(12).number(heap.node).number(heap.mostGroups);
+                case Term term -> out.number(15).fixed(term.wallMillis);
+                case Settled settled -> out.number(13).number(settled.group);
+                case Missed missed ->
+                    out.number(14).number(missed.group).integers(missed.unaware).integers(missed.kept);
+            }
+        }
+
+        static Event read(Decoder in) {
+            return switch (in.integer()) {
+                case 0 -> new Group(in.integer(), in.text(), Birth.read(in), in.integers(), in.integer(), in.integer());
+                case 1 -> Node.readFields(in);
+                case 2 -> new Revocation(in.text());
+                case 3 -> new Run(in.integer(), in.fixed());
+                case 7 -> new Retained(Retention.read(in));
+                case 9 -> new DrainOrder(in.integer(), in.flag());
+                case 12 -> new Heap(in.integer(), in.integer());
+                case 13 -> new Settled(in.integer());
+                case 14 -> new Missed(in.integer(), in.integers(), in.integers());
+                case 15 -> new Term(in.fixed());
+                default -> throw new Decoder.Malformed("unknown kind of event");
+            };
+        }
+    }
+
+    /// @param cell the few nodes that it shares groups with; see [CellPlanner]
+    public record Node(int id, String api, String peer, String zone, String machine, int cell, State state)
+            implements Event {
+        static final int NO_CELL = -1;
+
+        /// Only an active node is given groups.
+        public enum State {
+            ACTIVE,
+            /// Silent for so long that others take its groups. It is active again if it comes back.
+            ABSENT,
+            /// Gives up its groups, and is then retired.
+            DRAINING,
+            /// Gone for good.
+            RETIRED
+        }
+
+        /// A node that has yet to be placed.
+        public Node(int id, String api, String peer, String zone, String machine) {
+            this(id, api, peer, zone, machine, NO_CELL, State.ACTIVE);
+        }
+
+        public boolean isActive() {
+            return state == State.ACTIVE;
+        }
+
+        public boolean retired() {
+            return state == State.RETIRED;
+        }
+
+        boolean sharesMachineWith(Node other) {
+            return machine.equals(other.machine) && zone.equals(other.zone);
+        }
+
+        Node numbered(int number) {
+            return new Node(number, api, peer, zone, machine);
+        }
+
+        Node inCell(int number) {
+            return new Node(id, api, peer, zone, machine, number, state);
+        }
+
+        Node at(String newApi, String newPeer) {
+            return new Node(id, newApi, newPeer, zone, machine, cell, state);
+        }
+
+        Node as(State next) {
+            return new Node(id, api, peer, zone, machine, cell, next);
+        }
+
+        public void writeFields(Encoder out) {
+            out.number(id)
+                    .text(api)
+                    .text(peer)
+                    .text(zone)
+                    .text(machine)
+                    .signed(cell)
+                    .number(state.ordinal());
+        }
+
+        public static Node readFields(Decoder in) {
+            return new Node(
+                    in.integer(),
+                    in.text(),
+                    in.text(),
+                    in.text(),
+                    in.text(),
+                    (int) in.signed(),
+                    in.choice(List.of(State.values())));
+        }
+    }
+
+    /// How a group began. Only the founders' runs that are named here may start as new members, so a node that
+    /// has lost its disk cannot found the group again.
+    ///
+    /// @param founders the members that it started with
+    /// @param runs each founder's run when the group was created, or 0 where that was not known
+    /// @param recorded whether the group is known to have had a leader. Clients cannot use a collection until
+    /// then.
+    public record Birth(List<Integer> founders, List<Long> runs, boolean recorded) {
+        Encoder write(Encoder out) {
+            return out.integers(founders).list(runs, (run, to) -> to.fixed(run)).flag(recorded);
+        }
+
+        static Birth read(Decoder in) {
+            Birth birth = new Birth(in.integers(), in.list(Decoder::fixed), in.flag());
+            if (birth.runs.size() != birth.founders.size()) {
+                throw new Decoder.Malformed("each founder needs one run");
+            }
+            return birth;
+        }
+    }
+
+    /// @param members the voters that it should have
+    /// @param home the member that should lead
+    /// @param cell where its members should all be
+    public record Group(int id, String name, Birth birth, List<Integer> members, int home, int cell) implements Event {
+        Group born() {
+            return new Group(id, name, new Birth(birth.founders, birth.runs, true), members, home, cell);
+        }
+
+        Group swap(int out, int in) {
+            List<Integer> next =
+                    members.stream().map(node -> node == out ? in : node).toList();
+            return new Group(id, name, birth, next, home == out ? in : home, cell);
+        }
+
+        Group homedAt(int node) {
+            return new Group(id, name, birth, members, node, cell);
+        }
+
+        Group boundFor(int number) {
+            return new Group(id, name, birth, members, home, number);
+        }
+    }
+
+    /// The node has begun this run. The births of new groups name it.
+    public record Run(int node, long run) implements Event {}
+
+    /// The token with this ID is refused from now on.
+    public record Revocation(String tokenId) implements Event {}
+
+    public record Retained(Retention retention) implements Event {}
+
+    /// The operator has said whether this node is to leave. Its state is in a [Node] event.
+    ///
+    /// @param force whether its groups may go where they would not survive the loss of a zone
+    public record DrainOrder(int node, boolean force) implements Event {}
+
+    /// The node's heap holds this many groups. Later leaders of the directory go by it while the node is down.
+    public record Heap(int node, int mostGroups) implements Event {}
+
+    /// The group's leader has said that its voters are the members that the catalog wants.
+    public record Settled(int group) implements Event {}
+
+    /// Some of the group's voters have missed a change of its members. See [RetainedVoters].
+    ///
+    /// @param kept the witnesses, of which too many may not leave until a later event says so
+    public record Missed(int group, List<Integer> unaware, List<Integer> kept) implements Event {
+        public boolean keepsWitnessesFor(int node) {
+            return !kept.isEmpty() && unaware.contains(node);
+        }
+    }
+
+    /// Comes before the first event of each leader of the directory. See [CatalogHistory.Lineage].
+    ///
+    /// @param wallMillis when that leader was elected, by its own clock
+    public record Term(long wallMillis) implements Event {}
+
+    /// A node's last [DrainOrder], and the version that it made.
+    record Ordered(int version, boolean force) {}
+
+    private final int ledgerShards;
+    private final int version;
+    private final List<Node> nodes;
+    private final List<Group> groups;
+    private final Map<String, Group> collections;
+    private final Set<String> revokedTokens = new HashSet<>();
+    private final Map<Integer, Long> runs = new HashMap<>();
+    private final Map<Integer, Ordered> drainOrders = new HashMap<>();
+    private final Map<Integer, Integer> heaps = new HashMap<>();
+    private final PendingMoves moves = new PendingMoves();
+    private Retention retention = Retention.EVERYTHING;
+    private int retentionVersion;
+
+    private Catalog(
+            int ledgerShards, int version, List<Node> nodes, List<Group> groups, Map<String, Group> collections) {
+        this.ledgerShards = ledgerShards;
+        this.version = version;
+        this.nodes = nodes;
+        this.groups = groups;
+        this.collections = collections;
+    }
+
+    /// Version 0, which every node works out for itself from how the cluster was formed.
+    ///
+    /// @param runOf the run of each founder that was formed
+    public static Catalog founded(List<Node> founders, IntToLongFunction runOf, int ledgerShards) {
+        Catalog empty = new Catalog(ledgerShards, 0, List.of(), List.of(), Map.of());
+        Catalog catalog = empty.with(InitialPlacer.found(founders, runOf, ledgerShards));
+        Catalog first = new Catalog(ledgerShards, 0, catalog.nodes, catalog.groups, catalog.collections);
+        founders.forEach(node -> first.runs.put(node.id, runOf.applyAsLong(node.id)));
+        return first;
+    }
+
+    /// The same layout with no run named, so that no node could found its groups.
+    public static Catalog founded(List<Node> founders, int ledgerShards) {
+        return founded(founders, _ -> 0, ledgerShards);
+    }
+
+    public Catalog with(Collection<? extends Event> events) {
+        Catalog next = new Catalog(
+                ledgerShards,
+                version + events.size(),
+                new ArrayList<>(nodes),
+                new ArrayList<>(groups),
+                new HashMap<>(collections));
+        next.revokedTokens.addAll(revokedTokens);
+        next.runs.putAll(runs);
+        next.retention = retention;
+        next.retentionVersion = retentionVersion;
+        next.drainOrders.putAll(drainOrders);
+        next.heaps.putAll(heaps);
+        next.moves.copy(moves);
+        int made = version;
+        for (Event event : events) {
+            made++;
+            switch (event) {
+                case Run run -> next.runs.put(run.node, run.run);
+                case Retained retained -> {
+                    next.retention = retained.retention;
+                    next.retentionVersion = made;
+                }
+                case DrainOrder order -> next.drainOrders.put(order.node, new Ordered(made, order.force));
+                case Heap heap -> next.heaps.put(heap.node, heap.mostGroups);
+                case Revocation revocation -> next.revokedTokens.add(revocation.tokenId);
+                case Node node -> set(next.nodes, node.id, node);
+                case Term _ -> {}
+                case Settled settled -> next.moves.settle(settled.group);
+                case Missed missed -> next.moves.record(missed, made);
+                case Group group -> {
+                    if (next.group(group.id) instanceof Group old && !old.members.equals(group.members)) {
+                        next.moves.begin(group.id, old.members);
+                    }
+                    set(next.groups, group.id, group);
+                    if (isCollection(group.id)) {
+                        next.collections.put(group.name, group);
+                    }
+                }
+            }
+        }
+        return next;
+    }
+
+    /// The number of events since the cluster was formed.
+    public int version() {
+        return version;
+    }
+
+    public int ledgerShards() {
+        return ledgerShards;
+    }
+
+    /// The group that coordinates a name. This must never change, or old IDs would look new.
+    public int shardOf(Bytes name) {
+        long hash = 0xCBF29CE484222325L; // FNV-1a, then folded
+        for (byte next : name.array()) {
+            if (next == '~') {
+                break; // A repair lives with its partial, so that one log orders them.
+            }
+            hash = (hash ^ (next & 0xFF)) * 0x100000001B3L;
+        }
+        return 1 + Math.floorMod(hash ^ (hash >>> 32), ledgerShards);
+    }
+
+    public boolean isCollection(int group) {
+        return group > ledgerShards;
+    }
+
+    public List<Node> nodes() {
+        return Collections.unmodifiableList(nodes);
+    }
+
+    public List<Group> groups() {
+        return Collections.unmodifiableList(groups);
+    }
+
+    public List<Group> collections() {
+        return groups().subList(1 + ledgerShards, groups.size());
+    }
+
+    public @Nullable Group group(int id) {
+        return id >= 0 && id < groups.size() ? groups.get(id) : null;
+    }
+
+    /// Null also if the collection's birth is not recorded, since it must serve nobody until then.
+    public @Nullable Group collection(String name) {
+        Group group = created(name);
+        return group != null && group.birth.recorded ? group : null;
+    }
+
+    /// The collection with that name, whether or not it has been born.
+    public @Nullable Group created(String name) {
+        return collections.get(name);
+    }
+
+    /// The latest run that the directory has heard from, or 0.
+    public long runOf(int node) {
+        return runs.getOrDefault(node, 0L);
+    }
+
+    /// How many groups each node's heap held when the directory last heard of it, by node.
+    public Map<Integer, Integer> heaps() {
+        return Collections.unmodifiableMap(heaps);
+    }
+
+    /// How many groups that node is to be a member of.
+    public int groupsOn(int node) {
+        return (int)
+                groups.stream().filter(group -> group.members.contains(node)).count();
+    }
+
+    /// Whether these voters would survive the loss of any zone, and would not once that node had a vote too.
+    public boolean wouldCrowdAZone(List<Integer> voters, int newcomer) {
+        if (newcomer >= nodes.size() || voters.stream().anyMatch(id -> id >= nodes.size())) {
+            return false;
+        }
+        List<Node> set = new ArrayList<>(voters.stream().map(nodes::get).toList());
+        boolean survives = FailureDomains.survivesAnyZone(set);
+        set.add(nodes.get(newcomer));
+        return survives && !FailureDomains.survivesAnyZone(set);
+    }
+
+    public PendingMoves moves() {
+        return moves;
+    }
+
+    public Retention retention() {
+        return retention;
+    }
+
+    /// The version that the last setting of the retention made.
+    int retentionVersion() {
+        return retentionVersion;
+    }
+
+    Ordered lastDrainOrder(int node) {
+        return drainOrders.getOrDefault(node, new Ordered(0, false));
+    }
+
+    Set<String> revokedTokens() {
+        return Collections.unmodifiableSet(revokedTokens);
+    }
+
+    public boolean isRevoked(String tokenId) {
+        return revokedTokens.contains(tokenId);
+    }
+
+    private static <T> void set(List<T> items, int index, T item) {
+        if (index == items.size()) {
+            items.add(item);
+        } else {
+            items.set(index, item);
+        }
+    }
+}

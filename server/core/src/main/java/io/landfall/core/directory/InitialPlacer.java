@@ -1,0 +1,124 @@
+package io.landfall.core.directory;
+
+import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.core.directory.Catalog.Event;
+import io.landfall.core.directory.Catalog.Group;
+import io.landfall.core.directory.Catalog.Node;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+
+/// Decides where new groups live. Homes go round the nodes and machines, and a group lives in its home's cell.
+final class InitialPlacer {
+    private InitialPlacer() {}
+
+    /// These groups count as born at once. If the forming is cut short, it has to be done again on empty nodes.
+    static List<Event> found(List<Node> founders, IntToLongFunction runOf, int ledgerShards) {
+        List<Node> nodes = new CellPlanner(founders).cutAfresh();
+        CellPlanner cells = new CellPlanner(nodes);
+        ReplicaCounts shards = new ReplicaCounts(nodes, List.of());
+        List<Event> events = new ArrayList<>(nodes);
+        events.add(group(
+                        Catalog.DIRECTORY,
+                        "directory/0",
+                        cells.failureDomains(),
+                        cells.byNumber(),
+                        shards,
+                        _ -> false,
+                        _ -> false,
+                        runOf)
+                .born());
+        for (int shard = 0; shard < ledgerShards; shard++) {
+            Group group = group(
+                            1 + shard,
+                            "ledger/" + shard,
+                            cells.failureDomains(),
+                            cells.byNumber(),
+                            shards,
+                            _ -> false,
+                            _ -> false,
+                            runOf)
+                    .born();
+            shards.add(group);
+            events.add(group);
+        }
+        return events;
+    }
+
+    /// @param candidates the nodes that may be chosen, by cell
+    /// @param shares of the collections
+    /// @param silent the nodes to avoid
+    /// @param full those of them that cannot be founders at all, and so come last
+    static Group collection(
+            Catalog catalog,
+            FailureDomains failureDomains,
+            Map<Integer, List<Node>> candidates,
+            ReplicaCounts shares,
+            Predicate<Node> silent,
+            Predicate<Node> full,
+            IntToLongFunction runOf,
+            String name) {
+        return group(catalog.groups().size(), name, failureDomains, candidates, shares, silent, full, runOf);
+    }
+
+    /// Gives a node's cell and all its groups to a new one. The old one is only draining, because it may hold the
+    /// last copy of a group until that group's own log has removed it.
+    ///
+    /// A new node in another zone could be a group's third there. If that can be avoided, [ReplicaBalancer] moves
+    /// that group. Only such a replacement counts as forced, since the old zone may be gone for good.
+    static List<Event> replace(Catalog catalog, Node dead, Node fresh) {
+        boolean changesZone = !fresh.zone().equals(dead.zone());
+        List<Event> events = new ArrayList<>(List.of(
+                new Catalog.DrainOrder(dead.id(), changesZone),
+                dead.as(Node.State.DRAINING),
+                fresh.inCell(dead.cell())));
+        List<Node> nodes = catalog.with(events).nodes();
+        boolean zonesCount = changesZone && new CellPlanner(nodes).surviveAnyZone();
+        for (Group group : catalog.groups()) {
+            if (group.members().contains(dead.id())) {
+                Group next = group.swap(dead.id(), fresh.id());
+                if (!zonesCount
+                        || FailureDomains.survivesAnyZone(
+                                next.members().stream().map(nodes::get).toList())) {
+                    events.add(next);
+                }
+            }
+        }
+        return events;
+    }
+
+    private static Group group(
+            int id,
+            String name,
+            FailureDomains failureDomains,
+            Map<Integer, List<Node>> candidates,
+            ReplicaCounts shares,
+            Predicate<Node> silent,
+            Predicate<Node> full,
+            IntToLongFunction runOf) {
+        Comparator<Node> fewestHomes = comparing(silent::test)
+                .thenComparingInt(shares::homes)
+                .thenComparingInt(node -> shares.homesOnLoopOf(id, node))
+                .thenComparingInt(shares::held)
+                .thenComparingInt(shares::homesOnMachineOf)
+                .thenComparingInt(Node::id);
+        Node first = candidates.values().stream()
+                .flatMap(List::stream)
+                .min(fewestHomes)
+                .orElseThrow();
+        List<Node> set = failureDomains.pick(
+                requireNonNull(candidates.get(first.cell())),
+                comparing((Node node) -> !node.equals(first))
+                        .thenComparing(silent::test)
+                        .thenComparingInt(shares::held));
+        List<Integer> members = set.stream().map(Node::id).sorted().toList();
+        Catalog.Birth birth = new Catalog.Birth(
+                members, members.stream().map(runOf::applyAsLong).toList(), false);
+        return new Group(id, name, birth, members, first.id(), first.cell());
+    }
+}

@@ -1,0 +1,180 @@
+package io.landfall.core.directory;
+
+import io.landfall.core.directory.Catalog.Group;
+import io.landfall.core.directory.Catalog.Node;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/// A working copy of where the groups are, on which one look of the [PlacementScheduler] tries its changes.
+final class PlacementDraft {
+    enum Kind {
+        DIRECTORY,
+        SHARD,
+        COLLECTION
+    }
+
+    final CellPlanner cells;
+    final NodeLiveness liveness;
+    final GroupReports groupReports;
+
+    private final HeapCapacity heaps;
+    private final Catalog catalog;
+    private final List<Group> groups;
+    private final List<ReplicaCounts> shares = new ArrayList<>();
+    private final Map<Integer, SortedMap<Integer, Group>> byCell = new HashMap<>();
+
+    PlacementDraft(
+            Catalog catalog, CellPlanner cells, NodeLiveness liveness, GroupReports groupReports, HeapCapacity heaps) {
+        this.catalog = catalog;
+        this.cells = cells;
+        this.liveness = liveness;
+        this.groupReports = groupReports;
+        this.heaps = heaps;
+        groups = new ArrayList<>(catalog.groups());
+        for (Kind _ : Kind.values()) {
+            shares.add(new ReplicaCounts(catalog.nodes(), List.of()));
+        }
+        groups.forEach(this::add);
+    }
+
+    void set(Group next) {
+        Group old = groups.set(next.id(), next);
+        shares(kindOf(old)).remove(old);
+        byCell(old.cell()).remove(old.id());
+        add(next);
+    }
+
+    List<Group> changes() {
+        return groups.stream()
+                .filter(group -> !group.equals(catalog.group(group.id())))
+                .toList();
+    }
+
+    List<Group> groups() {
+        return List.copyOf(groups);
+    }
+
+    List<Group> groupsOf(int cell) {
+        return List.copyOf(byCell(cell).values());
+    }
+
+    int countOf(int cell) {
+        return byCell(cell).size();
+    }
+
+    List<Group> groupsOf(int cell, Kind kind) {
+        return byCell(cell).values().stream()
+                .filter(group -> kindOf(group) == kind)
+                .toList();
+    }
+
+    Kind kindOf(Group group) {
+        if (group.id() == Catalog.DIRECTORY) {
+            return Kind.DIRECTORY;
+        }
+        return catalog.isCollection(group.id()) ? Kind.COLLECTION : Kind.SHARD;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    ReplicaCounts shares(Kind kind) {
+        return shares.get(kind.ordinal());
+    }
+
+    /// Whether its heap holds no further group.
+    boolean isFull(Node node) {
+        return shares.stream().mapToInt(kind -> kind.held(node)).sum() >= heaps.mostGroups(node);
+    }
+
+    int allHomes(Node node) {
+        return shares(Kind.SHARD).homes(node) + shares(Kind.COLLECTION).homes(node);
+    }
+
+    Group group(int id) {
+        return groups.get(id);
+    }
+
+    Node node(int id) {
+        return catalog.nodes().get(id);
+    }
+
+    /// The draining nodes that are among its members, or that still had a vote when it last reported.
+    List<Node> drainingIn(Group group) {
+        return leaving(group, Node.State.DRAINING);
+    }
+
+    /// The same, for the nodes that have been given up.
+    List<Node> absentIn(Group group) {
+        return leaving(group, Node.State.ABSENT);
+    }
+
+    private List<Node> leaving(Group group, Node.State state) {
+        return Stream.concat(group.members().stream(), groupReports.voters(group).stream())
+                .filter(id -> id < catalog.nodes().size())
+                .map(this::node)
+                .filter(node -> node.state() == state)
+                .toList();
+    }
+
+    /// Whether the group keeps its witnesses because this node has missed a change of its members.
+    boolean keepsWitnessesFor(Group group, Node node) {
+        return catalog.moves().missed(group.id()).keepsWitnessesFor(node.id());
+    }
+
+    boolean isForcedOut(Node node) {
+        return catalog.lastDrainOrder(node.id()).force();
+    }
+
+    List<Node> membersOf(Group group) {
+        return group.members().stream().map(this::node).toList();
+    }
+
+    /// The active nodes of a cell. There are none if it has been broken up.
+    List<Node> nodesOf(int cell) {
+        return cells.byNumber().getOrDefault(cell, List.of());
+    }
+
+    /// The cells whose nodes all answer. Only those are evened out.
+    List<Integer> healthyCells() {
+        return cells.byNumber().keySet().stream()
+                .filter(cell -> nodesOf(cell).stream().allMatch(liveness::isHeard))
+                .toList();
+    }
+
+    boolean belongs(Node member, Group group) {
+        return member.isActive() && member.cell() == group.cell();
+    }
+
+    /// Whether the members that the catalog wants are well spread, active and in the group's cell.
+    boolean isInPlace(Group group) {
+        List<Node> members = membersOf(group);
+        return members.stream().allMatch(member -> belongs(member, group)) && cells.isSound(members);
+    }
+
+    boolean isAtRest(int cell) {
+        return byCell(cell).values().stream().allMatch(group -> groupReports.isSettled(group) && isInPlace(group));
+    }
+
+    double loadOf(int cell) {
+        return byCell(cell).values().stream().mapToDouble(groupReports::load).sum();
+    }
+
+    /// Puts the groups with a load nearest to this one first.
+    Comparator<Group> nearest(double load) {
+        return Comparator.comparingDouble(group -> Math.abs(groupReports.load(group) - load));
+    }
+
+    private void add(Group group) {
+        shares(kindOf(group)).add(group);
+        byCell(group.cell()).put(group.id(), group);
+    }
+
+    private SortedMap<Integer, Group> byCell(int cell) {
+        return byCell.computeIfAbsent(cell, _ -> new TreeMap<>());
+    }
+}

@@ -1,0 +1,326 @@
+package io.landfall.core.directory;
+
+import static java.util.Comparator.comparing;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.core.directory.Catalog.Event;
+import io.landfall.core.directory.Catalog.Group;
+import io.landfall.core.directory.Catalog.Node;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.runtime.Metric;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/// Keeps the catalog for the directory's leader, and moves groups as nodes come, go and grow busy.
+///
+/// Each look works out its next steps afresh from the catalog and the nodes' reports. So there is no plan to lose
+/// with a term, and nothing here bears on what is true: a group's own leader makes each change, through its own log.
+final class PlacementScheduler {
+    private static final long BETWEEN_LOOKS_NANOS = MILLISECONDS.toNanos(400);
+
+    private static final List<PlacementDraft.Kind> SHARED_OUT =
+            List.of(PlacementDraft.Kind.SHARD, PlacementDraft.Kind.COLLECTION);
+
+    private final BalancingSettings settings;
+    private final Consumer<List<Event>> log;
+    private final Consumer<Metric> metrics;
+    private final NodeLiveness liveness;
+    private final GroupReports groupReports;
+    private final HeapCapacity heaps;
+    private final RetainedVoters retainedVoters;
+    private final MoveHysteresis hysteresis;
+    private final GroupScanner scanner = new GroupScanner();
+
+    private Catalog catalog;
+    private List<Event> opening = List.of();
+    private CellPlanner cells;
+    private long nowNanos;
+    private long lookedNanos;
+    private long weighedNanos;
+    private long nodesChangedNanos;
+    private boolean hasNews;
+
+    /// @param log told of every change, in order
+    PlacementScheduler(
+            Catalog catalog,
+            BalancingSettings settings,
+            long startNanos,
+            Consumer<List<Event>> log,
+            Consumer<Metric> metrics) {
+        this.catalog = catalog;
+        this.settings = settings;
+        this.log = log;
+        this.metrics = metrics;
+
+        hysteresis = new MoveHysteresis(settings.leastLoad(), metrics);
+        cells = new CellPlanner(catalog.nodes());
+        liveness = new NodeLiveness(settings, startNanos);
+        groupReports = new GroupReports(settings, catalog.version());
+        retainedVoters = new RetainedVoters(settings, startNanos);
+        heaps = new HeapCapacity(settings);
+        catalog.heaps().forEach(heaps::assume);
+        nowNanos = startNanos;
+        lookedNanos = startNanos;
+        weighedNanos = startNanos;
+        nodesChangedNanos = startNanos;
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    /// That event is logged before the next change, if there is one.
+    void beginWith(Event first) {
+        opening = List.of(first);
+    }
+
+    void fetched(int node) {
+        retainedVoters.fetched(node, nowNanos);
+    }
+
+    int oldestLeaseMillis() {
+        return retainedVoters.oldestLeaseMillis(catalog, nowNanos);
+    }
+
+    void advanceTo(long nanos) {
+        nowNanos = nanos;
+        liveness.advanceTo(nanos);
+    }
+
+    List<Integer> silentNodes() {
+        return catalog.nodes().stream()
+                .filter(node -> !node.retired() && liveness.isSilent(node))
+                .map(Node::id)
+                .toList();
+    }
+
+    HeapCapacity heaps() {
+        return heaps;
+    }
+
+    /// Early in a term, a node that seems to have no room may only have yet to report.
+    boolean awaitsHeaps() {
+        return catalog.nodes().stream()
+                .anyMatch(node -> node.isActive() && !heaps.hasReported(node) && !liveness.isSilent(node));
+    }
+
+    /// A node that would have to be among that collection's founders, and has no room for it.
+    Optional<Node> fullFounder(String name, Predicate<Integer> hasKnownRun) {
+        Predicate<Node> isFull = isFullForNewGroups();
+        return catalog.nodes().stream().noneMatch(isFull) || awaitsHeaps()
+                ? Optional.empty()
+                : place(name, hasKnownRun).members().stream()
+                        .map(catalog.nodes()::get)
+                        .filter(isFull)
+                        .findFirst();
+    }
+
+    private Predicate<Node> isFullForNewGroups() {
+        ReplicaCounts all = new ReplicaCounts(catalog.nodes(), catalog.groups());
+        return node -> all.held(node) >= heaps.mostGroupsToCreate(node);
+    }
+
+    /// Whether five nodes have room for a new group, but no five that would survive the loss of a zone.
+    boolean lacksRoomOnlyAcrossZones() {
+        List<Node> five = cells.failureDomains()
+                .pick(
+                        catalog.nodes().stream()
+                                .filter(Node::isActive)
+                                .filter(isFullForNewGroups().negate())
+                                .toList(),
+                        comparing(Node::id));
+        return five.size() == FailureDomains.MEMBERS && !keepsTheZonesPromise(five);
+    }
+
+    private boolean keepsTheZonesPromise(List<Node> five) {
+        return !cells.surviveAnyZone() || FailureDomains.survivesAnyZone(five);
+    }
+
+    /// Creates the group that [#plan] gives, if any.
+    boolean create(String name, Predicate<Integer> hasKnownRun) {
+        Optional<Group> planned = plan(name, hasKnownRun);
+        planned.ifPresent(group -> decide(List.of(group)));
+        return planned.isPresent();
+    }
+
+    /// The group to create, unless too few of its founders could elect a leader without waiting for the others,
+    /// or one is not known to have room.
+    ///
+    /// @param hasKnownRun whether the catalog's run of that node is its present one
+    Optional<Group> plan(String name, Predicate<Integer> hasKnownRun) {
+        Group group = place(name, hasKnownRun);
+        boolean canBeBorn = group.members().stream().filter(hasKnownRun).count() > FailureDomains.MEMBERS / 2
+                && group.members().stream().map(catalog.nodes()::get).noneMatch(isFullForNewGroups());
+        return canBeBorn ? Optional.of(group) : Optional.empty();
+    }
+
+    /// The best spread five may need a full node. Any five with room will do then, if they keep what is promised.
+    private Group place(String name, Predicate<Integer> hasKnownRun) {
+        Predicate<Node> isFull = isFullForNewGroups();
+        Group best = placeAmong(cells.byNumber(), name, hasKnownRun, isFull);
+        if (best.members().stream().map(catalog.nodes()::get).noneMatch(isFull) || awaitsHeaps()) {
+            return best;
+        }
+        Map<Integer, List<Node>> withRoom = new HashMap<>();
+        cells.byNumber().forEach((number, cell) -> {
+            List<Node> nodes = cell.stream().filter(isFull.negate()).toList();
+            List<Node> five = cells.failureDomains().pick(nodes, comparing(Node::id));
+            if (five.size() == FailureDomains.MEMBERS && keepsTheZonesPromise(five)) {
+                withRoom.put(number, nodes);
+            }
+        });
+        return withRoom.isEmpty() ? best : placeAmong(withRoom, name, hasKnownRun, isFull);
+    }
+
+    private Group placeAmong(
+            Map<Integer, List<Node>> candidates, String name, Predicate<Integer> hasKnownRun, Predicate<Node> isFull) {
+        ReplicaCounts shares = new ReplicaCounts(catalog.nodes(), catalog.collections());
+        Predicate<Node> isAble = node -> !liveness.isSilent(node) && hasKnownRun.test(node.id());
+        // A node that answers is no use as a home if too few of the five that its cell would give do, or one is full.
+        Map<Integer, Boolean> canElect = new HashMap<>();
+        candidates.forEach((number, cell) -> {
+            List<Node> five =
+                    cells.failureDomains().pick(cell, comparing(isFull::test).thenComparing(isAble.negate()::test));
+            canElect.put(
+                    number,
+                    five.stream().noneMatch(isFull)
+                            && five.stream().filter(isAble).count() > FailureDomains.MEMBERS / 2);
+        });
+        Predicate<Node> isAvoided =
+                node -> !isAble.test(node) || isFull.test(node) || !canElect.getOrDefault(node.cell(), false);
+        return InitialPlacer.collection(
+                catalog, cells.failureDomains(), candidates, shares, isAvoided, isFull, catalog::runOf, name);
+    }
+
+    /// Changes nodes, and with them the cells.
+    void change(List<? extends Event> events) {
+        if (!events.isEmpty()) {
+            decide(events);
+            decide(new CellPlanner(catalog.nodes()).mend());
+            cells = new CellPlanner(catalog.nodes());
+            nodesChangedNanos = nowNanos;
+            hasNews = true;
+        }
+    }
+
+    /// Reports are also the steward's clock: this node's own comes once a period.
+    void reported(int node, ToDirectory.Report report) {
+        if (node >= catalog.nodes().size()) {
+            return;
+        }
+        liveness.heard(node);
+        heaps.reported(node, report.mostGroups());
+        recordHeap(node, report.mostGroups());
+        List<Catalog.Missed> missed = retainedVoters.reported(node, report, catalog);
+        decide(missed);
+        hasNews |= !missed.isEmpty();
+        hasNews |= groupReports.take(report, catalog.groups().size());
+        hasNews |= catalog.nodes().get(node).state() == Node.State.ABSENT;
+        boolean weighs = nowNanos - weighedNanos >= settings.periodNanos() * 9 / 10;
+        if (weighs || (hasNews && nowNanos - lookedNanos >= BETWEEN_LOOKS_NANOS)) {
+            look(weighs);
+        }
+    }
+
+    /// A heap without a limit needs no record, unless it had one before.
+    void recordHeap(int node, int mostGroups) {
+        if (catalog.heaps().getOrDefault(node, Integer.MAX_VALUE) != mostGroups) {
+            heaps.assume(node, mostGroups);
+            decide(List.of(new Catalog.Heap(node, mostGroups)));
+        }
+    }
+
+    private void look(boolean weighs) {
+        List<Node> changed = liveness.changes(catalog.nodes());
+        changed.stream().filter(node -> !node.isActive()).forEach(_ -> metrics.accept(Metric.NODE_GIVEN_UP));
+        change(changed);
+        change(drained());
+        List<Catalog.Settled> settled = settled();
+        settled.forEach(move -> groupReports.moveEnded(move.group()));
+        decide(settled);
+        decide(retainedVoters.released(catalog, nowNanos));
+        hasNews = false;
+        lookedNanos = nowNanos;
+        if (weighs) {
+            weighedNanos = nowNanos;
+            hysteresis.nextWeighing();
+        }
+        PlacementDraft draft = new PlacementDraft(catalog, cells, liveness, groupReports, heaps);
+        CellAssigner cellAssigner = new CellAssigner(draft, hysteresis);
+        ReplicaBalancer replicaBalancer = new ReplicaBalancer(draft, scanner, settings.movesPerNode());
+        cellAssigner.adoptStrays();
+        replicaBalancer.vacate(Node.State.ABSENT);
+        replicaBalancer.vacate(Node.State.DRAINING);
+        replicaBalancer.passOverTheSilent();
+        replicaBalancer.passOverTheUnreached();
+        // Nodes often come several at a time. What is only uneven waits until they all have.
+        if (nowNanos - nodesChangedNanos >= settings.periodNanos()) {
+            List<Integer> healthy = draft.healthyCells();
+            if (weighs) {
+                spreadLoad(draft, cellAssigner, healthy);
+            }
+            SHARED_OUT.forEach(kind -> cellAssigner.level(healthy, kind));
+            replicaBalancer.gather();
+            for (int cell : healthy) {
+                if (draft.groupsOf(cell).stream().allMatch(draft::isInPlace)) {
+                    SHARED_OUT.forEach(kind -> replicaBalancer.level(cell, kind));
+                }
+            }
+        }
+        decide(draft.changes());
+    }
+
+    private void spreadLoad(PlacementDraft draft, CellAssigner cellAssigner, List<Integer> healthy) {
+        List<Integer> atRest = healthy.stream().filter(draft::isAtRest).toList();
+        atRest.forEach(cell -> new LeaderBalancer(draft, hysteresis, cell, settings.loops()).spread());
+        cellAssigner.spreadHeat(atRest);
+    }
+
+    /// From then on, a cold start need not wait for the nodes that these groups have left.
+    private List<Catalog.Settled> settled() {
+        return catalog.moves().unsettled().stream()
+                .filter(group -> groupReports.isSettled(catalog.groups().get(group)))
+                .map(Catalog.Settled::new)
+                .toList();
+    }
+
+    /// A draining node is retired once every group's leader has said that it has no vote there.
+    private List<Node> drained() {
+        return catalog.nodes().stream()
+                .filter(node -> node.state() == Node.State.DRAINING)
+                .filter(node -> catalog.groups().stream()
+                        .allMatch(group ->
+                                !group.members().contains(node.id()) && groupReports.isWithout(group, node.id())))
+                .map(node -> node.as(Node.State.RETIRED))
+                .toList();
+    }
+
+    void decide(List<? extends Event> changes) {
+        if (changes.isEmpty()) {
+            return;
+        }
+        List<Event> events = new ArrayList<>(opening);
+        events.addAll(changes);
+        opening = List.of();
+        Catalog before = catalog;
+        catalog = before.with(events);
+        // Others vouch for a new node before it has fetched, so its lease begins now.
+        for (int joined = before.nodes().size(); joined < catalog.nodes().size(); joined++) {
+            retainedVoters.fetched(joined, nowNanos);
+        }
+        for (Event event : events) {
+            if (event instanceof Group group
+                    && before.group(group.id()) instanceof Group old
+                    && !old.members().equals(group.members())) {
+                groupReports.membersChanged(group.id(), catalog.version());
+                metrics.accept(Metric.MEMBER_SWAPPED);
+            }
+        }
+        log.accept(events);
+    }
+}

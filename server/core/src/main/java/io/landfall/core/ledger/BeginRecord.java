@@ -1,0 +1,25 @@
+package io.landfall.core.ledger;
+
+import io.landfall.core.model.AttemptStamp;
+import io.landfall.core.model.CallOrigin;
+import io.landfall.core.model.TransactionHeader;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+
+/// What BEGIN records under a ticket: all that a successor needs to finish the transaction.
+///
+/// @param millis when the ticket began, which is the time of its outcome
+public record BeginRecord(TransactionHeader header, List<Integer> collections, CallOrigin origin, long millis) {
+    public AttemptStamp stamp() {
+        return new AttemptStamp(millis, origin.call());
+    }
+
+    void write(Encoder out) {
+        origin.write(header.write(out).integers(collections)).number(millis);
+    }
+
+    static BeginRecord read(Decoder in) {
+        return new BeginRecord(TransactionHeader.read(in), in.integers(), CallOrigin.read(in), in.number());
+    }
+}

@@ -1,0 +1,61 @@
+package io.landfall.core.ledger;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.landfall.core.model.Retention;
+import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.ProposalBatcher;
+
+/// The time before which a shard's finished names have expired, as its leader has decided it. It only advances.
+///
+/// That cannot be undone, so it follows a time that a majority of nodes agree has passed, and never one node's clock.
+/// All clocks may share one bad source, so the shard also keeps a clock of its own, which the horizon stays a whole
+/// retention behind. That clock starts at the operator's call, never passes the agreed time, and runs at most twice as
+/// fast as time does. Clocks that leap years ahead together thus shorten the retention by a second each second.
+final class ExpiryHorizon {
+    /// The agreed time comes once a second. The shard's clock gains nothing during a longer gap.
+    private static final long MOST_GAIN_MILLIS = 2_000;
+
+    private final GroupContext context;
+    private final ProposalBatcher proposals;
+    private long millis;
+    private long clockMillis;
+    private long loggedClockMillis;
+    private long tickedNanos;
+
+    ExpiryHorizon(GroupContext context, ProposalBatcher proposals, ExpiredRows applied) {
+        this.context = context;
+        this.proposals = proposals;
+        millis = applied.horizonMillis();
+        clockMillis = applied.clockMillis();
+        loggedClockMillis = clockMillis;
+        tickedNanos = context.nanoTime();
+    }
+
+    boolean hasPassed(IdRow name) {
+        return IdKeys.millis(name.key) < millis;
+    }
+
+    void advance(Retention retention, long wallMillis) {
+        long kept = retention.outcomesMillis();
+        if (kept == Retention.FOR_EVER) {
+            return;
+        }
+        long passed = NANOSECONDS.toMillis(context.nanoTime() - tickedNanos);
+        tickedNanos = context.nanoTime();
+        long reachable = Math.max(clockMillis + passed + Math.min(passed, MOST_GAIN_MILLIS), retention.setAtMillis());
+        long now = Math.min(wallMillis, reachable);
+        clockMillis = Math.max(clockMillis, now);
+
+        long step = Retention.stepMillis(kept);
+        // Also while the horizon stands still after the retention was lengthened, so that a new leader can go on.
+        if (clockMillis - loggedClockMillis > step) {
+            proposals.decide().choice(LedgerReplica.Decision.CLOCK).number(clockMillis);
+            loggedClockMillis = clockMillis;
+        }
+        if (now - kept - millis > step) {
+            millis = now - kept;
+            proposals.decide().choice(LedgerReplica.Decision.HORIZON).number(millis);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.landfall.core.ledger;
+
+import io.landfall.core.model.AttemptStamp;
+import io.landfall.core.model.Closure;
+import io.landfall.core.model.Decline;
+import io.landfall.core.model.LostAttempts;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.runtime.CachedRow;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/// What the ledger keeps under one ID. The first attempt's ID is the name, so its row also speaks for the name.
+final class IdRow extends CachedRow {
+    /// The fingerprint of an ID that was lost before its content was known.
+    static final long ANY_CONTENT = 0;
+
+    /// A row starts with one number: these flags, for the parts that few rows have, and above them [#landedAttempt].
+    private static final int HAS_CLOSURE = 1;
+    private static final int HAS_REQUEST = 2;
+    private static final int HAS_LOSSES = 4;
+    private static final int IS_DECLINED = 8;
+    private static final int FLAG_BITS = 4;
+
+    /// Few rows are longer, but that of a partial holds its missing actions, and so may be a megabyte.
+    private static final int USUAL_BYTES = 1024;
+
+    record Declined(Decline why, AttemptStamp stamp) {}
+
+    @Nullable
+    TransactionOutcome outcome;
+
+    long fingerprint;
+    /// The age of a lost attempt, for the next to inherit; else 0.
+    long sinceMicros;
+    /// The later attempt that is committed or partial; else 0.
+    int landedAttempt;
+    /// The term in which the outcome was recorded.
+    int term;
+
+    /// Whether all of this came from the rows, which hold only what the log has committed.
+    boolean wasStored;
+
+    /// Null unless an attempt of this name is partial.
+    @Nullable
+    Closure closure;
+
+    /// The fingerprint of the request that this name is bound to; else 0.
+    long request;
+
+    /// The attempts after the first that were lost before the name landed or was declined.
+    LostAttempts laterLosses = LostAttempts.NONE;
+
+    @Nullable
+    Declined declined;
+
+    IdRow(Bytes key) {
+        super(key);
+    }
+
+    @Override
+    protected int mostBytes() {
+        return USUAL_BYTES;
+    }
+
+    @Override
+    protected boolean needsWholeRow() {
+        return true;
+    }
+
+    @Override
+    protected void load(byte @Nullable [] row) {
+        if (row != null) {
+            Decoder in = new Decoder(row);
+            long head = in.number();
+            landedAttempt = (int) (head >> FLAG_BITS);
+            closure = (head & HAS_CLOSURE) == 0 ? null : Closure.read(in);
+            request = (head & HAS_REQUEST) == 0 ? 0 : in.fixed();
+            laterLosses = (head & HAS_LOSSES) == 0 ? LostAttempts.NONE : LostAttempts.read(in);
+            declined = (head & IS_DECLINED) == 0 ? null : new Declined(Decline.read(in), AttemptStamp.read(in));
+            wasStored = true;
+            if (in.hasMore()) {
+                fingerprint = in.fixed();
+                sinceMicros = in.number();
+                term = in.integer();
+                outcome = TransactionOutcome.read(in);
+            }
+        }
+    }
+
+    @Override
+    protected byte[] encode() {
+        boolean hasLosses = !laterLosses.listed().isEmpty();
+        int flags = (closure == null ? 0 : HAS_CLOSURE)
+                | (request == 0 ? 0 : HAS_REQUEST)
+                | (hasLosses ? HAS_LOSSES : 0)
+                | (declined == null ? 0 : IS_DECLINED);
+        Encoder out = new Encoder().number((long) landedAttempt << FLAG_BITS | flags);
+        if (closure != null) {
+            closure.write(out);
+        }
+        if (request != 0) {
+            out.fixed(request);
+        }
+        if (hasLosses) {
+            laterLosses.write(out);
+        }
+        if (declined != null) {
+            declined.stamp.write(declined.why.write(out));
+        }
+        if (outcome != null) {
+            outcome.write(out.fixed(fingerprint).number(sinceMicros).number(term));
+        }
+        return out.toArray();
+    }
+}

@@ -1,0 +1,145 @@
+package io.landfall.core.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.LeaderRole;
+import io.landfall.core.runtime.ProposalBatcher;
+import io.landfall.core.runtime.Replica;
+import io.landfall.core.runtime.SavedSet;
+import io.landfall.core.runtime.UnsavedRecords;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// A ledger shard as its log leaves it: the open tickets, and a row for every ID that has an outcome.
+public final class LedgerReplica extends Replica {
+    /// What a shard's log entries are made of.
+    enum Decision {
+        BEGIN,
+        CLOSE,
+        PUT,
+        OPEN_PARTIAL,
+        CLOSE_PARTIAL,
+        HORIZON,
+        CLOCK;
+
+        private static final List<Decision> ALL = List.of(values());
+    }
+
+    /// Starts a leader, which this package does not know.
+    public interface Coordinators {
+        LeaderRole lead(GroupContext context, LedgerShard ledger);
+    }
+
+    private final Coordinators coordinators;
+    private final SavedSet<BeginRecord> open;
+    private final PartialRows partials;
+    private final ExpiredRows expired;
+    private final UnsavedRecords unsavedRows;
+    private @Nullable Ticket lastBegun;
+
+    public LedgerReplica(GroupContext context, GroupRows.View saved, Coordinators coordinators) {
+        super(context, saved);
+        this.coordinators = coordinators;
+        open = new SavedSet<>('o', saved, BeginRecord::read, BeginRecord::write);
+        unsavedRows = new UnsavedRecords(context.spareBuffers());
+        partials = new PartialRows(saved);
+        expired = new ExpiredRows(saved);
+    }
+
+    @Override
+    protected void applyDecision(Decoder entry) {
+        switch (entry.choice(Decision.ALL)) {
+            case BEGIN -> begin(Ticket.read(entry), BeginRecord.read(entry));
+            case CLOSE -> requireNonNull(open.remove(Ticket.read(entry)));
+            case PUT -> put(entry);
+            case OPEN_PARTIAL -> partials.opened(TransactionId.read(entry));
+            case CLOSE_PARTIAL -> partials.closed(TransactionId.read(entry));
+            case HORIZON -> expired.advance(entry.number());
+            case CLOCK -> expired.setClock(entry.number());
+        }
+    }
+
+    /// The row's key and value are copied as they are encoded, and taken apart when they are saved.
+    private void put(Decoder entry) {
+        int start = entry.position();
+        entry.skipArray();
+        entry.skipArray();
+        int bytes = entry.position() - start;
+        unsavedRows.add(bytes).raw(entry.buffer(), start, bytes);
+    }
+
+    /// Tickets begin in order, which is what lets a watermark speak for all those below it.
+    private void begin(Ticket ticket, BeginRecord binding) {
+        if (lastBegun != null && !lastBegun.isBefore(ticket)) {
+            throw new IllegalStateException(ticket + " cannot begin after " + lastBegun);
+        }
+        lastBegun = ticket;
+        open.put(ticket, binding);
+    }
+
+    @Override
+    protected Consumer<GroupRows.Writer> takeUnsaved() {
+        List<Encoder> taken = unsavedRows.take();
+        return open.takeUnsaved()
+                .andThen(partials.takeUnsaved())
+                .andThen(expired.takeUnsaved())
+                .andThen(rows -> taken.forEach(puts -> save(puts, rows)));
+    }
+
+    private static void save(Encoder puts, GroupRows.Writer rows) {
+        for (Decoder in = new Decoder(puts.buffer(), puts.size()); in.hasMore(); ) {
+            int keyBytes = in.skipArray();
+            int keyAt = in.position() - keyBytes;
+            int rowBytes = in.skipArray();
+            rows.put(
+                    GroupRows.Table.KEYS,
+                    in.buffer(),
+                    keyAt,
+                    keyBytes,
+                    in.buffer(),
+                    in.position() - rowBytes,
+                    rowBytes);
+        }
+    }
+
+    @Override
+    protected void saveFinished() {
+        unsavedRows.saved();
+    }
+
+    @Override
+    protected void prune() {
+        expired.drop(context.rows(), open.items().values());
+    }
+
+    @Override
+    protected LeaderRole lead(ProposalBatcher proposals) {
+        return coordinators.lead(context, new LedgerShard(context, proposals, this));
+    }
+
+    ExpiredRows expired() {
+        return expired;
+    }
+
+    long partials() {
+        return partials.count();
+    }
+
+    Map<Ticket, BeginRecord> open() {
+        return open.items();
+    }
+
+    /// No ticket below this can begin any more, given that this member leads the term.
+    Ticket floor(int term) {
+        long sequence = lastBegun != null && lastBegun.term() == term ? lastBegun.sequence() + 1 : 0;
+        return new Ticket(context.group(), term, sequence);
+    }
+}

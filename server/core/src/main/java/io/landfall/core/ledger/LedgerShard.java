@@ -1,0 +1,260 @@
+package io.landfall.core.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.AttemptStamp;
+import io.landfall.core.model.CallOrigin;
+import io.landfall.core.model.Closure;
+import io.landfall.core.model.Decline;
+import io.landfall.core.model.Retention;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.TransactionHeader;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.Metric;
+import io.landfall.core.runtime.ProposalBatcher;
+import io.landfall.core.runtime.RecentRows;
+import io.landfall.core.runtime.RowCache;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// A ledger shard as its leader of one term writes it. Every write is logged in that term or not at all, which is why
+/// no successor can begin or give up a ticket that is not its own.
+public final class LedgerShard {
+
+    private final GroupContext context;
+    private final ProposalBatcher proposals;
+    private final LedgerReplica replica;
+    private final RowCache<IdRow> cache;
+    private final ExpiryHorizon horizon;
+    private long nextSequence;
+
+    LedgerShard(GroupContext context, ProposalBatcher proposals, LedgerReplica replica) {
+        this.context = context;
+        this.proposals = proposals;
+        this.replica = replica;
+        // Few IDs are asked for again once their outcome is saved, so they would only crowd the cache.
+        cache = new RowCache<>(context, proposals, RecentRows.NONE, IdRow::new);
+        horizon = new ExpiryHorizon(context, proposals, replica.expired());
+    }
+
+    public ProposalBatcher proposals() {
+        return proposals;
+    }
+
+    /// The tickets that are open in the applied state.
+    public Map<Ticket, BeginRecord> applied() {
+        return replica.open();
+    }
+
+    /// By the applied state, no ticket below this can begin any more.
+    public Ticket floor() {
+        return replica.floor(proposals.term());
+    }
+
+    /// The entry may be used once [#whenLoaded] says so, and until it is released.
+    public LedgerRecord pin(TransactionId id) {
+        IdRow name = cache.pin(IdKeys.of(id.name()));
+        Bytes repaired = id.repairedName();
+        return new LedgerRecord(
+                id,
+                id.attempt() == 1 ? name : cache.pin(IdKeys.of(id.bytes())),
+                name,
+                repaired == null ? null : cache.pin(IdKeys.of(repaired)));
+    }
+
+    public void whenLoaded(LedgerRecord record, Runnable task) {
+        cache.whenLoaded(
+                record.repaired == null
+                        ? List.of(record.name, record.own)
+                        : List.of(record.name, record.own, record.repaired),
+                () -> whenLandedIsLoaded(record, task));
+    }
+
+    /// A name's fate includes the outcome of the attempt that landed. Which one that is never changes once it is set.
+    private void whenLandedIsLoaded(LedgerRecord record, Runnable task) {
+        int attempt = record.landedAttempt();
+        if (attempt <= 1 || attempt == record.id.attempt() || record.landed != null) {
+            task.run();
+        } else {
+            record.landed = cache.pin(IdKeys.of(new TransactionId(record.id.name(), attempt).bytes()));
+            cache.whenLoaded(List.of(record.landed), task);
+        }
+    }
+
+    public void release(LedgerRecord record) {
+        cache.unpin(record.name);
+        if (record.id.attempt() > 1) {
+            cache.unpin(record.own);
+        }
+        if (record.repaired != null) {
+            cache.unpin(record.repaired);
+        }
+        if (record.landed != null) {
+            cache.unpin(record.landed);
+        }
+    }
+
+    /// Binds the ID, which must be neither bound nor finished, to a new ticket.
+    public Ticket begin(BeginRecord binding) {
+        Ticket ticket = new Ticket(context.group(), proposals.term(), nextSequence++);
+        binding.write(ticket.write(proposals.decide().choice(LedgerReplica.Decision.BEGIN)));
+        return ticket;
+    }
+
+    /// Closes the ticket that the ID is bound to, and records its outcome, in one step.
+    public void close(Ticket ticket, LedgerRecord record, BeginRecord binding, TransactionOutcome outcome) {
+        Encoder decision = ticket.write(proposals.decide().choice(LedgerReplica.Decision.CLOSE));
+        bindRequest(record, binding.origin());
+        record(
+                decision,
+                record,
+                binding.header().fingerprint(),
+                binding.header().sinceMicros(),
+                outcome);
+    }
+
+    /// Records a loss for an ID that is neither bound nor finished.
+    ///
+    /// @param header null if its content was never seen
+    /// @param call the call that submitted it, or 0
+    public void lose(LedgerRecord record, @Nullable TransactionHeader header, int call, TransactionOutcome loss) {
+        long fingerprint = header == null ? IdRow.ANY_CONTENT : header.fingerprint();
+        TransactionOutcome stamped = loss.stamped(new AttemptStamp(context.wallMillis(), call));
+        record(proposals.decide(), record, fingerprint, header == null ? 0 : header.sinceMicros(), stamped);
+    }
+
+    /// Ends a name that is not decided, and of which no attempt is open.
+    public void decline(LedgerRecord record, Decline why, CallOrigin origin) {
+        if (record.isDecided()) {
+            throw new IllegalStateException(record.id.name() + " has already landed or been declined");
+        }
+        bindRequest(record, origin);
+        record.name.declined = new IdRow.Declined(why, new AttemptStamp(context.wallMillis(), origin.call()));
+        put(proposals.decide(), record.name);
+    }
+
+    private static void bindRequest(LedgerRecord record, CallOrigin origin) {
+        if (record.name.request == 0) {
+            record.name.request = origin.request();
+        }
+    }
+
+    public void listPartials(ReplyAddress from, ToLedger.ListPartials request) {
+        proposals.hold(() -> replica.answerFromRows(from, rows -> PartialRows.open(rows, request, context.sizes())));
+    }
+
+    /// How many partials the applied state has recorded.
+    public long partials() {
+        return replica.partials();
+    }
+
+    public void feedPartials(ReplyAddress from, ToLedger.FeedPartials request) {
+        proposals.hold(() -> {
+            if (request.after() == replica.partials()) {
+                context.reply(from, new ToGateway.PartialFeed(List.of(), request.after(), false));
+            } else {
+                replica.answerFromRows(from, rows -> PartialRows.feed(rows, request, context.sizes()));
+            }
+        });
+    }
+
+    /// Closes the open partial that this entry is. No repair of it may be open.
+    public void acknowledge(LedgerRecord record, String note) {
+        closePartial(proposals.decide(), record.id.name(), record.name, new Closure.Acknowledged(note));
+    }
+
+    public void age(Retention retention, long wallMillis) {
+        horizon.advance(retention, wallMillis);
+    }
+
+    /// Whether nothing may be said or recorded of this ID any more. Once true, it stays true.
+    ///
+    /// Behind the horizon no attempt begins. An unfinished name is kept whole, so its known IDs answer.
+    ///
+    /// @param open the attempt of its name that has a ticket, if any
+    public boolean hasExpired(LedgerRecord record, @Nullable TransactionId open) {
+        if (!horizon.hasPassed(record.name)) {
+            return false;
+        }
+        boolean isKept = open != null || record.name.closure instanceof Closure.Open;
+        return !isKept || (record.own.outcome == null && !record.id.equals(open));
+    }
+
+    /// Whether this would be a new repair of a name that is behind the horizon, and has no partial that is still open.
+    public boolean repairsExpired(LedgerRecord record) {
+        return record.repaired != null
+                && record.outcome() == null
+                && record.landedAttempt() == 0
+                && horizon.hasPassed(record.repaired)
+                && !(record.repaired.closure instanceof Closure.Open);
+    }
+
+    /// Lets go of rows that are saved, and says whether any remain.
+    public boolean trim() {
+        return cache.trim();
+    }
+
+    private void record(
+            Encoder decision, LedgerRecord record, long fingerprint, long sinceMicros, TransactionOutcome outcome) {
+        if (record.outcome() != null) {
+            throw new IllegalStateException(record.id + " already has an outcome");
+        }
+        boolean wasDecided = record.isDecided();
+        record.own.outcome = outcome;
+        record.own.fingerprint = fingerprint;
+        record.own.sinceMicros = outcome.landed() ? 0 : sinceMicros;
+        record.own.term = proposals.term();
+        if (outcome.kind() == TransactionOutcome.Kind.PARTIAL) {
+            record.name.closure = Closure.open();
+            record.id.write(decision.choice(LedgerReplica.Decision.OPEN_PARTIAL));
+        }
+        put(decision, record.own);
+        if (record.id.attempt() > 1 && outcome.landed()) {
+            record.name.landedAttempt = record.id.attempt();
+            put(decision, record.name);
+        } else if (record.id.attempt() > 1 && !wasDecided) {
+            // The row of a name that has landed may hold a megabyte, so later losses do not rewrite it.
+            record.name.laterLosses = record.name.laterLosses.withLater(record.id.attempt(), outcome);
+            put(decision, record.name);
+        }
+        if (outcome.landed() && record.repaired != null) {
+            context.mark(Metric.REPAIRED);
+            closePartial(
+                    decision,
+                    requireNonNull(record.id.repairedName()),
+                    record.repaired,
+                    new Closure.Repaired(record.id.attempt()));
+        }
+    }
+
+    private void closePartial(Encoder decision, Bytes named, IdRow name, Closure closure) {
+        if (!(name.closure instanceof Closure.Open)) {
+            throw new IllegalStateException(named + " has no open partial to close");
+        }
+        name.closure = closure;
+        put(decision, name);
+        new TransactionId(named, Math.max(1, name.landedAttempt))
+                .write(decision.choice(LedgerReplica.Decision.CLOSE_PARTIAL));
+    }
+
+    private void put(Encoder decision, IdRow row) {
+        decision.choice(LedgerReplica.Decision.PUT).bytes(row.key).array(row.encode());
+        cache.written(row);
+        row.wasStored = false;
+        boolean ofPartial =
+                row.closure != null || (row.outcome != null && row.outcome.kind() == TransactionOutcome.Kind.PARTIAL);
+        if (ofPartial && IdKeys.millis(row.key) != IdKeys.UNTIMED) {
+            decision.choice(LedgerReplica.Decision.PUT)
+                    .bytes(IdKeys.lasting(row.key))
+                    .array(row.encode());
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package io.landfall.core.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Closure;
+import io.landfall.core.model.Partial;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.PageBudget;
+import io.landfall.core.runtime.SizeLimits;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// A shard's two indexes of partials: the open ones by ID, and the feed of all of them by position.
+///
+/// A position is given when the log is applied, so every member agrees on it, and a reader's cursor is good under any
+/// leader. Both indexes lie in [GroupRows.Table#KEYS], under first bytes that no ID can have.
+final class PartialRows {
+    private static final byte OPEN = 0;
+    private static final byte FEED = 1;
+    private static final Bytes COUNT_ROW = Bytes.of("partials");
+
+    private List<Consumer<GroupRows.Writer>> unsaved = new ArrayList<>();
+    private long count;
+
+    PartialRows(GroupRows.View saved) {
+        count = count(saved);
+    }
+
+    long count() {
+        return count;
+    }
+
+    void opened(TransactionId id) {
+        long position = ++count;
+        unsaved.add(rows -> {
+            rows.put(GroupRows.Table.KEYS, openKey(id.bytes()), new byte[0]);
+            rows.put(
+                    GroupRows.Table.KEYS,
+                    feedKey(position),
+                    id.write(new Encoder()).toArray());
+            rows.put(
+                    GroupRows.Table.STATE,
+                    COUNT_ROW.array(),
+                    new Encoder().number(position).toArray());
+        });
+    }
+
+    void closed(TransactionId id) {
+        unsaved.add(rows -> rows.delete(GroupRows.Table.KEYS, openKey(id.bytes())));
+    }
+
+    Consumer<GroupRows.Writer> takeUnsaved() {
+        List<Consumer<GroupRows.Writer>> taken = unsaved;
+        unsaved = new ArrayList<>();
+        return rows -> taken.forEach(write -> write.accept(rows));
+    }
+
+    static ToGateway.Partials open(GroupRows.View rows, ToLedger.ListPartials request, SizeLimits sizes) {
+        List<Bytes> ids = new ArrayList<>();
+        List<TransactionOutcome> outcomes = new ArrayList<>();
+        PageBudget budget = new PageBudget(request.limit(), sizes);
+        rows.scan(GroupRows.Table.KEYS, openKey(request.after()), (key, _) -> {
+            if (key[0] != OPEN) {
+                return false;
+            }
+            Bytes id = new Bytes(Arrays.copyOfRange(key, 1, key.length));
+            if (id.equals(request.after())) {
+                return true;
+            }
+            ids.add(id);
+            if (budget.isSpent()) {
+                return false;
+            }
+            outcomes.add(requireNonNull(load(rows, id, budget).outcome));
+            return true;
+        });
+        return new ToGateway.Partials(ids.subList(0, outcomes.size()), outcomes, ids.size() > outcomes.size());
+    }
+
+    static void forEachOpen(GroupRows.View rows, Consumer<Bytes> visitor) {
+        rows.scan(GroupRows.Table.KEYS, openKey(Bytes.EMPTY), (key, _) -> {
+            if (key[0] == OPEN) {
+                visitor.accept(new Bytes(Arrays.copyOfRange(key, 1, key.length)));
+            }
+            return key[0] == OPEN;
+        });
+    }
+
+    static ToGateway feed(GroupRows.View rows, ToLedger.FeedPartials request, SizeLimits sizes) {
+        long count = count(rows);
+        if (request.after() > count) {
+            return new ToGateway.Declined(
+                    ToGateway.Declined.Why.INVALID, "the cursor is not from this cluster; start again without it");
+        }
+        List<Partial> partials = new ArrayList<>();
+        PageBudget budget = new PageBudget(request.limit(), sizes);
+        long position = request.after();
+        while (position < count && !budget.isSpent()) {
+            Partial partial = at(rows, ++position, budget);
+            if (partial.closure() instanceof Closure.Open || !request.onlyOpen()) {
+                partials.add(partial);
+            }
+        }
+        return new ToGateway.PartialFeed(partials, position, position < count);
+    }
+
+    private static Partial at(GroupRows.View rows, long position, PageBudget budget) {
+        TransactionId id =
+                TransactionId.read(new Decoder(requireNonNull(rows.get(GroupRows.Table.KEYS, feedKey(position)))));
+        IdRow own = load(rows, id.bytes(), budget);
+        IdRow name = id.attempt() == 1 ? own : load(rows, id.name(), new PageBudget(1, SizeLimits.USUAL));
+        return new Partial(position, id, requireNonNull(own.outcome), requireNonNull(name.closure));
+    }
+
+    private static IdRow load(GroupRows.View rows, Bytes id, PageBudget budget) {
+        byte[] stored = requireNonNull(
+                rows.get(GroupRows.Table.KEYS, IdKeys.lasting(IdKeys.of(id)).array()));
+        budget.spend(stored.length);
+        IdRow row = new IdRow(id);
+        row.load(stored);
+        return row;
+    }
+
+    private static long count(GroupRows.View rows) {
+        byte[] row = rows.get(GroupRows.Table.STATE, COUNT_ROW.array());
+        return row == null ? 0 : new Decoder(row).number();
+    }
+
+    private static byte[] openKey(Bytes id) {
+        return new Encoder().number(OPEN).raw(id.array(), 0, id.array().length).toArray();
+    }
+
+    private static byte[] feedKey(long position) {
+        return new Encoder().number(FEED).fixed(position).toArray();
+    }
+}

@@ -1,0 +1,71 @@
+package io.landfall.core.model;
+
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+/// A name's lost attempts in brief, so that one row can say what became of the name however its attempts are numbered.
+///
+/// @param listed in the order of their numbers
+/// @param unlisted how many were dropped from the list to bound its size
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+public record LostAttempts(List<Loss> listed, int unlisted) {
+    public static final LostAttempts NONE = new LostAttempts(List.of(), 0);
+
+    private static final int MOST_LATER_ATTEMPTS = 16;
+
+    public record Loss(int attempt, Reason reason, long millis, List<Integer> collections) {
+        private static Loss of(int attempt, TransactionOutcome loss) {
+            List<Integer> collections = loss.parts().stream()
+                    .map(TransactionOutcome.Share::collection)
+                    .toList();
+            return new Loss(attempt, loss.reason(), loss.stamp().millis(), collections);
+        }
+    }
+
+    /// Adds an attempt after the first. The lowest number makes room, so the highest is always listed.
+    public LostAttempts withLater(int attempt, TransactionOutcome loss) {
+        List<Loss> all = new ArrayList<>(listed);
+        all.add(Loss.of(attempt, loss));
+        all.sort(Comparator.comparingInt(Loss::attempt));
+        int dropped = Math.max(0, all.size() - MOST_LATER_ATTEMPTS);
+        return new LostAttempts(List.copyOf(all.subList(dropped, all.size())), unlisted + dropped);
+    }
+
+    public LostAttempts withFirst(TransactionOutcome loss) {
+        List<Loss> all = new ArrayList<>(listed);
+        all.addFirst(Loss.of(1, loss));
+        return new LostAttempts(all, unlisted);
+    }
+
+    /// A number that no attempt has: the lowest above all of these, or if no ID can carry that, the highest gap between
+    /// them. It is past [TransactionId#LAST_ATTEMPT] only if no gap is known either.
+    public int next() {
+        int above = listed.isEmpty() ? 1 : listed.getLast().attempt + 1;
+        for (int i = listed.size() - 1; i >= 0 && above > TransactionId.LAST_ATTEMPT; i--) {
+            int gap = listed.get(i).attempt - 1;
+            int below = i == 0 ? 0 : listed.get(i - 1).attempt;
+            // Those that were dropped from the list lie below all its later attempts.
+            if (gap > below && (unlisted == 0 || below > 1)) {
+                return gap;
+            }
+        }
+        return above;
+    }
+
+    public Encoder write(Encoder out) {
+        return out.list(
+                        listed,
+                        (loss, o) -> o.number(loss.attempt)
+                                .choice(loss.reason)
+                                .number(loss.millis)
+                                .integers(loss.collections))
+                .number(unlisted);
+    }
+
+    public static LostAttempts read(Decoder in) {
+        return new LostAttempts(
+                in.list(i -> new Loss(i.integer(), i.choice(Reason.ALL), i.number(), i.integers())), in.integer());
+    }
+}

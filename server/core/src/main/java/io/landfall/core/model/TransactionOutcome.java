@@ -1,0 +1,114 @@
+package io.landfall.core.model;
+
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+
+/// What became of a transaction.
+///
+/// @param reason why it was lost
+/// @param otherAttempt for [Reason#OTHER_ATTEMPT], the attempt that was open or had landed; else 0
+public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, List<Share> parts, AttemptStamp stamp) {
+    public enum Kind {
+        COMMITTED,
+        LOST,
+        PARTIAL,
+        PENDING
+    }
+
+    /// One part, as last heard.
+    public record Share(int collection, PartState partState) {}
+
+    private static final List<Kind> KINDS = List.of(Kind.values());
+
+    public static TransactionOutcome pending(List<Share> parts) {
+        return new TransactionOutcome(Kind.PENDING, Reason.NONE, 0, parts, AttemptStamp.NONE);
+    }
+
+    /// Only for a transaction of which no COMMIT can ever be sent, or none has had any effect.
+    public static TransactionOutcome lost(Reason reason, List<Share> parts) {
+        List<Share> causes = new ArrayList<>(parts.size());
+        for (Share part : parts) {
+            PartState cause = switch (part.partState) {
+                case PartState.Refused refused -> refused;
+                case PartState.Dropped dropped -> new PartState.Dropped(dropped.reason(), dropped.key(), new byte[0]);
+                default -> PartState.absent();
+            };
+            causes.add(new Share(part.collection, cause));
+        }
+        return new TransactionOutcome(Kind.LOST, reason, 0, causes, AttemptStamp.NONE);
+    }
+
+    /// The outcome once every part is final. Parts without actions leave no effects, so they cannot make a partial.
+    public static TransactionOutcome of(List<Share> parts) {
+        boolean allCommitted = true;
+        boolean anyEffects = false;
+        for (Share part : parts) {
+            if (part.partState instanceof PartState.Committed(long revision)) {
+                anyEffects |= revision > 0;
+            } else {
+                allCommitted = false;
+            }
+        }
+        if (allCommitted || anyEffects) {
+            return new TransactionOutcome(
+                    allCommitted ? Kind.COMMITTED : Kind.PARTIAL, Reason.NONE, 0, parts, AttemptStamp.NONE);
+        }
+        return lost(cause(parts), parts);
+    }
+
+    /// The first reason that a collection gave. A failed add is final, so it counts only if no other part was turned
+    /// away: its amount may have come from a read whose check has failed, or was never made.
+    ///
+    /// An add that fitted when it was staged never counts: the rival that overtook it may have changed such a read.
+    public static Reason cause(List<Share> parts) {
+        Reason failedAdd = null;
+        for (Share part : parts) {
+            Reason reason = switch (part.partState) {
+                case PartState.Refused refused -> refused.reason() == Reason.SATURATED ? Reason.BUSY : refused.reason();
+                case PartState.Dropped dropped -> causeOf(dropped);
+                default -> Reason.NONE;
+            };
+            if (reason.isFailedAdd()) {
+                failedAdd = failedAdd == null ? reason : failedAdd;
+            } else if (reason != Reason.NONE) {
+                return reason;
+            }
+        }
+        return failedAdd == null ? Reason.INTERRUPTED : failedAdd;
+    }
+
+    private static Reason causeOf(PartState.Dropped part) {
+        return part.reason().isFailedAdd() ? Reason.BUSY : part.reason();
+    }
+
+    public TransactionOutcome stamped(AttemptStamp begun) {
+        return new TransactionOutcome(kind, reason, otherAttempt, parts, begun);
+    }
+
+    public boolean landed() {
+        return kind == Kind.COMMITTED || kind == Kind.PARTIAL;
+    }
+
+    public void write(Encoder out) {
+        out.choice(kind);
+        if (kind == Kind.LOST) {
+            out.choice(reason).number(otherAttempt);
+        }
+        out.list(parts, (part, o) -> part.partState.write(o.number(part.collection)));
+        stamp.write(out);
+    }
+
+    public static TransactionOutcome read(Decoder in) {
+        Kind kind = in.choice(KINDS);
+        Reason reason = kind == Kind.LOST ? in.choice(Reason.ALL) : Reason.NONE;
+        int otherAttempt = kind == Kind.LOST ? in.integer() : 0;
+        return new TransactionOutcome(
+                kind,
+                reason,
+                otherAttempt,
+                in.list(i -> new Share(i.integer(), PartState.read(i))),
+                AttemptStamp.read(in));
+    }
+}

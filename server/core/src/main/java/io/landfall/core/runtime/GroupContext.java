@@ -1,0 +1,88 @@
+package io.landfall.core.runtime;
+
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.wire.Bytes;
+import java.util.function.Consumer;
+
+/// All that a group's member has of the outside world. Everything, callbacks too, runs on the group's one thread.
+public interface GroupContext {
+    int group();
+
+    ProtocolSettings settings();
+
+    default SizeLimits sizes() {
+        return SizeLimits.USUAL;
+    }
+
+    GroupRows rows();
+
+    /// The cache that the leaders on this thread share.
+    default RecentRows recentRows() {
+        return RecentRows.NONE;
+    }
+
+    /// The leaders on this thread may share it too.
+    default RecentReaders recentReaders() {
+        return new RecentReaders();
+    }
+
+    /// The buffers that the replicas on this thread share.
+    default SpareBuffers spareBuffers() {
+        return SpareBuffers.NONE;
+    }
+
+    default MemoryAccount memory() {
+        return MemoryAccount.UNLIMITED;
+    }
+
+    /// Runs the task once this group may hold a round's worth of long rows, which only a few groups of a node do at a
+    /// time. The task is given what ends that.
+    default void whenLongRowsFit(Consumer<Runnable> task) {
+        task.accept(() -> {});
+    }
+
+    /// A monotonic clock. It decides when to act, never what is true.
+    long nanoTime();
+
+    /// The wall clock by which transactions are dated. It may still be wrong by any amount, so it is only for the
+    /// ages of rivals and the times that outcomes report.
+    long wallMillis();
+
+    void schedule(long delayNanos, Runnable task);
+
+    /// Runs the task once the messages that have already arrived are handled.
+    void soon(Runnable task);
+
+    /// Sends to the node that is thought to lead the group.
+    void send(int group, Message message);
+
+    void reply(ReplyAddress to, Message message);
+
+    /// Changes whenever the group's leader may have, so that what was sent to it should be sent again.
+    int route(int group);
+
+    /// Says that the group has not answered for a while, so its leader may be elsewhere.
+    void doubt(int group);
+
+    default void mark(Metric metric) {
+        mark(metric, 1);
+    }
+
+    void mark(Metric metric, long amount);
+
+    /// Marks a conflict between rivals over a key, which is empty for the whole collection.
+    default void conflict(Metric metric, Bytes key) {
+        mark(metric);
+    }
+
+    /// How long this group's thread gathers work between turns when it is busy.
+    default long beatNanos() {
+        return 0;
+    }
+
+    /// How long to wait for an answer that usually comes well within this time. Longer where each hop is.
+    default long patienceNanos(long usualNanos) {
+        return usualNanos;
+    }
+}

@@ -1,0 +1,98 @@
+package io.landfall.core.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.model.Retention;
+import java.util.function.Consumer;
+
+/// Runs a [LeaderRole] for one term: starts it, ticks it while it has work, and silences it at the end.
+public final class LeaderRunner {
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+    private static final long TICK_NANOS_PER_ITEM = 10_000;
+    private static final int BEATS_PER_TICK = 6;
+
+    private final GroupContext context;
+    private final Replica replica;
+    private final ProposalBatcher proposals;
+    private final LeaderRole leader;
+    private boolean ticking;
+
+    /// The replica must have saved all that it has applied, since the leader looks keys up in its rows.
+    public LeaderRunner(GroupContext context, Replica replica, LeaderLog log) {
+        this.context = context;
+        this.replica = replica;
+        replica.leading(true);
+        proposals = new ProposalBatcher(context, replica, log);
+        leader = replica.lead(proposals);
+        proposals.beforeEach(leader::beforeRound);
+        keepTicking();
+    }
+
+    /// The time between passes over open work. It grows with the work, so that a backlog cannot take all the CPU.
+    public static long tickNanos(int items, long beatNanos) {
+        return Math.max(
+                BEATS_PER_TICK * beatNanos, Math.clamp(items * TICK_NANOS_PER_ITEM, TICK_NANOS, 10 * TICK_NANOS));
+    }
+
+    /// Says whether the leader took the message.
+    public boolean receive(ReplyAddress from, Message message) {
+        if (proposals.isSwamped()) {
+            return false; // Like any lost message, it will be sent again.
+        }
+        leader.receive(from, message);
+        keepTicking();
+        return true;
+    }
+
+    public void askedAgain(Message request) {
+        leader.askedAgain(request);
+    }
+
+    public void cancelled(ReplyAddress from, Message request) {
+        leader.cancelled(from, request);
+    }
+
+    public void age(Retention retention, long wallMillis) {
+        leader.age(retention, wallMillis);
+    }
+
+    public int open() {
+        return leader.open();
+    }
+
+    public void forEachOpenLongerThan(long nanos, Consumer<OpenTransaction> viewer) {
+        leader.forEachOpenLongerThan(nanos, viewer);
+    }
+
+    public boolean isStaging() {
+        return leader.isStaging();
+    }
+
+    public void end() {
+        proposals.end();
+        leader.end();
+        replica.leading(false);
+    }
+
+    private void keepTicking() {
+        if (!ticking) {
+            ticking = true;
+            context.schedule(tickNanos(leader.open(), context.beatNanos()), this::tick);
+        }
+    }
+
+    private void tick() {
+        ticking = false;
+        if (proposals.hasEnded()) {
+            return;
+        }
+        if (leader.tick() || !proposals.isIdle()) {
+            keepTicking();
+        } else {
+            leader.shrink();
+            proposals.shrink();
+        }
+    }
+}

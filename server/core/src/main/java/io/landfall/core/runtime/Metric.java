@@ -1,0 +1,97 @@
+package io.landfall.core.runtime;
+
+/// Notable events, counted for operators, and so that tests can prove that they reached a rare path.
+public enum Metric {
+    COMMITTED,
+    LOST,
+    PARTIAL,
+    ROUND,
+    /// Each `_MICROS` is the total time of what the one before it counts.
+    ROUND_MICROS,
+    /// A key that a leader did not hold was among its [RecentRows], or exists and was not.
+    CACHE_HIT,
+    CACHE_MISS,
+    /// A key that was not in memory.
+    LOOKUP,
+    LOOKUP_MICROS,
+    /// Calls, from reaching a gateway to being answered.
+    READ,
+    READ_MICROS,
+    SUBMIT,
+    SUBMIT_MICROS,
+    /// A call came to a node that does not lead its group.
+    FORWARDED,
+    /// A coordinator's wait from PEND until it sends COMMIT, and from then until every part is final.
+    STAGE,
+    STAGE_MICROS,
+    COMMIT,
+    COMMIT_MICROS,
+    /// A request found its effect already stored by an earlier leader, which never answered it.
+    HIDDEN_PEND,
+    HIDDEN_COMMIT,
+    HIDDEN_BEGIN,
+    HIDDEN_OUTCOME,
+    /// A resend joined the ticket that its ID was bound to.
+    JOINED,
+    ID_REUSED,
+    OTHER_ATTEMPT,
+    RESOLVED,
+    /// The application declined a name; it tried to while an attempt was open; a name came with another fingerprint.
+    DECLINED,
+    DECLINE_WAITED,
+    NAME_REUSED,
+    ACKNOWLEDGED,
+    REPAIRED,
+    /// The loser of a race between acknowledging a partial and repairing it.
+    ACKNOWLEDGED_DURING_REPAIR,
+    REPAIRED_TOO_LATE,
+    /// The directory gave up on a silent node, changed one member of a group, or moved something for its load.
+    NODE_GIVEN_UP,
+    MEMBER_SWAPPED,
+    MOVED_FOR_LOAD,
+    /// A request for an ID behind the horizon, and one for changes that are no longer kept.
+    EXPIRED,
+    FELL_BEHIND,
+    /// A large value was overwritten between finding its key and fetching it.
+    READ_AGAIN,
+    OVERLOADED,
+    /// An answer reported a delay above the one that clients aim for.
+    ANSWERED_SLOWLY,
+    /// A gateway asked again for what its leader was still working on, or said that nobody waits for it.
+    RESEND_JOINED,
+    CANCELLED,
+    GAVE_UP,
+    WOUNDED,
+    RENEWED,
+    TAKEN_OVER,
+    CANCELLED_BY_SUCCESSOR,
+    ORPHAN_LOST,
+    OVERDUE_DISCARDED,
+    /// A part was barred because a rival had written its key, or still held it.
+    FOUND_STALE,
+    FOUND_BUSY,
+    WAITED_FOR_RIVAL,
+    WAITED_FOR_TURN,
+    TURN_EXPIRED,
+    /// A reader that was slow to submit lost a key to one who waited for it.
+    TURN_TAKEN,
+    /// A read was refused because its key's line was too long.
+    KEY_SATURATED,
+    /// A tentative read was shown a write that waits to be staged, a staged one, or one whose commit is in flight.
+    READ_WAITING,
+    READ_STAGED,
+    READ_UNCOMMITTED,
+    /// A part had been refused for good, and the coordinator waited to hear whether the others' checks passed.
+    REFUSAL_AWAITED_CHECKS,
+    /// A blind write was staged behind a rival that had yet to commit, and a COMMIT had to wait for such a rival.
+    STAGED_BEHIND,
+    COMMIT_WAITED,
+    REVOKED,
+    RESTAGED,
+    COMMITTED_AFTER_REVOCATION,
+    DROPPED_AFTER_REVOCATION,
+    /// Those of the dropped parts whose checks and bounds still passed.
+    DROPPED_AS_OVERTAKEN,
+    PEND_SHUT_OUT,
+    IGNORED_BELOW_WATERMARK
+}

@@ -1,0 +1,204 @@
+package io.landfall.core.runtime;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/// Packs a leader's decisions into log entries, and holds its answers until they are true.
+///
+/// A round starts as soon as the messages that have arrived are handled. Rounds overlap, and finish in the order in
+/// which they started.
+///
+/// Invariant: a held task runs only after every decision made before it has committed, and after a majority has
+/// confirmed the leadership at some later moment than it was held. So an answer rests on the committed log alone,
+/// and a read is up to date.
+public final class ProposalBatcher {
+    /// A larger entry might fit in no message between nodes. It could then never commit, and nor could any after it.
+    public static final int MOST_ENTRY_BYTES = 12 << 20;
+
+    private static final int MAX_BYTES_IN_FLIGHT = 2 << 20;
+    private static final int MAX_SEALED = 32;
+    private static final int MAX_HELD = 100_000;
+
+    private record Round(byte[] entry, List<Runnable> held) {}
+
+    private final GroupContext context;
+    private final Replica replica;
+    private final LeaderLog log;
+    private final Queue<Round> sealed = new ArrayDeque<>();
+    private final Encoder decisions = new Encoder();
+    private List<Runnable> held = new ArrayList<>();
+    private final Runnable startIfDue = this::startIfDue;
+    private Runnable beforeEach = () -> {};
+    private final List<Runnable> atEnd = new ArrayList<>(1);
+    private long sealedEntries;
+    /// Whether a round has been asked for since the last one started.
+    private boolean wanted;
+    private int inFlight;
+    private int bytesInFlight;
+    private boolean startRequested;
+    private boolean ended;
+
+    ProposalBatcher(GroupContext context, Replica replica, LeaderLog log) {
+        this.context = context;
+        this.replica = replica;
+        this.log = log;
+        sealedEntries = replica.appliedEntries();
+    }
+
+    public int term() {
+        return log.term();
+    }
+
+    /// Where to write a decision. All that is written before the next call commits together or not at all, so
+    /// its size must be bounded whatever clients do: with a full entry before it, by [#MOST_ENTRY_BYTES].
+    public Encoder decide() {
+        if (decisions.size() >= context.sizes().fullBytes()) {
+            seal();
+        }
+        request();
+        return decisions;
+    }
+
+    public void hold(Runnable task) {
+        held.add(task);
+        request();
+    }
+
+    public void answer(ReplyAddress to, Message message) {
+        hold(() -> context.reply(to, message));
+    }
+
+    /// Asks for [LeaderRole#beforeRound] to be called.
+    public void request() {
+        wanted = true;
+        startSoonIfWanted();
+    }
+
+    /// Whether new work should wait, because more has been decided than the next round can carry or the store is
+    /// behind.
+    public boolean isFull() {
+        return !sealed.isEmpty() || replica.isBacklogged();
+    }
+
+    UnsavedWrites unsavedWrites() {
+        return replica.unsavedWrites();
+    }
+
+    /// Whether rounds have been stuck for so long that taking any more in would exhaust memory.
+    boolean isSwamped() {
+        return sealed.size() >= MAX_SEALED || held.size() >= MAX_HELD;
+    }
+
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    /// The number of the entry that the latest decision went into, for [#isSaved].
+    long openEntry() {
+        return sealedEntries + 1;
+    }
+
+    boolean isApplied(long entry) {
+        return replica.appliedEntries() >= entry;
+    }
+
+    boolean isSaved(long entry) {
+        return replica.savedEntries() >= entry;
+    }
+
+    boolean isIdle() {
+        return inFlight == 0 && !wanted;
+    }
+
+    void shrink() {
+        if (decisions.size() == 0) {
+            decisions.release();
+        }
+    }
+
+    void beforeEach(Runnable task) {
+        beforeEach = task;
+    }
+
+    void atEnd(Runnable task) {
+        atEnd.add(task);
+    }
+
+    void end() {
+        ended = true;
+        atEnd.forEach(Runnable::run);
+    }
+
+    private boolean hasRoom() {
+        return inFlight < context.settings().depth() && bytesInFlight < MAX_BYTES_IN_FLIGHT;
+    }
+
+    private boolean isDue() {
+        return (wanted || !sealed.isEmpty()) && hasRoom();
+    }
+
+    private void startSoonIfWanted() {
+        if (!startRequested && isDue()) {
+            startRequested = true;
+            context.soon(startIfDue);
+        }
+    }
+
+    private void startIfDue() {
+        // What the round's own decisions ask for goes into that round, so they schedule no other.
+        if (!ended && isDue()) {
+            start();
+        }
+        startRequested = false;
+        if (!ended) {
+            startSoonIfWanted();
+        }
+    }
+
+    private void start() {
+        inFlight++;
+        if (sealed.isEmpty()) {
+            beforeEach.run();
+            seal();
+            wanted = sealed.size() > 1;
+        }
+        Round round = sealed.remove();
+        if (round.entry.length == 0 && round.held.isEmpty()) {
+            inFlight--;
+            return;
+        }
+        context.mark(Metric.ROUND);
+        long startNanos = context.nanoTime();
+        bytesInFlight += round.entry.length;
+        if (round.entry.length > 0) {
+            log.append(round.entry, () -> finish(round, startNanos));
+        } else {
+            log.confirm(() -> finish(round, startNanos));
+        }
+    }
+
+    private void seal() {
+        if (decisions.size() > MOST_ENTRY_BYTES) {
+            throw new IllegalStateException("a log entry of " + decisions.size() + " bytes could not be replicated");
+        }
+        sealed.add(new Round(decisions.toArray(), held));
+        sealedEntries += decisions.size() > 0 ? 1 : 0;
+        decisions.recycle();
+        held = new ArrayList<>();
+    }
+
+    private void finish(Round round, long startNanos) {
+        context.mark(Metric.ROUND_MICROS, NANOSECONDS.toMicros(context.nanoTime() - startNanos));
+        round.held.forEach(Runnable::run);
+        inFlight--;
+        bytesInFlight -= round.entry.length;
+        startSoonIfWanted();
+    }
+}

@@ -1,0 +1,180 @@
+package io.landfall.core.directory;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.directory.Catalog.Group;
+import io.landfall.core.directory.Catalog.Node;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.message.ToDirectory.Report;
+import io.landfall.core.message.ToGateway;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToDoubleFunction;
+
+/// Reports to a [PlacementScheduler] as a cluster would whose groups take one period for each move. It fails the test
+/// if the steward ever changes two members of a group at once, or sends a node too many.
+final class Fleet {
+
+    private static final long PERIOD_SECONDS = 5;
+
+    final Set<Integer> silent = new HashSet<>();
+    ToDoubleFunction<Group> load = _ -> 0;
+    Runnable afterEachPeriod = () -> {};
+    IntUnaryOperator mostGroups = _ -> Integer.MAX_VALUE;
+    int swaps;
+    int homeChanges;
+
+    private final Map<Integer, List<Integer>> voters = new HashMap<>();
+    private BalancingSettings settings = BalancingSettings.defaults();
+    private PlacementScheduler scheduler;
+    private long nanos;
+    private final Set<Group> replaced = new HashSet<>();
+
+    Fleet(Catalog catalog) {
+        scheduler = new PlacementScheduler(catalog, settings, nanos, _ -> {}, _ -> {});
+        catalog.groups().forEach(group -> voters.put(group.id(), group.members()));
+    }
+
+    Catalog catalog() {
+        return scheduler.catalog();
+    }
+
+    void startNewTerm() {
+        scheduler = new PlacementScheduler(catalog(), settings, nanos, _ -> {}, _ -> {});
+    }
+
+    void useLoops(int loops) {
+        settings = settings.withLoops(loops);
+        startNewTerm();
+    }
+
+    void join(String zone, String machine) {
+        var _ = new NodeLifecycle(scheduler)
+                .join(PlacementTest.node(catalog().nodes().size(), zone, machine));
+    }
+
+    void replace(int dead) {
+        replace(dead, catalog().nodes().get(dead).zone());
+    }
+
+    void replace(int dead, String zone) {
+        var _ = ask(replacement(dead, zone));
+        // A replacement is given all of its groups at once, which the limit on moves does not cover.
+        catalog().groups().stream()
+                .filter(group -> group.members().contains(catalog().nodes().size() - 1))
+                .forEach(replaced::add);
+    }
+
+    ToDirectory.Replace replacement(int dead, String zone) {
+        return new ToDirectory.Replace(
+                dead,
+                PlacementTest.node(catalog().nodes().size(), zone, "new"),
+                catalog().version(),
+                mostGroups.applyAsInt(catalog().nodes().size()));
+    }
+
+    ToGateway ask(ToDirectory.Replace request) {
+        return new NodeLifecycle(scheduler).replace(request);
+    }
+
+    ToGateway drain(int node) {
+        return ask(new ToDirectory.Drain(node, false, false, catalog().version()));
+    }
+
+    ToGateway drainByForce(int node) {
+        return ask(new ToDirectory.Drain(node, false, true, catalog().version()));
+    }
+
+    ToGateway ask(ToDirectory.Drain request) {
+        return new NodeLifecycle(scheduler).drain(request);
+    }
+
+    boolean isFull() {
+        return scheduler.fullFounder("new", _ -> true).isPresent();
+    }
+
+    /// Creates collections until the steward finds no room, or there are that many more.
+    void createUpTo(int count) {
+        for (int i = 0; i < count && !isFull(); i++) {
+            assertThat(scheduler.create("new-" + catalog().groups().size(), _ -> true))
+                    .isTrue();
+            Group made = catalog().groups().getLast();
+            voters.put(made.id(), made.members());
+        }
+    }
+
+    Node.State stateOf(int node) {
+        return catalog().nodes().get(node).state();
+    }
+
+    long heldBy(int node) {
+        return voters.values().stream()
+                .filter(members -> members.contains(node))
+                .count();
+    }
+
+    void runMinutes(int minutes) {
+        for (int period = 0; period < minutes * 60 / PERIOD_SECONDS; period++) {
+            Catalog before = catalog();
+            report();
+            follow(before);
+            afterEachPeriod.run();
+        }
+    }
+
+    private void report() {
+        Map<Integer, List<Report.Led>> led = new HashMap<>();
+        for (Group group : catalog().groups()) {
+            List<Integer> now = voters.getOrDefault(group.id(), List.of());
+            List<Integer> live =
+                    now.stream().filter(node -> !silent.contains(node)).toList();
+            if (live.size() > now.size() / 2) {
+                led.computeIfAbsent(live.getFirst(), _ -> new ArrayList<>())
+                        .add(new Report.Led(group.id(), 1, now, (int) (PERIOD_SECONDS * load.applyAsDouble(group))));
+            }
+        }
+        int version = catalog().version();
+        List<Node> nodes = catalog().nodes();
+        nanos += SECONDS.toNanos(PERIOD_SECONDS);
+        scheduler.advanceTo(nanos);
+        for (Node node : nodes) {
+            if (!silent.contains(node.id())) {
+                scheduler.reported(
+                        node.id(),
+                        new Report(
+                                version,
+                                5000,
+                                led.getOrDefault(node.id(), List.of()),
+                                mostGroups.applyAsInt(node.id())));
+            }
+        }
+    }
+
+    private void follow(Catalog before) {
+        Map<Integer, Integer> arrivals = new HashMap<>();
+        for (Group group : catalog().groups()) {
+            List<Integer> now = voters.getOrDefault(group.id(), List.of());
+            List<Integer> added =
+                    group.members().stream().filter(node -> !now.contains(node)).toList();
+            assertThat(added.size()).isLessThanOrEqualTo(1);
+            homeChanges += before.groups().get(group.id()).home() == group.home() ? 0 : 1;
+            if (!added.isEmpty() && !silent.contains(added.getFirst())) {
+                assertThat(Set.copyOf(group.members())).hasSize(5).contains(group.home());
+                if (!replaced.contains(group)) {
+                    assertThat(arrivals.merge(added.getFirst(), 1, Integer::sum))
+                            .isLessThanOrEqualTo(settings.movesPerNode());
+                }
+                if (now.stream().filter(silent::contains).count() <= now.size() / 2) {
+                    voters.put(group.id(), group.members());
+                    swaps++;
+                }
+            }
+        }
+    }
+}

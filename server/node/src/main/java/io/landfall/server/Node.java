@@ -1,0 +1,285 @@
+package io.landfall.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.ClusterOverview;
+import io.landfall.api.DrainRequest;
+import io.landfall.api.Faults;
+import io.landfall.api.HopsRequest;
+import io.landfall.api.HopsResponse;
+import io.landfall.api.JoinRequest;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.ReplaceRequest;
+import io.landfall.api.Retention;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.replication.Groups;
+import io.landfall.replication.RaftGroups;
+import io.landfall.replication.net.Network;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.calls.CallRouter;
+import io.landfall.server.calls.RequestMapper;
+import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.clock.MedianClock;
+import io.landfall.server.clock.QuorumClock;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.common.NodeIdentity;
+import io.landfall.server.common.NodeInfos;
+import io.landfall.server.common.NodeSettings;
+import io.landfall.server.common.Platform;
+import io.landfall.server.gateway.Gateway;
+import io.landfall.server.group.LocalGroups;
+import io.landfall.server.messaging.DetourRouter;
+import io.landfall.server.messaging.InjectedStalls;
+import io.landfall.server.messaging.LeaderCache;
+import io.landfall.server.messaging.LoopServices;
+import io.landfall.server.messaging.MessageBus;
+import io.landfall.server.messaging.Relay;
+import io.landfall.server.metrics.MetricsSnapshot;
+import io.landfall.server.monitoring.MetricsCollector;
+import io.landfall.server.monitoring.NodeSampler;
+import io.landfall.server.monitoring.OverviewCollector;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/// One node of a cluster: members of many groups, and gateways for clients' calls. This class only joins them up.
+public final class Node implements NodeService {
+    private static final long LEARN_NANOS = SECONDS.toNanos(5);
+
+    private final CatalogCache catalog;
+    private final Groups groups;
+    private final InjectedStalls stalls;
+    private final List<Gateway> gateways;
+    private final CallRouter calls;
+    private final RetentionUpdater retentions;
+    private final StatusCollector report;
+
+    private final MetricsCollector meters;
+    private final OverviewCollector overviewCollector;
+
+    private Node(NodeIdentity identity, Platform platform, NodeSettings settings, MemoryBudget budget) {
+        HeapCheck heap = new HeapCheck(identity.node(), settings.balancing().mostGroups());
+        catalog = new CatalogCache(identity, platform, settings.balancing().replaceAfter(), heap::requireRoom);
+        LeaderCache leaderCache = new LeaderCache(catalog::get);
+        stalls = new InjectedStalls(catalog::get);
+        Network relay = new Relay(identity.node(), platform.network(), catalog::get, settings.relayAbove());
+        DetourRouter detours =
+                new DetourRouter(identity.node(), platform.loops().getFirst(), platform.network(), relay, catalog::get);
+        List<LoopServices> loops = platform.loops().stream()
+                .map(loop -> new MessageBus(
+                        identity.node(), loop, platform.loops().size(), relay, detours, leaderCache, stalls))
+                .map(bus -> new LoopServices(bus, leaderCache, stalls, budget))
+                .toList();
+        // The first loop also does the node's chores.
+        MessageBus first = loops.getFirst().bus();
+        MedianClock clusterClock = new MedianClock(first, catalog::get, platform.wallMicros());
+        LocalGroups members = new LocalGroups(
+                loops,
+                platform.store(),
+                settings.protocol(),
+                settings.balancing(),
+                catalog.founded(),
+                clusterClock::nowMicros);
+        gateways = loops.stream()
+                .map(services -> new Gateway(services, platform.random().nextLong(Long.MAX_VALUE / 2)))
+                .toList();
+        groups = RaftGroups.start(
+                identity.node(),
+                platform.drawnRun(),
+                platform.loops(),
+                platform.network(),
+                platform.log(),
+                new StateStoreAdapter(platform.store()),
+                members,
+                settings.raft(),
+                platform.random(),
+                // Nothing else uses the budget yet.
+                heap.hasShrunk(catalog.get()) ? budget.capacityBytes() : Long.MAX_VALUE);
+        meters = new MetricsCollector(loops, groups, platform.log());
+        NodeSampler sampler = new NodeSampler(first, meters, groups, members, catalog);
+        overviewCollector = new OverviewCollector(
+                identity.cluster(), first, catalog::get, sampler::sample, ForkJoinPool.commonPool());
+        QuorumClock clocks = new QuorumClock(first, catalog::get, platform.wallMicros());
+        NodeReporter reporter = new NodeReporter(first, catalog, groups, members, settings.balancing());
+        MessageDispatcher dispatcher = new MessageDispatcher(
+                members, gateways, leaderCache, catalog, overviewCollector, clocks, clusterClock, reporter);
+        loops.forEach(services -> services.bus().listen(dispatcher));
+        relay.listen(Network.Channel.APPLICATION, dispatcher);
+        detours.listen(dispatcher);
+        catalog.start(groups, gateways.getFirst(), clusterClock);
+        catalog.whenGroupMoves(leaderCache::moved);
+        leaderCache.whenGroupIsUnknown(catalog::refreshSoon);
+        calls = new CallRouter(
+                gateways,
+                catalog,
+                new RequestMapper(settings, clusterClock, platform.random().nextInt()));
+        report = new StatusCollector(identity, catalog, groups, members, meters);
+        reporter.start();
+        retentions = new RetentionUpdater(catalog, members, clocks);
+        first.loop().execute(() -> retentions.keepTicking(first.loop()));
+        // Only a question that was dated when it was sent renews the lease.
+        clusterClock.whenSpanIsFound(catalog::refreshSoon);
+        first.loop().execute(clusterClock::keepAsking);
+    }
+
+    /// Replays the log and starts every member that it holds. Waits for no loop.
+    public static Node start(NodeIdentity identity, Platform platform, NodeSettings settings, MemoryBudget budget) {
+        return new Node(identity, platform, settings, budget);
+    }
+
+    @Override
+    public void call(Requester requester, List<Call> batch, Consumer<Answer> answers) {
+        ApiException refusal = report.refusal();
+        if (refusal == null) {
+            calls.run(requester, batch, answers);
+        } else {
+            batch.forEach(call -> answers.accept(Answer.newBuilder()
+                    .setTag(call.getTag())
+                    .setFailure(refusal.toFailure())
+                    .build()));
+        }
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> status(boolean withGroups) {
+        return report.gather(withGroups);
+    }
+
+    @Override
+    public CompletableFuture<MetricsSnapshot> readings() {
+        return meters.read();
+    }
+
+    @Override
+    public CompletableFuture<HopsResponse> hops(HopsRequest request) {
+        return meters.hops(request);
+    }
+
+    @Override
+    public CompletableFuture<ClusterOverview> overview() {
+        return overviewCollector.overview();
+    }
+
+    @Override
+    public CompletableFuture<Void> replace(ReplaceRequest request) {
+        return changeNodes(() -> new ToDirectory.Replace(
+                NodeInfos.id(request.getDead()),
+                NodeInfos.toNewNode(request.getReplacement()),
+                knownVersion(request.hasCatalogVersion(), request.getCatalogVersion()),
+                NodeInfos.mostGroups(request.getReplacement())));
+    }
+
+    @Override
+    public CompletableFuture<Void> join(JoinRequest request) {
+        return changeNodes(() -> new ToDirectory.Join(NodeInfos.toNewNode(request.getNode())));
+    }
+
+    @Override
+    public CompletableFuture<Void> drain(DrainRequest request) {
+        return changeNodes(() -> new ToDirectory.Drain(
+                NodeInfos.id(request.hasNode() ? request.getNode() : -1),
+                request.getCancel(),
+                request.getForce(),
+                knownVersion(request.hasCatalogVersion(), request.getCatalogVersion())));
+    }
+
+    private int knownVersion(boolean isGiven, int given) {
+        if (given < 0) {
+            throw ApiException.invalid("catalog_version cannot be negative; take it from a status, or leave it out");
+        }
+        return isGiven ? given : catalog.get().version();
+    }
+
+    private CompletableFuture<Void> changeNodes(Supplier<ToDirectory> checked) {
+        return order(() -> calls.changeDirectory(checked.get()));
+    }
+
+    /// A node that refuses clients passes on no orders either, since nobody makes sure that it knows of a revocation.
+    private CompletableFuture<Void> order(Supplier<CompletableFuture<Void>> passOn) {
+        try {
+            ApiException refusal = report.refusal();
+            return refusal == null ? passOn.get() : CompletableFuture.failedFuture(refusal);
+        } catch (ApiException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> revoke(String tokenId) {
+        CompletableFuture<Void> known = report.isRetired()
+                ? learnOfRevocation(tokenId)
+                : order(() -> calls.changeDirectory(new ToDirectory.Revoke(tokenId)));
+        return known.thenCompose(_ -> catalog.saveNow());
+    }
+
+    /// A retired node passes on no order, but still checks tokens. So it confirms what a member has recorded.
+    private CompletableFuture<Void> learnOfRevocation(String tokenId) {
+        CompletableFuture<Void> known = new CompletableFuture<>();
+        Runnable answer = () -> {
+            if (isRevoked(tokenId)) {
+                known.complete(null);
+            } else {
+                known.completeExceptionally(new ApiException(
+                        Status.Code.UNAVAILABLE,
+                        "this node is retired, and has not heard of that revocation: send the call to another first"));
+            }
+        };
+        Gateway via = gateways.getFirst();
+        via.loop().execute(() -> catalog.refresh(via, via.loop().nanoTime() + LEARN_NANOS, _ -> answer.run(), answer));
+        return known;
+    }
+
+    @Override
+    public CompletableFuture<Void> retain(Retention retention) {
+        return order(() -> retentions
+                .request(retention, knownVersion(retention.hasCatalogVersion(), retention.getCatalogVersion()))
+                .thenCompose(calls::changeDirectory));
+    }
+
+    @Override
+    public boolean isRevoked(String tokenId) {
+        return catalog.get().isRevoked(tokenId);
+    }
+
+    @Override
+    public boolean knowsItsRevocations() {
+        return catalog.hasCaughtUp();
+    }
+
+    @Override
+    public void proceedWithout(Set<Integer> nodes) {
+        catalog.inviteWithout(nodes);
+        groups.proceedWithout(nodes);
+    }
+
+    @Override
+    public void setFaults(Faults faults) {
+        stalls.set(faults.getStallsList());
+        if (faults.getStepDown()) {
+            stepDown();
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> handOver() {
+        return groups.stepDown();
+    }
+
+    @Override
+    public void stepDown() {
+        groups.stepDownAbruptly();
+    }
+
+    @Override
+    public CompletableFuture<Void> finishSubmits() {
+        return CompletableFuture.allOf(
+                gateways.stream().map(Gateway::finishSubmits).toArray(CompletableFuture<?>[]::new));
+    }
+}

@@ -1,0 +1,81 @@
+package io.landfall.server;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.ClusterOverview;
+import io.landfall.api.DrainRequest;
+import io.landfall.api.Faults;
+import io.landfall.api.HopsRequest;
+import io.landfall.api.HopsResponse;
+import io.landfall.api.JoinRequest;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.ReplaceRequest;
+import io.landfall.api.Retention;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.metrics.MetricsSnapshot;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/// A node of a cluster as its API sees it. Any thread may call, and nothing blocks.
+public interface NodeService {
+    /// Checks and runs the calls. Each gets exactly one answer, with its tag, on any thread, by about its deadline.
+    /// They use the requester's share of the cluster, and are given up once it has gone.
+    void call(Requester requester, List<Call> calls, Consumer<Answer> answers);
+
+    default CallRunner runnerFor(Requester requester) {
+        return (calls, answers) -> call(requester, calls, answers);
+    }
+
+    default void call(List<Call> calls, Consumer<Answer> answers) {
+        call(Requester.NODE, calls, answers);
+    }
+
+    /// Everything but the process's CPU time.
+    CompletableFuture<NodeStatus> status(boolean withGroups);
+
+    /// This node's counts and waits since it started.
+    CompletableFuture<MetricsSnapshot> readings();
+
+    /// What the loops have noted of traced transactions.
+    CompletableFuture<HopsResponse> hops(HopsRequest request);
+
+    /// The whole cluster, with nothing left out: the caller must hide what its client may not read.
+    CompletableFuture<ClusterOverview> overview();
+
+    /// Fails with an `ApiException` if the request is wrong or the directory does not answer.
+    CompletableFuture<Void> replace(ReplaceRequest request);
+
+    /// Fails as [#replace] does.
+    CompletableFuture<Void> join(JoinRequest request);
+
+    /// Completes once the drain has begun. Fails as [#replace] does.
+    CompletableFuture<Void> drain(DrainRequest request);
+
+    /// Completes once the directory has recorded it, and this node refuses the token.
+    CompletableFuture<Void> revoke(String tokenId);
+
+    /// Completes once the directory has recorded it. Throws an `ApiException` if a time is out of range.
+    CompletableFuture<Void> retain(Retention retention);
+
+    /// As far as this node has heard. Asks nobody.
+    boolean isRevoked(String tokenId);
+
+    /// False while its disk may have forgotten a revocation that it had confirmed.
+    boolean knowsItsRevocations();
+
+    void proceedWithout(Set<Integer> nodes);
+
+    /// Replaces the stalls, and steps down if asked to. Faults on links are the network's business.
+    void setFaults(Faults faults);
+
+    /// Hands over every leadership, once what its coordinators have begun is staged. For a planned stop.
+    CompletableFuture<Void> handOver();
+
+    /// Hands over every leadership without waiting. It is a fault, for tests.
+    void stepDown();
+
+    /// Completes once every submit that is under way now has been answered.
+    CompletableFuture<Void> finishSubmits();
+}

@@ -1,0 +1,84 @@
+package io.landfall.server;
+
+import io.landfall.core.runtime.Replica;
+import io.landfall.replication.StateStore;
+import io.landfall.storage.Store;
+import java.util.concurrent.CompletableFuture;
+
+/// The node's [Store], as replication sees it.
+final class StateStoreAdapter implements StateStore {
+    private final Store store;
+
+    StateStoreAdapter(Store store) {
+        this.store = store;
+    }
+
+    @Override
+    public CompletableFuture<Void> flush() {
+        return store.flush();
+    }
+
+    @Override
+    public CompletableFuture<Export> export(int group) {
+        return store.export(group).thenApply(Exported::new);
+    }
+
+    @Override
+    public Import startImport(int group) {
+        return new Imported(store.startImport(group));
+    }
+
+    @Override
+    public CompletableFuture<Void> setAside(int group, byte[] entries) {
+        return store.setAside(group, entries);
+    }
+
+    @Override
+    public long oldestTask() {
+        return store.oldestTask();
+    }
+
+    @Override
+    public long oldestTaskNanos() {
+        return store.oldestTaskNanos();
+    }
+
+    @Override
+    public long oldestFlush() {
+        return store.oldestFlush();
+    }
+
+    private record Exported(Store.Export rows) implements Export {
+        @Override
+        public long appliedIndex() {
+            return Replica.appliedIndex(rows.state(Replica.APPLIED_ROW.array()));
+        }
+
+        @Override
+        public CompletableFuture<byte[]> nextPage() {
+            return rows.nextPage();
+        }
+
+        @Override
+        public void close() {
+            rows.close();
+        }
+    }
+
+    private record Imported(Store.Import rows) implements Import {
+        @Override
+        public CompletableFuture<Void> add(byte[] page) {
+            return rows.add(page);
+        }
+
+        @Override
+        public CompletableFuture<Void> finish() {
+            return rows.finish();
+        }
+
+        @Override
+        public void abandon() {
+            rows.abandon();
+        }
+    }
+}

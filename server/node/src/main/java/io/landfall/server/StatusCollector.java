@@ -1,0 +1,207 @@
+package io.landfall.server;
+
+import io.grpc.Status;
+import io.landfall.api.GroupStatus;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.NodeStatus;
+import io.landfall.core.directory.Catalog;
+import io.landfall.replication.Groups;
+import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.common.ClusterIdentity;
+import io.landfall.server.common.NodeIdentity;
+import io.landfall.server.common.NodeInfos;
+import io.landfall.server.group.LocalGroups;
+import io.landfall.server.monitoring.MetricsCollector;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Gathers a node's view of itself and of the cluster.
+final class StatusCollector {
+    /// What takes a pass over the whole catalog, and so is kept until that changes.
+    private record Digest(Catalog of, NodeStatus cluster, List<Integer> placedHere) {}
+
+    private final NodeIdentity identity;
+    private final CatalogCache catalog;
+    private final Groups groups;
+    private final LocalGroups members;
+    private final MetricsCollector meters;
+    private volatile @Nullable Digest digest;
+
+    StatusCollector(
+            NodeIdentity identity, CatalogCache catalog, Groups groups, LocalGroups members, MetricsCollector meters) {
+        this.meters = meters;
+        this.identity = identity;
+        this.catalog = catalog;
+        this.groups = groups;
+        this.members = members;
+    }
+
+    CompletableFuture<NodeStatus> gather(boolean withGroups) {
+        // Read first, since the members that the directory's answer starts are only in a later list.
+        boolean knewItsGroups = catalog.knowsItsGroups();
+        return groups.status()
+                .thenCombine(members.open(), (held, open) -> {
+                    Catalog known = catalog.get();
+                    NodeStatus.Builder status = digestOf(known).cluster.toBuilder()
+                            .setOpenTransactions(open.transactions())
+                            .setOpenParts(open.parts())
+                            .setSlowLog(groups.hasSlowLog())
+                            .putAllCounters(groups.counters());
+                    describeGroups(status, known, held, knewItsGroups);
+                    if (withGroups) {
+                        held.forEach(group -> status.addGroups(describe(group, known)));
+                    }
+                    return status;
+                })
+                .thenCombine(
+                        meters.counts(),
+                        (status, counts) -> status.putAllCounters(counts).build());
+    }
+
+    private Digest digestOf(Catalog known) {
+        Digest kept = digest;
+        if (kept == null || !kept.of.equals(known)) {
+            List<Integer> here = known.groups().stream()
+                    .filter(group -> group.members().contains(identity.node()))
+                    .map(Catalog.Group::id)
+                    .toList();
+            kept = new Digest(known, describeCluster(known).build(), here);
+            digest = kept;
+        }
+        return kept;
+    }
+
+    private NodeStatus.Builder describeCluster(Catalog known) {
+        NodeStatus.Builder status = NodeStatus.newBuilder()
+                .setCluster(identity.cluster())
+                .setFounding(ClusterIdentity.of(identity).peerName())
+                .setSelf(NodeInfo.newBuilder().setId(identity.node()))
+                .setCatalogVersion(known.version())
+                .setRetention(RetentionUpdater.describe(known.retention()))
+                .setLedgerShards(known.ledgerShards())
+                .setCollections(known.collections().size());
+        for (Catalog.Node node : known.nodes()) {
+            NodeInfo info = NodeInfos.of(node);
+            status.addNodes(info);
+            if (node.id() == identity.node()) {
+                status.setSelf(info);
+            }
+        }
+        return status;
+    }
+
+    private void describeGroups(
+            NodeStatus.Builder status, Catalog known, List<Groups.Status> held, boolean knewItsGroups) {
+        held.stream()
+                .filter(group -> group.leader() >= 0 && !group.catchingUp())
+                .forEach(group -> catalog.arrived(group.group()));
+        // A group that is coming or going need not have a leader. But only a newcomer has no vote to make up for.
+        boolean recovering = held.stream().anyMatch(group -> group.catchingUp() && !group.newcomer());
+        List<Groups.Status> staying =
+                held.stream().filter(group -> isStaying(group, known)).toList();
+        long wanted = digestOf(known).placedHere.stream()
+                .filter(group -> !catalog.isArriving(group))
+                .count();
+        int missing = (int) Math.max(0, wanted - staying.size());
+        status.setGroupsHeld(held.size())
+                .setGroupsLed(count(held, group -> group.leader() == identity.node()))
+                .setGroupsWithoutLeader(count(staying, Groups.Status::lacksALeader) + missing)
+                .setGroupsCatchingUp(count(held, Groups.Status::catchingUp))
+                .setGroupsMoving(count(held, group -> isMoving(group, known)))
+                .addAllWaitingFor(held.stream()
+                        .flatMap(group -> waitingFor(group).stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
+        if (isRetired(known) || groups.isFenced()) {
+            status.setState(isRetired(known) ? NodeStatus.State.RETIRED : NodeStatus.State.FENCED);
+        } else if (recovering || missing > 0 || !knewItsGroups || catalog.owesFirstLease()) {
+            status.setState(NodeStatus.State.UNCONFIRMED);
+        } else {
+            status.setState(status.getGroupsWithoutLeader() > 0 ? NodeStatus.State.WAITING : NodeStatus.State.SERVING);
+        }
+    }
+
+    /// Why this node takes no calls from clients, or null if it does.
+    @Nullable
+    ApiException refusal() {
+        if (isRetired(catalog.get())) {
+            return new ApiException(Status.Code.UNAVAILABLE, "this node is retired: send the same call to another");
+        }
+        return groups.isFenced()
+                ? new ApiException(
+                        Status.Code.UNAVAILABLE,
+                        "another process is running as this node: send the same call to another node")
+                : null;
+    }
+
+    boolean isRetired() {
+        return isRetired(catalog.get());
+    }
+
+    private boolean isRetired(Catalog known) {
+        return identity.node() < known.nodes().size()
+                && known.nodes().get(identity.node()).retired();
+    }
+
+    private boolean isStaying(Groups.Status group, Catalog known) {
+        Catalog.Group placed = known.group(group.group());
+        return !catalog.isArriving(group.group())
+                && (placed == null || placed.members().contains(identity.node()));
+    }
+
+    static boolean isMoving(Groups.Status group, Catalog known) {
+        Catalog.Group placed = known.group(group.group());
+        return placed != null && !Set.copyOf(placed.members()).equals(Set.copyOf(group.voters()));
+    }
+
+    private static int count(List<Groups.Status> held, Predicate<Groups.Status> test) {
+        return (int) held.stream().filter(test).count();
+    }
+
+    /// An empty member runs, and waits to be told who it is. So the group waits for those whose word that takes.
+    private List<Integer> waitingFor(Groups.Status group) {
+        Stream<Integer> nodes = switch (group.blockage().cause()) {
+            case NONE ->
+                group.lacksALeader()
+                        ? group.voters().stream().flatMap(node -> catalog.awaitedToName(node).stream())
+                        : Stream.empty();
+            case SILENT ->
+                group.waitingFor().stream().flatMap(node -> {
+                    List<Integer> others = catalog.awaitedToName(node);
+                    return others.isEmpty() ? Stream.of(node) : others.stream();
+                });
+            default -> group.waitingFor().stream();
+        };
+        return nodes.distinct().sorted().toList();
+    }
+
+    private GroupStatus describe(Groups.Status group, Catalog known) {
+        Catalog.Group placed = known.group(group.group());
+        GroupStatus.Builder status = GroupStatus.newBuilder()
+                .setName(placed != null ? placed.name() : "group/" + group.group())
+                .setTerm(group.term())
+                .addAllVoters(group.voters())
+                .setAppliedIndex(group.appliedIndex())
+                .setCatchingUp(group.catchingUp())
+                .setHandingOver(group.handingOver())
+                .addAllSilent(group.silent())
+                .addAllUnaware(group.unaware())
+                .addAllUnreached(group.unreached())
+                .addAllWaitingFor(waitingFor(group))
+                .setLoss(
+                        switch (group.blockage().cause()) {
+                            case NONE, SILENT -> GroupStatus.Loss.LOSS_UNSPECIFIED;
+                            case MOST_LOST -> GroupStatus.Loss.MOST_MEMBERS;
+                            case ENTRIES_MISSING -> GroupStatus.Loss.SOME_ENTRIES;
+                            case ALL_LOST -> GroupStatus.Loss.EVERY_COPY;
+                            case MAY_HAVE_MOVED -> GroupStatus.Loss.MAY_HAVE_MOVED;
+                        });
+        return (group.leader() < 0 ? status : status.setLeader(group.leader())).build();
+    }
+}

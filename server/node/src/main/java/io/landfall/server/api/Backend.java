@@ -1,0 +1,26 @@
+package io.landfall.server.api;
+
+import io.landfall.api.Faults;
+import io.landfall.api.FormRequest;
+import io.landfall.api.NodeStatus;
+import io.landfall.server.NodeService;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/// The process behind the API, which may not belong to a cluster yet. Nothing blocks, and any method may throw or
+/// fail with an [ApiException].
+public interface Backend {
+    /// Refused while the node is empty.
+    NodeService nodeService();
+
+    CompletableFuture<NodeStatus> status(boolean withGroups);
+
+    CompletableFuture<Void> form(FormRequest request);
+
+    /// The ID of the only cluster that this process can ever serve, once that is settled.
+    Optional<String> cluster();
+
+    boolean isRevoked(String tokenId);
+
+    void setFaults(Faults faults);
+}

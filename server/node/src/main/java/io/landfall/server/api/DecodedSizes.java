@@ -1,0 +1,148 @@
+package io.landfall.server.api;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.WireFormat;
+import io.landfall.api.Answer;
+import io.landfall.api.Change;
+import io.landfall.api.ChangesResponse;
+import io.landfall.api.ReadResponse;
+import io.landfall.api.ScanResponse;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/// The heap that the API's messages occupy as objects. A request is measured before it is decoded, by counting its
+/// fields: two bytes on the wire can become an object of a hundred, so its length says little.
+final class DecodedSizes {
+    /// The largest legal request, of 10,000 adds with both bounds, has 60,000.
+    private static final int MOST_FIELDS = 100_000;
+
+    /// A field's share of the decoded request, and of the form in which it is checked and sent on.
+    private static final int FIELD_BYTES = 96;
+
+    /// Protobuf keeps an unknown field in a map entry with five lists.
+    private static final int FIELDS_PER_UNKNOWN_FIELD = 4;
+
+    /// A call's plan, callbacks and place at its gateway.
+    private static final int CALL_BYTES = 1024;
+
+    /// One entry or write of an answer.
+    private static final int ITEM_BYTES = 200;
+
+    /// For answers with no such items, whose fields are mostly short.
+    private static final int HEAP_PER_ENCODED_BYTE = 10;
+
+    /// The fields of one type of message, by number. This is quicker to ask than its descriptor.
+    private static final class Shape {
+        final @Nullable FieldDescriptor[] fields;
+        final @Nullable Shape[] nested;
+
+        /// No request's type contains itself.
+        Shape(Descriptor type) {
+            int highest = type.getFields().stream()
+                    .mapToInt(FieldDescriptor::getNumber)
+                    .max()
+                    .orElse(0);
+            fields = new FieldDescriptor[highest + 1];
+            nested = new Shape[highest + 1];
+            for (FieldDescriptor field : type.getFields()) {
+                fields[field.getNumber()] = field;
+                if (field.getType() == FieldDescriptor.Type.MESSAGE) {
+                    nested[field.getNumber()] = new Shape(field.getMessageType());
+                }
+            }
+        }
+    }
+
+    private static final Map<Descriptor, Shape> SHAPES = new ConcurrentHashMap<>();
+
+    private DecodedSizes() {}
+
+    /// Throws an [ApiException] if the request is malformed, or has too many fields to be legal.
+    static long ofProtobuf(Descriptor type, byte[] bytes, int offset, int length) {
+        try {
+            Shape shape = SHAPES.computeIfAbsent(type, Shape::new);
+            return ofRequest(countFields(shape, CodedInputStream.newInstance(bytes, offset, length), 0), length);
+        } catch (IOException e) {
+            throw Failures.malformed(e);
+        }
+    }
+
+    /// Counts the brackets and commas outside strings, which is at least the number of values.
+    static long ofJson(byte[] bytes) {
+        int fields = 0;
+        boolean inString = false;
+        for (int i = 0; i < bytes.length; i++) {
+            byte next = bytes[i];
+            if (next == '"') {
+                inString = !inString;
+            } else if (inString) {
+                i += next == '\\' ? 1 : 0;
+            } else if (next == ',' || next == '{' || next == '[') {
+                fields++;
+            }
+        }
+        return ofRequest(fields, bytes.length);
+    }
+
+    /// Includes one encoded copy, for when it is sent.
+    static long ofAnswer(Message answer) {
+        return switch (answer) {
+            case Answer any when any.hasRead() -> ofAnswer(any.getRead());
+            case Answer any when any.hasScan() -> ofAnswer(any.getScan());
+            case Answer any when any.hasChanges() -> ofAnswer(any.getChanges());
+            case ReadResponse read -> ofItems(read, read.getEntriesCount());
+            case ScanResponse page -> ofItems(page, page.getEntriesCount());
+            case ChangesResponse page ->
+                ofItems(
+                        page,
+                        page.getChangesCount()
+                                + page.getChangesList().stream()
+                                        .mapToInt(Change::getWritesCount)
+                                        .sum());
+            default -> ITEM_BYTES + (long) HEAP_PER_ENCODED_BYTE * answer.getSerializedSize();
+        };
+    }
+
+    private static long ofItems(Message answer, int items) {
+        return 2L * answer.getSerializedSize() + (1L + items) * ITEM_BYTES;
+    }
+
+    /// The bytes are held twice, decoded and as the protocol's message.
+    private static long ofRequest(int fields, int bytes) {
+        if (fields > MOST_FIELDS) {
+            throw Failures.tooManyFields();
+        }
+        return CALL_BYTES + (long) FIELD_BYTES * fields + 2L * bytes;
+    }
+
+    private static int countFields(Shape shape, CodedInputStream in, int before) throws IOException {
+        int count = before;
+        for (int tag; count <= MOST_FIELDS && (tag = in.readTag()) != 0; ) {
+            int number = WireFormat.getTagFieldNumber(tag);
+            int wireType = WireFormat.getTagWireType(tag);
+            FieldDescriptor field = number < shape.fields.length ? shape.fields[number] : null;
+            Shape nested = field == null ? null : shape.nested[number];
+            count += field != null && wireType == field.getLiteType().getWireType() ? 1 : FIELDS_PER_UNKNOWN_FIELD;
+            if (wireType == WireFormat.WIRETYPE_START_GROUP || wireType == WireFormat.WIRETYPE_END_GROUP) {
+                throw new InvalidProtocolBufferException("no request has groups");
+            } else if (wireType != WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+                in.skipField(tag);
+            } else if (nested != null) {
+                int outer = in.pushLimit(in.readRawVarint32());
+                count = countFields(nested, in, count);
+                in.popLimit(outer);
+            } else {
+                int length = in.readRawVarint32();
+                in.skipRawBytes(length);
+                count += field != null && field.isPackable() ? length : 0;
+            }
+        }
+        return count;
+    }
+}

@@ -1,0 +1,219 @@
+package io.landfall.server.api;
+
+import io.landfall.api.NodeStatus;
+import io.landfall.server.metrics.LatencyPhase;
+import io.landfall.server.metrics.MetricsSnapshot;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.HistogramIterationValue;
+
+/// One scrape of a node, in Prometheus's text format. It names no collection, key or transaction, and its size does
+/// not grow with their number. `docs/operating/monitoring.md` explains each metric.
+final class PrometheusMetrics {
+    private static final double[] BOUNDS_SECONDS = {
+        .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10, Double.POSITIVE_INFINITY
+    };
+    private static final List<String> OUTCOMES = List.of("committed", "lost", "partial");
+    private static final List<String> CONFLICTS = List.of(
+            "waited_for_rival", "waited_for_turn", "found_stale", "found_busy", "turn_taken", "wounded", "revoked");
+
+    private final MetricSnapshots.Builder all = MetricSnapshots.builder();
+    private final NodeStatus status;
+
+    private PrometheusMetrics(NodeStatus status) {
+        this.status = status;
+    }
+
+    static byte[] scrape(NodeStatus status, MetricsSnapshot readings) {
+        PrometheusMetrics metrics = new PrometheusMetrics(status);
+        metrics.addTransactions(readings);
+        metrics.addReplication(readings);
+        metrics.addNode();
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, metrics.all.build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return text.toByteArray();
+    }
+
+    private void addTransactions(MetricsSnapshot readings) {
+        events("outcomes", "Attempts that this node's coordinators ran to an outcome.", "outcome", OUTCOMES);
+        events("conflicts", "Times that a transaction met a rival.", "kind", CONFLICTS);
+        counter("overloads", "Calls that were refused for overload.", count("overloaded"));
+        counter(
+                "saturated_key_refusals",
+                "Reads that a key refused because its line was too long.",
+                count("key_saturated"));
+        counter("slow_answers", "Answers whose delay tells a client to slow down.", count("answered_slowly"));
+        addThrottles();
+        gauge("open_transactions", "Transactions that this node coordinates.", status.getOpenTransactions());
+        gauge("staged_parts", "Staged or revoked parts in the collections that it leads.", status.getOpenParts());
+        HistogramSnapshot.Builder waits = histogram("wait_seconds", "How long each phase took.");
+        for (LatencyPhase phase : LatencyPhase.values()) {
+            if (phase != LatencyPhase.FSYNC) {
+                waits.dataPoint(buckets(readings.waitsOf(phase), Labels.of("phase", phase.label())));
+            }
+        }
+        all.metricSnapshot(waits.build());
+    }
+
+    private void addThrottles() {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
+                .name("landfall_throttled")
+                .help("1 for each tenant or key whose work was slowed or refused in the last 10 s.");
+        // So that the metric exists on a healthy node too.
+        gauge.dataPoint(new GaugeDataPointSnapshot(
+                0, Labels.of("kind", "none", "tenant", "", "collection", "", "key", ""), null));
+        status.getThrottlesList().stream()
+                .map(each -> Labels.of(
+                        List.of("kind", "tenant", "collection", "key"),
+                        List.of(
+                                each.getKind().name().toLowerCase(Locale.ROOT),
+                                each.getTenant(),
+                                each.getCollection(),
+                                each.getKey())))
+                .distinct()
+                .forEach(labels -> gauge.dataPoint(new GaugeDataPointSnapshot(1, labels, null)));
+        all.metricSnapshot(gauge.build());
+    }
+
+    private void addReplication(MetricsSnapshot readings) {
+        counter("elections", "Elections that this node won, planned or not.", count("elections_won"));
+        counter("handovers", "Leaderships that it began to hand over.", count("handovers"));
+        events(
+                "leader_losses",
+                "Times that one of its members gave up on a leader, or on leading.",
+                "cause",
+                List.of("leaders_timed_out", "leaders_disconnected", "quorums_lost", "disks_stalled"));
+        gauges(
+                "replica_lag_entries",
+                "The most committed entries that a replica lacks of any group that this node leads.",
+                "replica",
+                readings.lags());
+        all.metricSnapshot(histogram("fsync_seconds", "How long each fsync of the shared log took.")
+                .dataPoint(buckets(readings.waitsOf(LatencyPhase.FSYNC), Labels.EMPTY))
+                .build());
+        gauge("groups_held", "Groups with a member here.", status.getGroupsHeld());
+        gauge("groups_led", "Groups that it leads.", status.getGroupsLed());
+        gauge("groups_without_leader", "Its groups that it knows no leader of.", status.getGroupsWithoutLeader());
+        gauge("groups_catching_up", "Its groups that are copying, or unconfirmed.", status.getGroupsCatchingUp());
+        gauge("groups_moving", "Its groups that are changing members.", status.getGroupsMoving());
+        gauge("waiting_for", "Nodes that a cold start waits for.", status.getWaitingForCount());
+    }
+
+    private void addNode() {
+        Map<String, Long> states = new HashMap<>();
+        for (NodeStatus.State state : NodeStatus.State.values()) {
+            if (state != NodeStatus.State.UNRECOGNIZED && state.getNumber() > 0) {
+                states.put(state.name().toLowerCase(Locale.ROOT), state == status.getState() ? 1L : 0L);
+            }
+        }
+        gauges("state", "1 for the state that this node is in.", "state", states);
+        gauge("collections", "Collections in the cluster.", status.getCollections());
+        gauge("ledger_shards", "Ledger shards in the cluster.", status.getLedgerShards());
+        gauge(
+                "certificate_expiry_timestamp_seconds",
+                "When its certificate expires, or 0.",
+                status.getCertificateExpires());
+        NodeStatus.Memory memory = status.getMemory();
+        gauge("memory_budget_bytes", "The heap that requests and unsaved writes may occupy.", memory.getBudgetBytes());
+        gauges(
+                "memory_used_bytes",
+                "How much of the memory budget is charged.",
+                "use",
+                Map.of("requests", memory.getRequestBytes(), "unsaved_writes", memory.getUnsavedBytes()));
+        gauge(
+                "direct_memory_bytes",
+                "Network buffers outside the heap. They may take as much as the heap.",
+                ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                        .filter(pool -> pool.getName().equals("direct"))
+                        .mapToLong(BufferPoolMXBean::getMemoryUsed)
+                        .sum());
+        counter("memory_refusals", "Times that a client was refused memory.", (double) memory.getRefusals());
+        counter("cpu_seconds", "CPU time of the process.", (double) status.getCpuMillis() / 1000);
+        events(
+                "events",
+                "Every counter of /v1/status. Their names may change.",
+                "event",
+                List.copyOf(status.getCountersMap().keySet()));
+    }
+
+    private double count(String event) {
+        return (double) status.getCountersOrDefault(event, 0);
+    }
+
+    private void counter(String name, String help, double value) {
+        all.metricSnapshot(CounterSnapshot.builder()
+                .name("landfall_" + name)
+                .help(help)
+                .dataPoint(new CounterDataPointSnapshot(value, Labels.EMPTY, null, 0))
+                .build());
+    }
+
+    private void events(String name, String help, String label, List<String> events) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name("landfall_" + name).help(help);
+        events.forEach(event ->
+                counter.dataPoint(new CounterDataPointSnapshot(count(event), Labels.of(label, event), null, 0)));
+        all.metricSnapshot(counter.build());
+    }
+
+    private void gauge(String name, String help, long value) {
+        all.metricSnapshot(GaugeSnapshot.builder()
+                .name("landfall_" + name)
+                .help(help)
+                .dataPoint(new GaugeDataPointSnapshot((double) value, Labels.EMPTY, null))
+                .build());
+    }
+
+    private void gauges(String name, String help, String label, Map<?, Long> values) {
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name("landfall_" + name).help(help);
+        values.forEach((key, value) -> gauge.dataPoint(
+                new GaugeDataPointSnapshot(value.doubleValue(), Labels.of(label, key.toString()), null)));
+        all.metricSnapshot(gauge.build());
+    }
+
+    private static HistogramSnapshot.Builder histogram(String name, String help) {
+        return HistogramSnapshot.builder().name("landfall_" + name).help(help);
+    }
+
+    private static HistogramDataPointSnapshot buckets(Histogram micros, Labels labels) {
+        long[] counts = new long[BOUNDS_SECONDS.length];
+        double sum = 0;
+        int bucket = 0;
+        for (HistogramIterationValue step : micros.recordedValues()) {
+            double seconds = (double) micros.medianEquivalentValue(step.getValueIteratedTo()) / 1e6;
+            while (seconds > BOUNDS_SECONDS[bucket]) {
+                bucket++;
+            }
+            counts[bucket] += step.getCountAtValueIteratedTo();
+            sum += seconds * (double) step.getCountAtValueIteratedTo();
+        }
+        return HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(BOUNDS_SECONDS, counts))
+                .sum(sum)
+                .labels(labels)
+                .build();
+    }
+}

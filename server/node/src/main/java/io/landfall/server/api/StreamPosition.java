@@ -1,0 +1,106 @@
+package io.landfall.server.api;
+
+import com.google.protobuf.Duration;
+import com.google.protobuf.Message;
+import io.landfall.api.ChangesRequest;
+import io.landfall.api.ChangesResponse;
+import io.landfall.api.PartialFeedRequest;
+import io.landfall.api.PartialFeedResponse;
+import io.landfall.server.common.ApiException;
+import java.util.List;
+
+/// A reader's place in a stream, as the unary request for its next page. No node keeps anything else for a stream,
+/// which is why it can be resumed anywhere.
+sealed interface StreamPosition {
+    /// An idle stream gets an empty page this often.
+    Duration HEARTBEAT = Duration.newBuilder().setSeconds(5).build();
+
+    /// @param id resumes after it
+    record Event(String id, Message data) {}
+
+    /// The unary method that gives a page.
+    String method();
+
+    Message request();
+
+    StreamPosition after(Message page);
+
+    /// The same stream, from an event's ID.
+    StreamPosition resume(String eventId);
+
+    List<Event> events(Message page);
+
+    /// The first page comes without waiting, so that a mistake is reported at once.
+    static StreamPosition of(Message request) {
+        return switch (request) {
+            case ChangesRequest changes
+            when changes.getLocal() ->
+                throw ApiException.invalid("a node's own copy cannot be followed; leave out \"local\"");
+            case ChangesRequest changes ->
+                new Changes(changes.toBuilder().clearWait().build());
+            case PartialFeedRequest partials ->
+                new Partials(partials.toBuilder().clearWait().build());
+            default -> throw new IllegalStateException("no stream for " + request.getClass());
+        };
+    }
+
+    record Changes(ChangesRequest request) implements StreamPosition {
+        @Override
+        public String method() {
+            return "Changes";
+        }
+
+        @Override
+        public StreamPosition after(Message page) {
+            var changes = ((ChangesResponse) page).getChangesList();
+            long reached =
+                    changes.isEmpty() ? request.getAfter() : changes.getLast().getRevision();
+            return new Changes(
+                    request.toBuilder().setAfter(reached).setWait(HEARTBEAT).build());
+        }
+
+        @Override
+        public StreamPosition resume(String eventId) {
+            if (!eventId.matches("[0-9]{1,18}")) {
+                throw ApiException.invalid("Last-Event-ID must be the last revision seen");
+            }
+            return new Changes(
+                    request.toBuilder().setAfter(Long.parseLong(eventId)).build());
+        }
+
+        @Override
+        public List<Event> events(Message page) {
+            return ((ChangesResponse) page)
+                    .getChangesList().stream()
+                            .map(change -> new Event(Long.toString(change.getRevision()), change))
+                            .toList();
+        }
+    }
+
+    record Partials(PartialFeedRequest request) implements StreamPosition {
+        @Override
+        public String method() {
+            return "PartialFeed";
+        }
+
+        @Override
+        public StreamPosition after(Message page) {
+            String cursor = ((PartialFeedResponse) page).getCursor();
+            return new Partials(
+                    request.toBuilder().setCursor(cursor).setWait(HEARTBEAT).build());
+        }
+
+        @Override
+        public StreamPosition resume(String eventId) {
+            return new Partials(request.toBuilder().setCursor(eventId).build());
+        }
+
+        @Override
+        public List<Event> events(Message page) {
+            return ((PartialFeedResponse) page)
+                    .getEventsList().stream()
+                            .map(event -> new Event(event.getCursor(), event.getPartial()))
+                            .toList();
+        }
+    }
+}

@@ -1,0 +1,220 @@
+package io.landfall.server.api;
+
+import com.google.protobuf.Message;
+import com.linecorp.armeria.common.RequestHeaders;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.landfall.api.AcknowledgeRequest;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.ChangesRequest;
+import io.landfall.api.CreateCollectionRequest;
+import io.landfall.api.DeclineRequest;
+import io.landfall.api.DrainRequest;
+import io.landfall.api.Faults;
+import io.landfall.api.FormRequest;
+import io.landfall.api.HopsRequest;
+import io.landfall.api.JoinRequest;
+import io.landfall.api.LandfallGrpc;
+import io.landfall.api.ListCollectionsRequest;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.OutcomeRequest;
+import io.landfall.api.OverviewRequest;
+import io.landfall.api.PartialFeedRequest;
+import io.landfall.api.PartialsRequest;
+import io.landfall.api.ProceedWithoutRequest;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.ReplaceRequest;
+import io.landfall.api.Retention;
+import io.landfall.api.RevokeRequest;
+import io.landfall.api.ScanRequest;
+import io.landfall.api.StatusRequest;
+import io.landfall.api.Transaction;
+import io.landfall.security.Grant;
+import io.landfall.security.Token;
+import io.landfall.server.auth.Authenticator;
+import io.landfall.server.auth.Caller;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.calls.UnknownFields;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.monitoring.OverviewMapper;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/// What each unary method of the two services does, whether it came by gRPC or as JSON.
+final class UnaryMethods {
+    private static final int DEFAULT_DEADLINE_MILLIS = 15_000;
+    private static final int MOST_MARGIN_MILLIS = 250;
+    private static final Pattern TIMEOUT = Pattern.compile("([0-9]{1,8})([numSMH])");
+    /// These become a [Call], and are checked as one.
+    private static final Set<String> APPLICATION_METHODS = LandfallGrpc.getServiceDescriptor().getMethods().stream()
+            .map(MethodDescriptor::getBareMethodName)
+            .collect(Collectors.toUnmodifiableSet());
+
+    private final Backend backend;
+    private final Authenticator authenticator;
+
+    UnaryMethods(Backend backend, Authenticator authenticator) {
+        this.authenticator = authenticator;
+        this.backend = backend;
+    }
+
+    /// Gives the method's response or a [Failure], and never fails.
+    ///
+    /// @param waitedMillis how much of its time the request has already spent at this node
+    CompletableFuture<Message> invoke(
+            String method, Message request, RequestHeaders headers, Requester requester, int waitedMillis) {
+        try {
+            return dispatch(method, request, headers, requester, waitedMillis)
+                    .handle((done, thrown) -> thrown == null ? done : Failures.of(thrown));
+        } catch (RuntimeException e) {
+            return CompletableFuture.completedFuture(Failures.of(e));
+        }
+    }
+
+    private CompletableFuture<? extends Message> dispatch(
+            String method, Message request, RequestHeaders headers, Requester requester, int waitedMillis) {
+        Caller caller = authenticator.identify(headers);
+        if (!APPLICATION_METHODS.contains(method)) {
+            caller.requireAllowed(request);
+            UnknownFields.refuseAnywhereIn(request);
+        }
+        return switch (request) {
+            case StatusRequest status ->
+                backend.status(status.getGroups()).thenApply(found -> {
+                    NodeStatus.Builder shown = found.toBuilder();
+                    if (!caller.may(Grant.Level.READ, Token.EVERYWHERE)) {
+                        shown.clearThrottles();
+                    }
+                    return (status.getWithoutNodes() ? shown.clearNodes() : shown).build();
+                });
+            case OverviewRequest look ->
+                backend.nodeService()
+                        .overview()
+                        .thenApplyAsync(
+                                all -> OverviewMapper.narrow(all, look, name -> caller.may(Grant.Level.READ, name)));
+            case FormRequest form -> backend.form(form).thenCompose(_ -> backend.status(false));
+            case ReplaceRequest replace ->
+                changeDirectory(
+                        headers, waitedMillis, () -> backend.nodeService().replace(replace));
+            case JoinRequest join ->
+                changeDirectory(
+                        headers, waitedMillis, () -> backend.nodeService().join(join));
+            case DrainRequest drain ->
+                changeDirectory(
+                        headers, waitedMillis, () -> backend.nodeService().drain(drain));
+            case ProceedWithoutRequest proceed -> {
+                backend.nodeService().proceedWithout(Set.copyOf(proceed.getNodesList()));
+                yield backend.status(false);
+            }
+            case RevokeRequest revoke ->
+                changeDirectory(
+                        headers,
+                        waitedMillis,
+                        () -> backend.nodeService().revoke(tokenId(revoke)),
+                        () -> lateRevocation(revoke.getTokenId()));
+            case Retention retention ->
+                changeDirectory(
+                        headers, waitedMillis, () -> backend.nodeService().retain(retention));
+            case HopsRequest hops -> backend.nodeService().hops(hops);
+            case Faults faults -> {
+                backend.setFaults(faults);
+                yield backend.status(false);
+            }
+            default ->
+                call(
+                        caller,
+                        requester,
+                        toCall(method, request).setDeadlineMillis(Math.max(1, deadlineMillis(headers) - waitedMillis)));
+        };
+    }
+
+    /// The change may still take effect after the caller's deadline, as after any error.
+    private CompletableFuture<NodeStatus> changeDirectory(
+            RequestHeaders headers, int waitedMillis, Supplier<CompletableFuture<Void>> change) {
+        return changeDirectory(headers, waitedMillis, change, ApiException::noMajority);
+    }
+
+    private CompletableFuture<NodeStatus> changeDirectory(
+            RequestHeaders headers,
+            int waitedMillis,
+            Supplier<CompletableFuture<Void>> change,
+            Supplier<ApiException> ifLate) {
+        int leftMillis = Math.max(1, deadlineMillis(headers) - waitedMillis);
+        return change.get()
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, leftMillis, TimeUnit.MILLISECONDS)
+                .thenCompose(done -> done ? backend.status(false) : CompletableFuture.failedFuture(ifLate.get()));
+    }
+
+    /// A node confirms a revocation only once its own store has it, so it can be late though a majority has answered.
+    private ApiException lateRevocation(String tokenId) {
+        return backend.nodeService().isRevoked(tokenId)
+                ? new ApiException(
+                        Status.Code.UNAVAILABLE,
+                        "this node refuses the token, but could not confirm in time that it has saved that;"
+                                + " send the same request again, and check its disk and `landfall status`")
+                : ApiException.noMajority();
+    }
+
+    private static String tokenId(RevokeRequest request) {
+        if (!request.getTokenId().matches("[0-9a-f]{16}")) {
+            throw ApiException.invalid(
+                    "give the token's ID, which is 16 hexadecimal digits: `landfall token list` has it");
+        }
+        return request.getTokenId();
+    }
+
+    private static Call.Builder toCall(String method, Message request) {
+        Call.Builder call = Call.newBuilder();
+        return switch (request) {
+            case CreateCollectionRequest create -> call.setCreateCollection(create);
+            case ListCollectionsRequest list -> call.setListCollections(list);
+            case ReadRequest read -> call.setRead(read);
+            case ScanRequest scan -> call.setScan(scan);
+            case ChangesRequest changes -> call.setChanges(changes);
+            case Transaction transaction -> call.setSubmit(transaction);
+            case OutcomeRequest id -> method.equals("Resolve") ? call.setResolve(id) : call.setLookup(id);
+            case PartialsRequest partials -> call.setPartials(partials);
+            case PartialFeedRequest feed -> call.setPartialFeed(feed);
+            case AcknowledgeRequest acknowledge -> call.setAcknowledge(acknowledge);
+            case DeclineRequest decline -> call.setDecline(decline);
+            default -> throw new IllegalStateException("no call for " + method);
+        };
+    }
+
+    private CompletableFuture<Message> call(Caller caller, Requester requester, Call.Builder call) {
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        caller.call(backend.nodeService().runnerFor(requester), List.of(call.build()), answer::complete);
+        return answer.thenApply(done -> (Message) done.getField(
+                Answer.getDescriptor().findFieldByNumber(done.getResponseCase().getNumber())));
+    }
+
+    /// A little less than the caller will wait, so that PENDING reaches it in time.
+    static int deadlineMillis(RequestHeaders headers) {
+        String header = headers.get("grpc-timeout");
+        if (header == null) {
+            return DEFAULT_DEADLINE_MILLIS;
+        }
+        Matcher timeout = TIMEOUT.matcher(header);
+        if (!timeout.matches()) {
+            throw ApiException.invalid("write the Grpc-Timeout header like 2S for seconds, or 500m for milliseconds");
+        }
+        TimeUnit unit = switch (timeout.group(2)) {
+            case "n" -> TimeUnit.NANOSECONDS;
+            case "u" -> TimeUnit.MICROSECONDS;
+            case "m" -> TimeUnit.MILLISECONDS;
+            case "S" -> TimeUnit.SECONDS;
+            case "M" -> TimeUnit.MINUTES;
+            default -> TimeUnit.HOURS;
+        };
+        long millis = unit.toMillis(Long.parseLong(timeout.group(1)));
+        return Math.clamp(millis - Math.min(millis / 5, MOST_MARGIN_MILLIS), 1, Integer.MAX_VALUE);
+    }
+}

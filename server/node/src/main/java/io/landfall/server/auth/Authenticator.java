@@ -1,0 +1,75 @@
+package io.landfall.server.auth;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.RequestHeaders;
+import io.grpc.Status;
+import io.landfall.security.Grant;
+import io.landfall.security.Token;
+import io.landfall.security.TokenVerifier;
+import io.landfall.server.common.ApiException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// Finds out who sent a request. No message or log ever repeats what was presented.
+public final class Authenticator {
+    private static final int MOST_REMEMBERED = 10_000;
+
+    private final @Nullable TokenVerifier verifier;
+    private final Predicate<String> isRevoked;
+    private final BooleanSupplier knowsItsRevocations;
+    /// A signature takes about a millisecond to check. Only genuine tokens get in, so a stranger cannot fill this.
+    /// Nor can the holder of one, since a token has at most two texts that pass.
+    private final Cache<String, Caller> verified =
+            CacheBuilder.newBuilder().maximumSize(MOST_REMEMBERED).build();
+
+    /// @param verifier null to let anyone do anything
+    public Authenticator(
+            @Nullable TokenVerifier verifier, Predicate<String> isRevoked, BooleanSupplier knowsItsRevocations) {
+        this.verifier = verifier;
+        this.isRevoked = isRevoked;
+        this.knowsItsRevocations = knowsItsRevocations;
+    }
+
+    /// Throws an [ApiException] unless the caller's token is good at this moment.
+    public Caller identify(RequestHeaders headers) {
+        if (verifier == null) {
+            return Caller.ANYONE;
+        }
+        String secret = secretIn(headers.get(HttpHeaderNames.AUTHORIZATION, ""));
+        Caller caller = verified.getIfPresent(secret);
+        if (caller == null) {
+            Token token = verifier.verify(secret)
+                    .orElseThrow(
+                            () -> unauthenticated("the token is not one of this cluster's: get one from its operator"));
+            caller = new Permissions(token, isRevoked, knowsItsRevocations);
+            verified.put(secret, caller);
+        }
+        caller.requireCurrent();
+        return caller;
+    }
+
+    private static String secretIn(String authorization) {
+        String[] words = authorization.strip().split(" +", 2);
+        if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
+            return words[1];
+        }
+        throw unauthenticated(
+                "this cluster needs a token: give --token-file, or the header 'Authorization: Bearer TOKEN'");
+    }
+
+    static ApiException unauthenticated(String why) {
+        return new ApiException(Status.Code.UNAUTHENTICATED, why);
+    }
+
+    public static ApiException lacking(Grant.Level level, String collection) {
+        String where = collection.isEmpty() ? "with no prefix" : "for this collection";
+        if (collection.matches("[\\w.-]{1,128}")) {
+            where = "for '" + collection + "'";
+        }
+        return new ApiException(
+                Status.Code.PERMISSION_DENIED, "this needs a token that grants '" + level + "' " + where);
+    }
+}

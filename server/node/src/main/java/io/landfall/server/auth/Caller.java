@@ -1,0 +1,47 @@
+package io.landfall.server.auth;
+
+import com.google.protobuf.Message;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.security.Grant;
+import io.landfall.server.CallRunner;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// Whoever sent a request. The API reaches a node only through one of these. Each `require` throws an [ApiException].
+public interface Caller {
+    /// Every caller of a node without security.
+    Caller ANYONE = new Caller() {
+        @Override
+        public void requireCurrent() {}
+
+        @Override
+        public boolean may(Grant.Level level, String collection) {
+            return true;
+        }
+
+        @Override
+        public void requireAllowed(Message request) {}
+
+        @Override
+        public void call(CallRunner front, List<Call> calls, Consumer<Answer> answers) {
+            front.call(calls, answers);
+        }
+    };
+
+    /// Empty on a node without security.
+    default String tokenId() {
+        return "";
+    }
+
+    /// Its token has neither expired nor been revoked.
+    void requireCurrent();
+
+    boolean may(Grant.Level level, String collection);
+
+    /// For a request that is not a [Call].
+    void requireAllowed(Message request);
+
+    /// As [CallRunner#call], but refuses what this caller may not do, and leaves out what it may not see.
+    void call(CallRunner front, List<Call> calls, Consumer<Answer> answers);
+}

@@ -1,0 +1,293 @@
+package io.landfall.server.auth;
+
+import static io.landfall.security.Grant.Level.ADMIN;
+import static io.landfall.security.Grant.Level.READ;
+import static io.landfall.security.Grant.Level.WRITE;
+import static io.landfall.security.Token.EVERYWHERE;
+
+import com.google.protobuf.Message;
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Declined;
+import io.landfall.api.Fate;
+import io.landfall.api.FormRequest;
+import io.landfall.api.Outcome;
+import io.landfall.api.OutcomeRequest;
+import io.landfall.api.OverviewRequest;
+import io.landfall.api.ProceedWithoutRequest;
+import io.landfall.api.StatusRequest;
+import io.landfall.api.Transaction;
+import io.landfall.security.Grant;
+import io.landfall.security.Token;
+import io.landfall.server.CallRunner;
+import io.landfall.server.common.ApiException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/// Every rule about what a token may do and see. A request that no rule names needs `admin` over the whole cluster,
+/// so a new one is closed until someone opens it here.
+///
+/// The rules use only the token and the message, so a booking asks nobody for permission.
+final class Permissions implements Caller {
+    private final Token token;
+    private final Predicate<String> isRevoked;
+    private final BooleanSupplier knowsItsRevocations;
+    private final VisibleFates fates =
+            new VisibleFates(outcome -> mayInAll(READ, outcome), collection -> may(READ, collection));
+
+    Permissions(Token token, Predicate<String> isRevoked, BooleanSupplier knowsItsRevocations) {
+        this.token = token;
+        this.isRevoked = isRevoked;
+        this.knowsItsRevocations = knowsItsRevocations;
+    }
+
+    @Override
+    public String tokenId() {
+        return token.id();
+    }
+
+    @Override
+    public void requireCurrent() {
+        if (System.currentTimeMillis() >= token.expires().toEpochMilli()) {
+            throw Authenticator.unauthenticated("the token expired at " + token.expires() + ": get a new one");
+        }
+        if (isRevoked.test(token.id())) {
+            throw Authenticator.unauthenticated("the token has been revoked: get a new one");
+        }
+    }
+
+    @Override
+    public boolean may(Grant.Level level, String collection) {
+        return token.allows(level, collection);
+    }
+
+    @Override
+    public void requireAllowed(Message request) {
+        switch (request) {
+            case StatusRequest status when status.getGroups() -> require(READ, EVERYWHERE);
+            // An overview is narrowed to what the caller may read.
+            case StatusRequest _, OverviewRequest _ -> {}
+            // These are needed to start a cluster, which may be before any node can catch up.
+            case FormRequest _, ProceedWithoutRequest _ -> require(ADMIN, EVERYWHERE);
+            default -> {
+                require(ADMIN, EVERYWHERE);
+                requireKnownNotRevoked();
+            }
+        }
+    }
+
+    /// The node may have caught up since the caller was identified, so the token is checked again.
+    private void requireKnownNotRevoked() {
+        if (!knowsItsRevocations.getAsBoolean()) {
+            throw new ApiException(
+                    Status.Code.UNAVAILABLE,
+                    "this node has yet to hear which tokens are revoked: send the same call again, or ask another node");
+        }
+        requireCurrent();
+    }
+
+    private void requireAllowed(Call call) {
+        requireKnownNotRevoked();
+        switch (call.getRequestCase()) {
+            case SUBMIT -> {
+                // Even a part with checks alone reserves its keys against writers.
+                Transaction transaction = call.getSubmit();
+                for (int i = 0; i < transaction.getPartsCount(); i++) {
+                    require(WRITE, transaction.getParts(i).getCollection());
+                }
+                requireOwn(transaction.getId());
+            }
+            // A turn keeps writers waiting.
+            case READ ->
+                require(call.getRead().hasTurn() ? WRITE : READ, call.getRead().getCollection());
+            case SCAN -> require(READ, call.getScan().getCollection());
+            case CHANGES -> require(READ, call.getChanges().getCollection());
+            case CREATE_COLLECTION -> require(ADMIN, call.getCreateCollection().getName());
+            case RESOLVE -> requireCouldSubmit(call.getResolve().getId());
+            case DECLINE -> {
+                requireCouldSubmit(call.getDecline().getName());
+                // Or it would decline the name, and then be refused the answer.
+                call.getDecline().getWhy().getCollectionsList().forEach(collection -> require(READ, collection));
+            }
+            case ACKNOWLEDGE -> requireCouldSubmit(call.getAcknowledge().getId());
+            // Whether a fingerprint is refused tells whether it was guessed right, so only the name's own writers may
+            // try.
+            case LOOKUP -> {
+                if (!call.getLookup().getFingerprint().isEmpty()) {
+                    requireCouldSubmit(call.getLookup().getId());
+                }
+            }
+            // Their answers are cut down instead, as is that of a lookup.
+            case PARTIALS, PARTIAL_FEED, LIST_COLLECTIONS, REQUEST_NOT_SET -> {}
+            default -> require(ADMIN, EVERYWHERE);
+        }
+    }
+
+    /// @param level what the caller needs in each collection of an outcome
+    private Answer visiblePartOf(Answer answer, Grant.Level level) {
+        switch (answer.getResponseCase()) {
+            case READ, SCAN, COLLECTION -> {}
+            case OUTCOME -> {
+                requireInAll(level, answer.getOutcome());
+                return fates.narrow(answer);
+            }
+            case FAILURE -> {
+                requireInAll(READ, answer.getFailure().getFirst());
+                return fates.narrow(answer);
+            }
+            // It may have waited minutes for news.
+            case CHANGES -> requireCurrent();
+            case COLLECTIONS -> {
+                Answer.Builder cut = answer.toBuilder();
+                cut.getCollectionsBuilder()
+                        .clearCollections()
+                        .addAllCollections(those(
+                                answer.getCollections().getCollectionsList(), found -> may(READ, found.getName())));
+                return cut.build();
+            }
+            case PARTIALS -> {
+                Answer.Builder cut = answer.toBuilder();
+                cut.getPartialsBuilder()
+                        .clearPartials()
+                        .addAllPartials(those(answer.getPartials().getPartialsList(), found -> mayInAll(READ, found)));
+                return cut.build();
+            }
+            case PARTIAL_FEED -> {
+                requireCurrent();
+                Answer.Builder cut = answer.toBuilder();
+                cut.getPartialFeedBuilder()
+                        .clearEvents()
+                        .addAllEvents(those(
+                                answer.getPartialFeed().getEventsList(), found -> mayInAll(READ, found.getPartial())));
+                return cut.build();
+            }
+            default -> require(ADMIN, EVERYWHERE);
+        }
+        return answer;
+    }
+
+    @Override
+    public void call(CallRunner front, List<Call> calls, Consumer<Answer> answers) {
+        List<Call> together = new ArrayList<>(calls.size());
+        for (Call call : calls) {
+            try {
+                requireAllowed(call);
+            } catch (ApiException refusal) {
+                answers.accept(refuse(call.getTag(), refusal));
+                continue;
+            }
+            // Resolving an ID that the ledger knows changes nothing, so its collections are checked in the answer.
+            if (ClosingCheck.closesAPartial(call) && !may(WRITE, EVERYWHERE)) {
+                new ClosingCheck(front, call, partial -> requireInAll(WRITE, partial), showing(WRITE, answers)).start();
+            } else if (call.hasPartials() && !may(READ, EVERYWHERE)) {
+                new VisiblePartials(front, call, partial -> mayInAll(READ, partial), showing(READ, answers)).start();
+            } else if (call.hasDecline() && !may(WRITE, EVERYWHERE)) {
+                declineIfWriter(front, call, showing(READ, answers));
+            } else if (call.hasResolve()) {
+                front.call(List.of(call), showing(WRITE, answers));
+            } else {
+                together.add(call);
+            }
+        }
+        front.call(together, showing(READ, answers));
+    }
+
+    /// A decline names no parts, so the name is looked up first. The token must be able to write where its attempts
+    /// did.
+    private void declineIfWriter(CallRunner front, Call decline, Consumer<Answer> answers) {
+        var name = OutcomeRequest.newBuilder().setId(decline.getDecline().getName());
+        front.call(List.of(decline.toBuilder().setLookup(name).build()), found -> {
+            Fate fate = found.hasOutcome()
+                    ? found.getOutcome().getFate()
+                    : found.getFailure().getFate();
+            boolean isWriter = fate.getAttemptsList().stream()
+                    .flatMap(attempt -> attempt.getCollectionsList().stream())
+                    .allMatch(collection -> may(WRITE, collection));
+            if (found.hasFailure() && found.getFailure().getCode() != Status.Code.NOT_FOUND.value()) {
+                answers.accept(found);
+            } else if (isWriter
+                    && mayInAll(
+                            WRITE,
+                            found.getOutcome().toBuilder().clearDeclined().build())) {
+                front.call(List.of(decline), answers);
+            } else {
+                answers.accept(refuse(decline.getTag(), lacking(WRITE)));
+            }
+        });
+    }
+
+    private Consumer<Answer> showing(Grant.Level level, Consumer<Answer> answers) {
+        return answer -> {
+            Answer shown;
+            try {
+                shown = visiblePartOf(answer, level);
+            } catch (ApiException refusal) {
+                shown = refuse(answer.getTag(), refusal);
+            }
+            answers.accept(shown);
+        };
+    }
+
+    private void require(Grant.Level level, String collection) {
+        if (!may(level, collection)) {
+            throw Authenticator.lacking(level, collection);
+        }
+    }
+
+    private void requireOwn(String id) {
+        if (!id.startsWith(token.idPrefix())) {
+            throw denied("this token may use only IDs that start with '" + token.idPrefix() + "'");
+        }
+    }
+
+    private void requireCouldSubmit(String id) {
+        if (!token.allowsSomewhere(WRITE)) {
+            throw denied("only a token that could have submitted the ID may do this: look it up instead");
+        }
+        requireOwn(id);
+    }
+
+    private void requireInAll(Grant.Level level, Outcome outcome) {
+        if (!mayInAll(level, outcome)) {
+            throw lacking(level);
+        }
+    }
+
+    /// Names no collection, since that is part of what is hidden.
+    private static ApiException lacking(Grant.Level level) {
+        return denied("the ID belongs to a transaction in collections where this token lacks '" + level
+                + "': use a token that has it, or another ID");
+    }
+
+    private boolean mayInAll(Grant.Level level, Outcome outcome) {
+        for (int i = 0; i < outcome.getPartsCount(); i++) {
+            if (!may(level, outcome.getParts(i).getCollection())) {
+                return false;
+            }
+        }
+        return !outcome.hasDeclined() || maySee(outcome.getDeclined(), outcome.getId());
+    }
+
+    /// The reason for a decline may quote the data that led to it.
+    private boolean maySee(Declined why, String id) {
+        return why.getCollectionsCount() > 0
+                ? why.getCollectionsList().stream().allMatch(collection -> may(READ, collection))
+                : may(READ, EVERYWHERE) || (token.allowsSomewhere(WRITE) && id.startsWith(token.idPrefix()));
+    }
+
+    private static <T> List<T> those(List<T> items, Predicate<T> visible) {
+        return items.stream().filter(visible).toList();
+    }
+
+    private static ApiException denied(String why) {
+        return new ApiException(Status.Code.PERMISSION_DENIED, why);
+    }
+
+    static Answer refuse(long tag, ApiException refusal) {
+        return Answer.newBuilder().setTag(tag).setFailure(refusal.toFailure()).build();
+    }
+}

@@ -1,0 +1,296 @@
+package io.landfall.server.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.ChangesRequest;
+import io.landfall.api.ListCollectionsResponse;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.runtime.Metric;
+import io.landfall.server.budget.HeapFootprints;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.common.RequestLimits;
+import io.landfall.server.gateway.CongestionMeter;
+import io.landfall.server.gateway.Gateway;
+import io.landfall.server.metrics.HopTracer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// Runs clients' calls. Each is checked on the caller's thread, and then goes to the gateway on the same loop as its
+/// group, since that loop's connections lead straight to the group's loop on every node.
+public final class CallRouter {
+    /// A call that has passed its checks.
+    record Plan(int group, Consumer<GatewayCall> steps) {}
+
+    private record Job(Call call, Plan plan, @Nullable String tracedId) {}
+
+    /// Sorting thousands of collections for each call would let a client occupy a loop.
+    private record Listing(Catalog of, ListCollectionsResponse response) {}
+
+    private final List<Gateway> gateways;
+    private final CatalogCache catalog;
+    private final RequestMapper requests;
+    private final LedgerCalls ledger;
+    private final int shards;
+    private volatile @Nullable Listing listing;
+
+    public CallRouter(List<Gateway> gateways, CatalogCache catalog, RequestMapper requests) {
+        this.gateways = gateways;
+        this.catalog = catalog;
+        this.requests = requests;
+        ledger = new LedgerCalls(catalog);
+        shards = catalog.get().ledgerShards();
+    }
+
+    public void run(Requester requester, List<Call> calls, Consumer<Answer> answers) {
+        long arrivedNanos = gateways.getFirst().loop().nanoTime();
+        List<List<Job>> byLoop = new ArrayList<>();
+        gateways.forEach(_ -> byLoop.add(new ArrayList<>()));
+        for (Call call : calls) {
+            Plan plan = plan(call, catalog.get(), false);
+            byLoop.get(plan.group % gateways.size()).add(new Job(call, plan, HopTracer.idIfTraced(call)));
+        }
+        for (Gateway gateway : gateways) {
+            List<Job> jobs = byLoop.get(gateway.loop().index());
+            if (!jobs.isEmpty()) {
+                Runnable startAll = () -> {
+                    for (Job job : jobs) {
+                        Consumer<Answer> traced = job.tracedId == null
+                                ? answers
+                                : gateway.bus()
+                                        .hops()
+                                        .started(
+                                                job.tracedId,
+                                                job.call.hasRead(),
+                                                job.plan.group,
+                                                arrivedNanos,
+                                                answers);
+                        start(job, new GatewayCall(job.call, requester, traced, gateway, shards, arrivedNanos));
+                    }
+                };
+                gateway.loop().execute(() -> gateway.scheduler().run(requester.client(), 0, startAll));
+            }
+        }
+    }
+
+    /// Completes once the directory has granted the request, and this node's catalog shows it.
+    public CompletableFuture<Void> changeDirectory(ToDirectory request) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        Consumer<Answer> finish = answer -> {
+            if (answer.hasFailure()) {
+                Status.Code code =
+                        Status.fromCodeValue(answer.getFailure().getCode()).getCode();
+                done.completeExceptionally(
+                        new ApiException(code, answer.getFailure().getMessage()));
+            } else {
+                done.complete(null);
+            }
+        };
+        Gateway gateway = gateways.getFirst();
+        gateway.loop().execute(() -> {
+            GatewayCall exchange = new GatewayCall(
+                    Call.getDefaultInstance(),
+                    Requester.NODE,
+                    finish,
+                    gateway,
+                    shards,
+                    gateway.loop().nanoTime());
+            changeDirectory(exchange, request, _ -> exchange.answer(Answer.newBuilder()));
+        });
+        return done;
+    }
+
+    private static void start(Job job, GatewayCall exchange) {
+        CongestionMeter congestion = exchange.gateway.congestion();
+        int client = exchange.requester.client();
+        if (exchange.requester.isGone()) {
+            exchange.timedOut();
+        } else if (congestion.isShedding(client, exchange.startNanos)
+                && isNewWork(job.call)
+                && congestion.refuses(client, nameHash(job.call), exchange.startNanos)) {
+            exchange.gateway.metrics().count(Metric.OVERLOADED, 1);
+            exchange.overloaded("the cluster is overloaded");
+        } else {
+            exchange.group = job.plan.group;
+            job.plan.steps.accept(exchange);
+        }
+    }
+
+    /// Whether a call is the first of its transaction, so that refusing it wastes no work and leaves no turn held.
+    /// A submit that states its age has read before. Calls about an ID finish work that has begun.
+    public static boolean isNewWork(Call call) {
+        return !call.getBegun()
+                && switch (call.getRequestCase()) {
+                    case SUBMIT -> call.getSubmit().getSinceMicros() == 0;
+                    case READ -> !call.getRead().getTurn().getRelease();
+                    case SCAN, CHANGES -> true;
+                    default -> false;
+                };
+    }
+
+    private static int nameHash(Call call) {
+        return call.getRead().hasTurn()
+                ? call.getRead().getTurn().getName().hashCode()
+                : call.toByteString().hashCode();
+    }
+
+    /// @param fresh whether the catalog was fetched for this call, so that what it lacks does not exist
+    private Plan plan(Call call, Catalog known, boolean fresh) {
+        try {
+            return planChecked(call, known);
+        } catch (ApiException refusal) {
+            return new Plan(0, exchange -> exchange.fail(refusal.toFailure()));
+        } catch (NameRules.UnknownCollection unknown) {
+            return fresh
+                    ? new Plan(
+                            0, exchange -> exchange.fail(Status.Code.NOT_FOUND, String.valueOf(unknown.getMessage())))
+                    : new Plan(
+                            0,
+                            exchange -> withFreshCatalog(
+                                    exchange,
+                                    newer -> plan(call, newer, true).steps.accept(exchange)));
+        }
+    }
+
+    private Plan planChecked(Call call, Catalog known) {
+        UnknownFields.refuseAny(call);
+        return switch (call.getRequestCase()) {
+            case SUBMIT -> ledger.submit(requests.submit(call.getSubmit(), known));
+            case LOOKUP -> ledger.lookUp(call.getLookup(), false);
+            case RESOLVE -> ledger.lookUp(call.getResolve(), true);
+            case DECLINE -> ledger.decline(requests.decline(call.getDecline()));
+            case PARTIALS -> ledger.partials(call.getPartials());
+            case PARTIAL_FEED -> FeedPage.plan(call.getPartialFeed(), shards, ledger);
+            case ACKNOWLEDGE -> ledger.acknowledge(call.getAcknowledge());
+            case READ -> read(call, known);
+            case SCAN ->
+                ask(
+                        RequestMapper.scan(call.getScan()),
+                        NameRules.collection(call.getScan().getCollection(), known),
+                        ToGateway.Page.class,
+                        page -> Answer.newBuilder().setScan(ResponseMapper.scan(page)));
+            case CHANGES -> changes(call.getChanges(), known);
+            case CREATE_COLLECTION ->
+                create(NameRules.collectionName(call.getCreateCollection().getName()));
+            case LIST_COLLECTIONS ->
+                new Plan(0, exchange -> withFreshCatalog(exchange, fresh -> list(exchange, fresh)));
+            case REQUEST_NOT_SET -> new Plan(0, exchange -> exchange.ping(requests.agreedMicros()));
+        };
+    }
+
+    private Plan read(Call call, Catalog known) {
+        List<ByteString> keys = call.getRead().getKeysList().asByteStringList();
+        Message request = requests.read(call.getRead(), call.getDeadlineMillis());
+        int group = NameRules.collection(call.getRead().getCollection(), known);
+        return new Plan(
+                group,
+                exchange -> exchange.ask(group, request, ToGateway.KeyStates.class, states -> {
+                    Answer.Builder answer = Answer.newBuilder().setRead(ResponseMapper.read(keys, states));
+                    // A large read is slow by itself, and a tentative one is fast even while nothing can commit.
+                    if (answer.getRead().getTentative()
+                            || states.contended()
+                            || MemoryBudget.isBulk(HeapFootprints.of(states))) {
+                        exchange.answer(answer);
+                    } else {
+                        exchange.answerWithTiming(answer, CongestionMeter.Path.READ, List.of());
+                    }
+                }));
+    }
+
+    private static <T extends ToGateway> Plan ask(
+            Message request, int group, Class<T> expected, Function<T, Answer.Builder> respond) {
+        return new Plan(
+                group,
+                exchange -> exchange.ask(group, request, expected, answer -> exchange.answer(respond.apply(answer))));
+    }
+
+    private static Plan changes(ChangesRequest request, Catalog known) {
+        ToCollection.ListChanges list = RequestMapper.changes(request);
+        int waitMillis = RequestMapper.millis("wait", request.getWait(), Duration.ZERO, RequestLimits.DEADLINE);
+        if (waitMillis > 0 && list.local()) {
+            throw ApiException.invalid("a node's own copy cannot be waited for or followed; leave out \"local\"");
+        }
+        int group = NameRules.collection(request.getCollection(), known);
+        return new Plan(
+                group, exchange -> awaitChanges(exchange, group, list, new LongPollBudget(exchange, waitMillis)));
+    }
+
+    private static void awaitChanges(
+            GatewayCall exchange, int group, ToCollection.ListChanges list, LongPollBudget wait) {
+        int millis = wait.nextMillis();
+        Message request = millis == 0 ? list : new ToCollection.AwaitChanges(list, millis);
+        exchange.ask(group, request, ToGateway.Changes.class, changes -> {
+            if (changes.changes().isEmpty() && wait.nextMillis() > 0) {
+                awaitChanges(exchange, group, list, wait);
+            } else {
+                exchange.answer(Answer.newBuilder().setChanges(ResponseMapper.changes(changes)));
+            }
+        });
+    }
+
+    /// The directory creates the group, the group answers a read, and then the directory records its birth.
+    /// Nobody can use the collection before that. One that this node knows to be born needs no directory.
+    private Plan create(String name) {
+        return new Plan(0, exchange -> {
+            Consumer<Catalog> awaitService = known -> awaitService(exchange, requireNonNull(known.created(name)));
+            if (catalog.get().created(name) != null) {
+                awaitService.accept(catalog.get());
+            } else {
+                changeDirectory(exchange, new ToDirectory.Create(name), awaitService);
+            }
+        });
+    }
+
+    private void awaitService(GatewayCall exchange, Catalog.Group group) {
+        Answer.Builder created = Answer.newBuilder().setCollection(ResponseMapper.collection(group));
+        exchange.ask(group.id(), new ToCollection.Read(List.of()), ToGateway.KeyStates.class, _ -> {
+            if (group.birth().recorded()) {
+                exchange.answer(created);
+            } else {
+                changeDirectory(exchange, new ToDirectory.RecordBirth(group.id()), _ -> exchange.answer(created));
+            }
+        });
+    }
+
+    private void list(GatewayCall exchange, Catalog known) {
+        Listing kept = listing;
+        if (kept == null || !kept.of.equals(known)) {
+            kept = new Listing(known, describeCollections(known));
+            listing = kept;
+        }
+        exchange.answer(Answer.newBuilder().setCollections(kept.response));
+    }
+
+    private static ListCollectionsResponse describeCollections(Catalog known) {
+        ListCollectionsResponse.Builder response = ListCollectionsResponse.newBuilder();
+        known.collections().stream()
+                .filter(group -> group.birth().recorded())
+                .sorted(Comparator.comparing(Catalog.Group::name))
+                .forEach(group -> response.addCollections(ResponseMapper.collection(group)));
+        return response.build();
+    }
+
+    private void changeDirectory(GatewayCall exchange, ToDirectory request, Consumer<Catalog> next) {
+        exchange.ask(Catalog.DIRECTORY, request, ToGateway.Done.class, _ -> withFreshCatalog(exchange, next));
+    }
+
+    private void withFreshCatalog(GatewayCall exchange, Consumer<Catalog> next) {
+        catalog.refresh(exchange.gateway, exchange.requester, exchange.deadlineNanos, next, exchange::timedOut);
+    }
+}

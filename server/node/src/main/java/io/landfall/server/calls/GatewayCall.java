@@ -1,0 +1,225 @@
+package io.landfall.server.calls;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Failure;
+import io.landfall.api.Route;
+import io.landfall.api.SaturatedKey;
+import io.landfall.api.Timing;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.runtime.Metric;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.budget.Reservation;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.common.RequestLimits;
+import io.landfall.server.gateway.CongestionMeter;
+import io.landfall.server.gateway.Gateway;
+import io.landfall.server.metrics.LoopMetrics;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// One client's call while it is under way on a gateway's loop: its deadline, and the ways to answer it.
+final class GatewayCall {
+
+    final Call call;
+    final Requester requester;
+    final Gateway gateway;
+    final long startNanos;
+    final long deadlineNanos;
+    /// The group that the call is for, if it is for one.
+    int group = Catalog.DIRECTORY;
+
+    private final int ledgerShards;
+    private final Consumer<Answer> answers;
+    private @Nullable Reservation gathered;
+
+    GatewayCall(
+            Call call,
+            Requester requester,
+            Consumer<Answer> answers,
+            Gateway gateway,
+            int ledgerShards,
+            long startNanos) {
+        this.ledgerShards = ledgerShards;
+        this.call = call;
+        this.requester = requester;
+        this.answers = answers;
+        this.gateway = gateway;
+        this.startNanos = startNanos;
+        deadlineNanos = startNanos + MILLISECONDS.toNanos(RequestLimits.deadlineMillis(call.getDeadlineMillis()));
+    }
+
+    /// Asks a group's leader. Anything but an answer of the expected type fails the call.
+    <T extends ToGateway> void ask(int group, Message request, Class<T> expected, Consumer<T> next) {
+        ask(group, request, answer -> expect(answer, expected, next), this::timedOut);
+    }
+
+    void ask(int group, Message request, Consumer<ToGateway> answered, Runnable timedOut) {
+        gateway.ask(new Gateway.SimpleErrand(requester, group, request, answered, timedOut), deadlineNanos);
+    }
+
+    <T extends ToGateway> void expect(ToGateway answer, Class<T> expected, Consumer<T> next) {
+        if (expected.isInstance(answer)) {
+            next.accept(expected.cast(answer));
+        } else if (answer instanceof ToGateway.Declined declined) {
+            decline(declined);
+        } else if (answer instanceof ToGateway.Pruned(long through)) {
+            fellBehind(through);
+        } else if (answer instanceof ToGateway.Saturated saturated) {
+            refuseTurn(saturated);
+        } else {
+            timedOut();
+        }
+    }
+
+    /// Charges for the part of an answer that is kept while other groups are asked, until the call is answered.
+    boolean tryToKeepMore(long bytes) {
+        gathered = gathered == null ? Reservation.forCall(gateway.budget(), requester.client()) : gathered;
+        return gathered.tryGrow(bytes);
+    }
+
+    void ping(long wallMicros) {
+        Failure empty = ApiException.invalid("the call is empty, or of a kind that this node does not know")
+                .toFailure();
+        answer(Answer.newBuilder()
+                .setFailure(empty)
+                .setRoute(routeTo(gateway.bus().self()).toBuilder().setWallMicros(wallMicros)));
+    }
+
+    private Route routeTo(int node) {
+        return Route.newBuilder().setNode(node).setLedgerShards(ledgerShards).build();
+    }
+
+    /// Reports the call's delay, which must not include a wait for a key.
+    ///
+    /// @param others the groups that it needed besides its own
+    void answerWithTiming(Answer.Builder answer, CongestionMeter.Path path, List<Integer> others) {
+        int[] leaders = new int[others.size() + 1];
+        for (int i = 0; i < leaders.length; i++) {
+            leaders[i] = gateway.leaderOf(i < others.size() ? others.get(i) : group);
+        }
+        long now = gateway.loop().nanoTime();
+        long delay = gateway.congestion().delayOf(requester.client(), path, leaders, now - startNanos, now);
+        gateway.metrics().count(Metric.ANSWERED_SLOWLY, delay > CongestionMeter.TARGET_NANOS ? 1 : 0);
+        answer.setTiming(Timing.newBuilder()
+                .setNodeMicros((int) NANOSECONDS.toMicros(now - startNanos))
+                .setDelayMicros((int) NANOSECONDS.toMicros(delay))
+                .setAllowance(gateway.congestion().allowanceOf(requester.client()))
+                .build());
+        answer(answer);
+    }
+
+    void answer(Answer.Builder answer) {
+        if (gathered != null) {
+            gathered.close();
+        }
+        if (answer.hasRead() || (call.hasSubmit() && answer.hasOutcome())) {
+            LoopMetrics metrics = gateway.metrics();
+            metrics.count(call.hasRead() ? Metric.READ : Metric.SUBMIT, 1);
+            metrics.count(
+                    call.hasRead() ? Metric.READ_MICROS : Metric.SUBMIT_MICROS,
+                    (gateway.loop().nanoTime() - startNanos) / 1000);
+        }
+        int leader = group == Catalog.DIRECTORY ? -1 : gateway.leaderOf(group);
+        if (leader >= 0 && leader != gateway.bus().self()) {
+            answer.setRoute(routeTo(leader));
+            gateway.metrics().count(Metric.FORWARDED, 1);
+        }
+        answers.accept(answer.setTag(call.getTag()).build());
+    }
+
+    void fail(Failure failure) {
+        answer(Answer.newBuilder().setFailure(failure));
+    }
+
+    void fail(Status.Code code, String message) {
+        fail(new ApiException(code, message).toFailure());
+    }
+
+    void timedOut() {
+        fail(Status.Code.UNAVAILABLE, ApiException.NO_MAJORITY);
+    }
+
+    void overloaded(String why) {
+        fail(Status.Code.RESOURCE_EXHAUSTED, why + "; send the same request again shortly");
+    }
+
+    private void fellBehind(long through) {
+        gateway.metrics().count(Metric.FELL_BEHIND, 1);
+        String advice = "the changes up to revision " + through + " are past their retention; scan the collection,"
+                + " and go on from the revision of the scan's first page";
+        fail(new ApiException(Status.Code.OUT_OF_RANGE, advice)
+                .toFailure().toBuilder().setPrunedThrough(through).build());
+    }
+
+    private void refuseTurn(ToGateway.Saturated line) {
+        SaturatedKey key = SaturatedKey.newBuilder()
+                .setCollection(call.getRead().getCollection())
+                .setKeyBytes(ResponseMapper.wrap(line.key()))
+                .build();
+        gateway.throttles().note(key);
+        String what = line.key().isEmpty() ? "collection '" : "key '" + key.getKey() + "' of '";
+        String advice = line.key().isEmpty()
+                ? "check single keys instead of the whole collection"
+                : "if it is a counter, change it with `add` instead of reading it first, or else spread it over several keys";
+        fail(Failure.newBuilder()
+                .setCode(Status.Code.RESOURCE_EXHAUSTED.value())
+                .setMessage(what + key.getCollection() + "' is saturated: its line is " + line.waitMillis()
+                        + " ms long; " + advice)
+                .setRetryAfterMillis((int) Math.min(line.waitMillis(), RequestLimits.DEADLINE.toMillis()))
+                .setSaturatedKey(key)
+                .build());
+    }
+
+    private void decline(ToGateway.Declined declined) {
+        if (declined.why() == ToGateway.Declined.Why.OVERLOADED) {
+            overloaded(declined.message());
+        } else {
+            fail(failureOf(declined));
+        }
+    }
+
+    /// A repair under a new ID would get round the acknowledgement that has shut it out.
+    private static String adviceOnExpiry(String what) {
+        return what.contains(TransactionId.REPAIR)
+                ? "No repair has landed, and none can: if the name had a partial, that has been acknowledged"
+                : "It will not run now, but may have landed before. Read the data to find out, and use a new ID";
+    }
+
+    static Failure failureOf(ToGateway.Declined declined) {
+        String what = declined.message();
+        ApiException refusal = switch (declined.why()) {
+            case INVALID -> ApiException.invalid(what);
+            case OUTDATED ->
+                new ApiException(
+                        Status.Code.ABORTED,
+                        "another request has just set " + what + "; send this again if you still mean it");
+            case OVERLOADED -> new ApiException(Status.Code.RESOURCE_EXHAUSTED, what);
+            case NOT_PARTIAL -> new ApiException(Status.Code.FAILED_PRECONDITION, what + "; look it up");
+            case BEING_REPAIRED ->
+                new ApiException(Status.Code.ABORTED, "the repair " + what + "; send this again once that has ended");
+            case EXPIRED ->
+                new ApiException(
+                        Status.Code.OUT_OF_RANGE,
+                        what + ": its time is behind the retention of outcomes. " + adviceOnExpiry(what));
+            case UNKNOWN_ID ->
+                new ApiException(
+                        Status.Code.NOT_FOUND,
+                        "the ledger has not seen this ID, but it may still arrive; send it again, or resolve it");
+            case OTHER_REQUEST ->
+                new ApiException(
+                        Status.Code.ALREADY_EXISTS,
+                        "the name " + what
+                                + " belongs to a request with another fingerprint; give this one a name of its own");
+        };
+        return refusal.toFailure();
+    }
+}

@@ -1,0 +1,264 @@
+package io.landfall.server.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.Status;
+import io.landfall.api.AcknowledgeRequest;
+import io.landfall.api.Answer;
+import io.landfall.api.Failure;
+import io.landfall.api.Fate.State;
+import io.landfall.api.OutcomeRequest;
+import io.landfall.api.PartialsRequest;
+import io.landfall.api.PartialsResponse;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.CallOrigin;
+import io.landfall.core.model.NameFate;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.wire.Bytes;
+import io.landfall.server.budget.HeapFootprints;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.common.RequestLimits;
+import io.landfall.server.gateway.CongestionMeter;
+import io.landfall.server.gateway.Gateway;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/// The calls that ledger shards answer: submit, lookup, resolve, decline, acknowledge and partials.
+final class LedgerCalls {
+    private static final int HEAP_PER_PAGE_BYTE = 10;
+
+    /// An answer up to this size holds about what its call has been charged.
+    private static final int SHORT_ANSWER_BYTES = 4 << 10;
+
+    private final CatalogCache catalog;
+
+    LedgerCalls(CatalogCache catalog) {
+        this.catalog = catalog;
+    }
+
+    /// Silence says nothing about a transaction, so at the deadline it is pending.
+    CallRouter.Plan submit(ToLedger.Submit submit) {
+        TransactionId id = submit.header().id();
+        return askAbout(id, submit.origin(), submit::waiting, exchange -> {
+            List<TransactionOutcome.Share> unknown = submit.collections().stream()
+                    .map(collection -> new TransactionOutcome.Share(collection, PartState.absent()))
+                    .toList();
+            respond(
+                    exchange,
+                    id,
+                    submit.origin(),
+                    new ToGateway.OutcomeReply(TransactionOutcome.pending(unknown), false, null));
+        });
+    }
+
+    CallRouter.Plan lookUp(OutcomeRequest request, boolean resolve) {
+        TransactionId id = NameRules.id(request.getIdBytes());
+        int asked = RequestMapper.millis("wait", request.getWait(), Duration.ZERO, RequestLimits.DEADLINE);
+        CallOrigin origin = RequestMapper.origin(request.getCallId(), request.getFingerprint());
+        return askAbout(
+                id,
+                origin,
+                wait -> new ToLedger.Lookup(id, resolve, Math.min(wait, asked), origin),
+                GatewayCall::timedOut);
+    }
+
+    CallRouter.Plan decline(ToLedger.DeclineName request) {
+        return askAbout(
+                new TransactionId(request.name(), 1),
+                request.origin(),
+                wait -> new ToLedger.DeclineName(request.name(), request.why(), wait, request.origin()),
+                GatewayCall::timedOut);
+    }
+
+    CallRouter.Plan acknowledge(AcknowledgeRequest request) {
+        TransactionId id = NameRules.id(request.getIdBytes());
+        RequestMapper.requireShortNote(request.getNoteBytes());
+        return askAbout(
+                id, CallOrigin.NONE, _ -> new ToLedger.Acknowledge(id, request.getNote()), GatewayCall::timedOut);
+    }
+
+    /// Goes through the shards in order. A page token is the last ID given out, which also names its shard.
+    CallRouter.Plan partials(PartialsRequest request) {
+        int limit = RequestMapper.limit(
+                request.getLimit(), RequestLimits.DEFAULT_PARTIALS_PAGE, RequestLimits.PARTIALS_PAGE);
+        Bytes after = NameRules.fromToken(request.getPageToken());
+        int shard = after.isEmpty()
+                ? 1
+                : catalog.get().shardOf(NameRules.id(ResponseMapper.wrap(after)).name());
+        return new CallRouter.Plan(
+                shard, exchange -> listPartials(exchange, shard, after, limit, PartialsResponse.newBuilder()));
+    }
+
+    private void listPartials(GatewayCall exchange, int shard, Bytes after, int limit, PartialsResponse.Builder page) {
+        ToLedger.ListPartials request = new ToLedger.ListPartials(after, limit - page.getPartialsCount());
+        exchange.ask(
+                shard,
+                request,
+                ToGateway.Partials.class,
+                found -> named(exchange, found.outcomes(), HeapFootprints.of(found), known -> {
+                    long bytesBefore = page.build().getSerializedSize();
+                    for (int i = 0; i < found.ids().size(); i++) {
+                        page.addPartials(OutcomeMapper.of(
+                                NameRules.id(ResponseMapper.wrap(found.ids().get(i))),
+                                found.outcomes().get(i),
+                                known));
+                    }
+                    long bytes = page.build().getSerializedSize();
+                    // A page that there is no room to keep ends here.
+                    boolean full = page.getPartialsCount() >= limit
+                            || bytes >= RequestLimits.TRANSACTION_BYTES
+                            || (bytes > bytesBefore
+                                    && !exchange.tryToKeepMore(HEAP_PER_PAGE_BYTE * (bytes - bytesBefore)));
+                    if (found.more() || (full && shard < known.ledgerShards())) {
+                        exchange.answer(Answer.newBuilder()
+                                .setPartials(page.setNextPageToken(
+                                        NameRules.toToken(found.ids().getLast()))));
+                    } else if (shard < known.ledgerShards()) {
+                        listPartials(exchange, shard + 1, Bytes.EMPTY, limit, page);
+                    } else {
+                        exchange.answer(Answer.newBuilder().setPartials(page));
+                    }
+                }));
+    }
+
+    private CallRouter.Plan askAbout(
+            TransactionId id, CallOrigin origin, IntFunction<Message> request, Consumer<GatewayCall> atDeadline) {
+        int shard = catalog.get().shardOf(id.name());
+        return new CallRouter.Plan(
+                shard,
+                exchange -> exchange.gateway.ask(
+                        new Gateway.Errand() {
+                            @Override
+                            public int group() {
+                                return shard;
+                            }
+
+                            @Override
+                            public Requester requester() {
+                                return exchange.requester;
+                            }
+
+                            @Override
+                            public boolean hasEffect() {
+                                return !exchange.call.hasLookup();
+                            }
+
+                            @Override
+                            public Message request(int waitMillis) {
+                                return request.apply(waitMillis);
+                            }
+
+                            @Override
+                            public void answered(ToGateway answer) {
+                                if (answer instanceof ToGateway.Declined declined && declined.fate() != null) {
+                                    refuse(exchange, id, origin, declined, declined.fate());
+                                } else {
+                                    exchange.expect(
+                                            answer,
+                                            ToGateway.OutcomeReply.class,
+                                            outcomeReply -> respond(exchange, id, origin, outcomeReply));
+                                }
+                            }
+
+                            @Override
+                            public void timedOut() {
+                                atDeadline.accept(exchange);
+                            }
+                        },
+                        exchange.deadlineNanos));
+    }
+
+    private void respond(
+            GatewayCall exchange, TransactionId asked, CallOrigin origin, ToGateway.OutcomeReply outcomeReply) {
+        NameFate fate = outcomeReply.fate();
+        TransactionId id = exchange.call.hasDecline()
+                ? new TransactionId(asked.name(), requireNonNull(fate).attempt())
+                : asked;
+        Predicate<Catalog> canName =
+                known -> OutcomeMapper.canName(outcomeReply.outcome(), known) && FateMapper.canName(fate, known);
+        named(exchange, canName, () -> HeapFootprints.of(outcomeReply), known -> {
+            io.landfall.api.Outcome outcome =
+                    new FateMapper(id.name(), origin.call(), known).outcome(id, outcomeReply.outcome(), fate);
+            if (outcomeReply.reused()) {
+                refuseReuse(exchange, id, outcome);
+                return;
+            }
+            Answer.Builder answer = Answer.newBuilder().setOutcome(outcome);
+            if (outcomeReply.outcome().kind() == TransactionOutcome.Kind.LOST
+                    && outcomeReply.outcome().reason() != Reason.OTHER_ATTEMPT
+                    && outcome.getFate().getState() != State.DECLINED) {
+                answer.setOtherAttempt(outcome.getFate().getAttempt());
+            }
+            if (outcomeReply.unhindered()) {
+                List<Integer> collections = outcomeReply.outcome().parts().stream()
+                        .map(TransactionOutcome.Share::collection)
+                        .toList();
+                exchange.answerWithTiming(answer, CongestionMeter.Path.COMMIT, collections);
+            } else {
+                exchange.answer(answer);
+            }
+        });
+    }
+
+    private static void refuseReuse(GatewayCall exchange, TransactionId id, io.landfall.api.Outcome first) {
+        String advice = "ID '" + id + "' already belongs to a transaction with other content; choose a new ID";
+        Failure.Builder failure = new ApiException(Status.Code.ALREADY_EXISTS, advice)
+                .toFailure().toBuilder().setFirst(first);
+        RetryAdvice.give(failure, first.getFate());
+        exchange.fail(failure.build());
+    }
+
+    private void refuse(
+            GatewayCall exchange, TransactionId id, CallOrigin origin, ToGateway.Declined declined, NameFate fate) {
+        named(exchange, known -> FateMapper.canName(fate, known), () -> HeapFootprints.of(declined), known -> {
+            io.landfall.api.Fate described = new FateMapper(id.name(), origin.call(), known).describe(fate, 0);
+            Failure.Builder failure = GatewayCall.failureOf(declined).toBuilder()
+                    .setFate(described)
+                    .setOtherRequest(declined.why() == ToGateway.Declined.Why.OTHER_REQUEST);
+            RetryAdvice.give(failure, described);
+            boolean landed = described.getState() == State.COMMITTED || described.getState() == State.PARTIAL;
+            // What is being repaired is the very attempt that was asked about.
+            boolean isOther = declined.why() != ToGateway.Declined.Why.BEING_REPAIRED;
+            exchange.answer(Answer.newBuilder()
+                    .setFailure(failure)
+                    .setOtherAttempt(landed && isOther && !failure.getOtherRequest() ? described.getAttempt() : ""));
+        });
+    }
+
+    /// Continues with a catalog that can name the outcomes' collections.
+    ///
+    /// @param unchargedBytes what the call would hold, beyond its charge, while it waited for the directory
+    void named(GatewayCall exchange, List<TransactionOutcome> outcomes, long unchargedBytes, Consumer<Catalog> next) {
+        named(
+                exchange,
+                known -> outcomes.stream().allMatch(outcome -> OutcomeMapper.canName(outcome, known)),
+                () -> unchargedBytes,
+                next);
+    }
+
+    private void named(
+            GatewayCall exchange, Predicate<Catalog> canName, LongSupplier unchargedBytes, Consumer<Catalog> next) {
+        Catalog known = catalog.get();
+        if (canName.test(known)) {
+            next.accept(known);
+        } else if (unchargedBytes.getAsLong() <= SHORT_ANSWER_BYTES
+                || exchange.tryToKeepMore(unchargedBytes.getAsLong())) {
+            catalog.refresh(exchange.gateway, exchange.requester, exchange.deadlineNanos, next, exchange::timedOut);
+        } else {
+            catalog.refreshSoon();
+            exchange.fail(Status.Code.UNAVAILABLE, "there was no room for the answer: send the same call again");
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package io.landfall.server.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Timestamp;
+import io.landfall.api.Add;
+import io.landfall.api.Delete;
+import io.landfall.api.PartOutcome;
+import io.landfall.api.Put;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.model.Action;
+import io.landfall.core.model.Closure;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.Reason;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
+import java.util.List;
+
+/// Turns a [TransactionOutcome] into the API's form.
+final class OutcomeMapper {
+    private OutcomeMapper() {}
+
+    /// Whether the catalog can name every collection in it.
+    static boolean canName(TransactionOutcome outcome, Catalog catalog) {
+        for (TransactionOutcome.Share part : outcome.parts()) {
+            if (catalog.group(part.collection()) == null) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /// A loss has no advice yet, since that depends on its name's fate: see [FateMapper].
+    static io.landfall.api.Outcome.Builder of(TransactionId id, TransactionOutcome outcome, Catalog catalog) {
+        io.landfall.api.Outcome.Builder out =
+                io.landfall.api.Outcome.newBuilder().setIdBytes(ResponseMapper.wrap(id.bytes()));
+        for (TransactionOutcome.Share part : outcome.parts()) {
+            String collection = requireNonNull(catalog.group(part.collection())).name();
+            out.addParts(part(outcome.kind(), part.partState()).setCollection(collection));
+        }
+        switch (outcome.kind()) {
+            case COMMITTED -> out.setOutcome(io.landfall.api.Outcome.Kind.COMMITTED);
+            case PENDING ->
+                out.setOutcome(io.landfall.api.Outcome.Kind.PENDING)
+                        .setMessage("not finished yet; send it again or look it up, under the same ID");
+            case PARTIAL ->
+                out.setOutcome(io.landfall.api.Outcome.Kind.PARTIAL)
+                        .setRepairNameBytes(ResponseMapper.wrap(id.repairName()))
+                        .setMessage("only the LANDED parts took effect; do not retry it, but acknowledge it, or submit"
+                                + " a repair as '" + id.repairName() + "'");
+            case LOST -> {
+                out.setOutcome(io.landfall.api.Outcome.Kind.LOST).setReason(reason(outcome.reason()));
+                if (outcome.reason() == Reason.OTHER_ATTEMPT) {
+                    out.setOtherAttempt(new TransactionId(id.name(), outcome.otherAttempt()).toString());
+                }
+            }
+        }
+        if (outcome.stamp().millis() != 0) {
+            out.setTime(time(outcome.stamp().millis()));
+        }
+        return out;
+    }
+
+    static Timestamp time(long millis) {
+        return Timestamp.newBuilder()
+                .setSeconds(millis / 1000)
+                .setNanos((int) (millis % 1000) * 1_000_000)
+                .build();
+    }
+
+    static io.landfall.api.Outcome.Builder of(
+            TransactionId id, TransactionOutcome partial, Closure closure, Catalog catalog) {
+        io.landfall.api.Outcome.Builder out = of(id, partial, catalog);
+        switch (closure) {
+            case Closure.Open _ -> {}
+            case Closure.Acknowledged(String note) ->
+                out.setMessage("only the LANDED parts took effect, which has been acknowledged")
+                        .getClosureBuilder()
+                        .setAcknowledged(note);
+            case Closure.Repaired(int attempt) -> {
+                String repair = new TransactionId(id.repairName(), attempt).toString();
+                out.setMessage("only the LANDED parts took effect, which '" + repair + "' has repaired")
+                        .getClosureBuilder()
+                        .setRepair(repair);
+            }
+        }
+        return out;
+    }
+
+    private static PartOutcome.Builder part(TransactionOutcome.Kind kind, PartState partState) {
+        PartOutcome.Builder out = PartOutcome.newBuilder().setState(PartOutcome.State.NOT_LANDED);
+        return switch (partState) {
+            case PartState.Committed(long revision)
+            when revision == 0 && kind == TransactionOutcome.Kind.PARTIAL ->
+                out.setReason(io.landfall.api.Reason.NO_ACTIONS);
+            // Whether a part without actions counts as landed depends on the others.
+            case PartState.Committed(long revision)
+            when revision == 0 && kind == TransactionOutcome.Kind.PENDING -> out.setState(PartOutcome.State.STAGED);
+            case PartState.Committed(long revision) ->
+                out.setState(PartOutcome.State.LANDED).setRevision(revision);
+            case PartState.Refused(Reason reason, Bytes key) ->
+                out.setReason(reason(reason))
+                        .setKeyBytes(ResponseMapper.wrap(key))
+                        .setSaturated(reason == Reason.SATURATED);
+            case PartState.Dropped(Reason reason, Bytes key, byte[] body) ->
+                out.setReason(reason(reason))
+                        .setKeyBytes(ResponseMapper.wrap(key))
+                        .addAllActions(
+                                kind == TransactionOutcome.Kind.PARTIAL && body.length > 0 ? actions(body) : List.of());
+            case PartState.Staged _ -> out.setState(PartOutcome.State.STAGED);
+            case PartState.Absent _, PartState.Revoked _ ->
+                kind == TransactionOutcome.Kind.PENDING ? out.setState(PartOutcome.State.UNKNOWN) : out;
+        };
+    }
+
+    private static List<io.landfall.api.Action> actions(byte[] body) {
+        return Part.decode(body).touches().stream()
+                .filter(Part.Touch::writes)
+                .map(OutcomeMapper::action)
+                .toList();
+    }
+
+    private static io.landfall.api.Action action(Part.Touch touch) {
+        io.landfall.api.Action.Builder out = io.landfall.api.Action.newBuilder();
+        ByteString key = ResponseMapper.wrap(touch.key());
+        if (touch.action() instanceof Action.Add(long delta, long min, long max)) {
+            Add.Builder add = Add.newBuilder().setKeyBytes(key).setDelta(delta);
+            if (min != Long.MIN_VALUE) {
+                add.setMin(min);
+            }
+            return out.setAdd(max != Long.MAX_VALUE ? add.setMax(max) : add).build();
+        }
+        Put.Builder put = Put.newBuilder().setKeyBytes(key);
+        return (switch (((Action.Put) touch.action()).value()) {
+                    case Value.Absent _ -> out.setDelete(Delete.newBuilder().setKeyBytes(key));
+                    case Value.Int(long number) -> out.setPut(put.setInt(number));
+                    case Value.Text(Bytes utf8) -> out.setPut(put.setTextBytes(ResponseMapper.wrap(utf8)));
+                    case Value.Binary(Bytes bytes) -> out.setPut(put.setBytes(ResponseMapper.wrap(bytes)));
+                })
+                .build();
+    }
+
+    static io.landfall.api.Reason reason(Reason reason) {
+        return switch (reason) {
+            case NONE -> io.landfall.api.Reason.REASON_UNSPECIFIED;
+            case SATURATED -> io.landfall.api.Reason.BUSY;
+            default -> io.landfall.api.Reason.valueOf(reason.name());
+        };
+    }
+}

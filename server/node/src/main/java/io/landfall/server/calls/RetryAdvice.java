@@ -1,0 +1,116 @@
+package io.landfall.server.calls;
+
+import io.grpc.Status;
+import io.landfall.api.Attempt;
+import io.landfall.api.Failure;
+import io.landfall.api.Fate;
+import io.landfall.api.Outcome;
+import io.landfall.api.Reason;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+
+/// What a caller is told to do about a loss. That depends on the name's fate as well as on the loss: a retry is advised
+/// only while no attempt of the name is open, has landed or was declined, and only if it could cure what
+/// the latest attempt met.
+public final class RetryAdvice {
+    private static final Set<Reason> RETRYABLE = EnumSet.of(
+            Reason.STALE,
+            Reason.EXISTS,
+            Reason.BUSY,
+            Reason.OVERTAKEN,
+            Reason.TIMED_OUT,
+            Reason.INTERRUPTED,
+            Reason.RESOLVED);
+
+    private RetryAdvice() {}
+
+    /// Sets `retryable` and the message of a loss, from its reason and this fate.
+    public static void give(Outcome.Builder loss, Fate fate) {
+        boolean isFree = fate.getState() == Fate.State.LOST;
+        String cause = cause(loss.getReason());
+        Optional<Attempt> later = lastToRunAfter(loss.getId(), fate);
+        Reason latest = later.map(Attempt::getReason).orElse(loss.getReason());
+        loss.setRetryable(isFree && RETRYABLE.contains(latest));
+        if (loss.getReason() == Reason.DECLINED) {
+            loss.setMessage(cause + "; no attempt of it can land");
+        } else if (isFree) {
+            String story = later.map(last -> "this attempt was lost (" + cause + "), and so was '" + last.getId()
+                            + "' (" + cause(latest) + ")")
+                    .orElse(cause);
+            String next = fate.getNextId().isEmpty() ? "a lower attempt that is unused" : "'" + fate.getNextId() + "'";
+            loss.setMessage(story + "; " + remedy(latest, next));
+        } else {
+            loss.setMessage("this attempt was lost (" + cause + "), but " + heldBy(fate));
+        }
+    }
+
+    /// Replaces the message of an error about an ID, if its advice would be wrong for a name that is held.
+    public static void give(Failure.Builder failure, Fate fate) {
+        boolean waitsForARepair = failure.getCode() == Status.Code.ABORTED.value();
+        if (fate.getState() == Fate.State.LOST || failure.getOtherRequest() || waitsForARepair) {
+            return;
+        }
+        String what = switch (Status.fromCodeValue(failure.getCode()).getCode()) {
+            case NOT_FOUND -> "the ledger has not seen this ID, but ";
+            case OUT_OF_RANGE -> "this ID has expired, but ";
+            default -> "this ID already belongs to a transaction with other content, and ";
+        };
+        failure.setMessage(what + heldBy(fate));
+    }
+
+    /// An attempt that was resolved unseen, or shut out by another, met no data, and so says nothing about a retry.
+    private static Optional<Attempt> lastToRunAfter(String id, Fate fate) {
+        return fate.getAttemptsList().reversed().stream()
+                .takeWhile(attempt ->
+                        !attempt.getId().equals(id) && !attempt.getId().equals(fate.getName()))
+                .filter(attempt ->
+                        attempt.getReason() != Reason.RESOLVED && attempt.getReason() != Reason.OTHER_ATTEMPT)
+                .findFirst();
+    }
+
+    private static String heldBy(Fate fate) {
+        String attempt = "'" + fate.getAttempt() + "'";
+        return switch (fate.getState()) {
+            case COMMITTED -> "the name has committed, as " + attempt + "; do not send it again";
+            case PARTIAL -> "the name has landed in part, as " + attempt + "; do not send it again";
+            case DECLINED -> "the application has declined the name, so no attempt of it can land";
+            case PENDING -> "the name is under way, as " + attempt + "; wait for that outcome";
+            case WITHHELD, LOST, STATE_UNSPECIFIED, UNRECOGNIZED ->
+                "the name is taken, in collections that this token may not read; do not send it again";
+        };
+    }
+
+    private static String cause(Reason reason) {
+        return switch (reason) {
+            case STALE -> "something that it checked has changed";
+            case EXISTS -> "a key that had to be absent exists";
+            case OUT_OF_BOUNDS -> "an add would pass its min or max";
+            case NOT_AN_INTEGER -> "an add met a value that is not an integer";
+            case OVERFLOW -> "an add would overflow 64 bits";
+            case BUSY -> "it gave way to a rival";
+            case OVERTAKEN -> "its hold ran out, and a rival for its keys committed first";
+            case TIMED_OUT -> "a collection did not stage it in time";
+            case RESOLVED -> "it was resolved before it arrived";
+            case OTHER_ATTEMPT -> "another attempt stood in its way";
+            case PARTIAL_CLOSED -> "its partial had already been closed";
+            case DECLINED -> "the application declined this name";
+            case INTERRUPTED, NO_ACTIONS, REASON_UNSPECIFIED, UNRECOGNIZED ->
+                "its coordinator failed before it was staged";
+        };
+    }
+
+    private static String remedy(Reason reason, String next) {
+        return switch (reason) {
+            case STALE, OVERTAKEN -> "read again and retry as " + next;
+            case EXISTS -> "read it, and if need be retry as " + next;
+            case OUT_OF_BOUNDS -> "ask for less, or give up";
+            case NOT_AN_INTEGER -> "put an int there first";
+            case OVERFLOW -> "use a smaller delta, or put a new value";
+            case TIMED_OUT -> "check `landfall status`, and retry as " + next;
+            case OTHER_ATTEMPT -> "that one has since been lost too, so look it up";
+            case PARTIAL_CLOSED -> "look that up to see how";
+            default -> "retry as " + next;
+        };
+    }
+}

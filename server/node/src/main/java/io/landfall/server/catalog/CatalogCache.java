@@ -1,0 +1,674 @@
+package io.landfall.server.catalog;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.CatalogHistory;
+import io.landfall.core.directory.EventRows;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToDirectory;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.SizeLimits;
+import io.landfall.replication.Groups;
+import io.landfall.replication.loop.Loop;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.clock.AgeSource;
+import io.landfall.server.common.NodeIdentity;
+import io.landfall.server.common.NodeInfos;
+import io.landfall.server.common.Platform;
+import io.landfall.server.gateway.Gateway;
+import io.landfall.server.group.StoredRows;
+import io.landfall.server.messaging.MessageBus;
+import io.landfall.storage.Store;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// This node's copy of the catalog. Bookings use it as it is, so they go on while the directory has no majority.
+/// Each change is passed on to the network and to the groups, and saved for the next start.
+///
+/// A copy can be so old that it names none of the directory's present members. So a node that cannot reach the
+/// directory takes the events that it lacks from a peer that has called it.
+public final class CatalogCache {
+    /// The rows are kept as if they were this group's.
+    public static final int ROWS = Integer.MAX_VALUE;
+
+    private static final byte[] ANSWERED_ROW = {'r'};
+    private static final int PEERS_ASKED_AT_ONCE = 3;
+    private static final int ENOUGH_PEERS = 2;
+    /// A write is buffered whole. A crash between two leaves a true prefix, as a peer that is behind could have given.
+    private static final int MOST_EVENTS_IN_A_WRITE = 50_000;
+
+    private static final long POLL_NANOS = SECONDS.toNanos(5);
+    private static final long FRESH_NANOS = 2 * POLL_NANOS;
+    private static final long FETCH_NANOS = SECONDS.toNanos(2);
+
+    /// The directory answers after a round that waits for its logs. If those are slow, a move must still get its
+    /// answer.
+    private static final long PLACEMENT_NANOS = SECONDS.toNanos(15);
+
+    private static final long RECORD_POLL_NANOS = MILLISECONDS.toNanos(20);
+    private static final long PROBE_WAIT_NANOS = MILLISECONDS.toNanos(50);
+    private static final long FLUSH_AFTER_NANOS = MILLISECONDS.toNanos(200);
+
+    private final int self;
+    private final Platform platform;
+    private final Catalog founded;
+    private final Consumer<Catalog> check;
+    private final boolean wasFormedAsThisProcess;
+
+    private volatile Catalog catalog;
+    private volatile @Nullable Gateway gateway;
+    private volatile @Nullable Groups groups;
+    private volatile @Nullable AgeSource clock;
+    private volatile Consumer<Catalog.Group> groupMoved = _ -> {};
+
+    /// Each with the run in which the directory had last answered when the move was heard of.
+    private final Map<Integer, Long> arriving = new ConcurrentHashMap<>();
+
+    private final PlacementCounts ties;
+    private final AtomicBoolean awaitingRecord = new AtomicBoolean();
+    private final FormerVoters formerVoters = new FormerVoters();
+    private final CatalogHistory history;
+    private final SplitBrainGuard rivals;
+    private final DirectoryLease contact;
+    private final CatalogFreshness opinions;
+
+    private boolean unflushed;
+    private final AtomicInteger savedVersion = new AtomicInteger();
+
+    /// The run in which the directory last answered. It is saved after the events that came with that answer.
+    private volatile long answeredRun;
+
+    /// Whether the directory or a peer has answered this process.
+    private volatile boolean compared;
+
+    private final Set<Integer> peersCompared = ConcurrentHashMap.newKeySet();
+
+    /// From a reminder until the first fetch after the log has been synced for it.
+    private volatile boolean probing;
+
+    private volatile DirectoryLease.@Nullable Grant lastGrant;
+    private volatile boolean owesFirstLease;
+    /// These belong to the gateway's loop.
+    private OptionalLong confirmedNanos = OptionalLong.empty();
+
+    private int peersAsked;
+    private boolean probeIsDurable;
+    private boolean fetching;
+
+    private boolean fetchAgain;
+
+    /// @param check sees each catalog before it is acted on or saved, and may stop the node
+    public CatalogCache(NodeIdentity identity, Platform platform, Duration replaceAfter, Consumer<Catalog> check) {
+        this.check = check;
+        this.self = identity.node();
+        this.platform = platform;
+        contact = new DirectoryLease(platform, replaceAfter);
+        opinions = new CatalogFreshness(platform.loops().getFirst()::nanoTime);
+        founded = founded(identity);
+        wasFormedAsThisProcess = self < identity.founders().size()
+                && identity.founders().get(self).getRun() == platform.drawnRun();
+        owesFirstLease = wasFormedAsThisProcess;
+        SizeLimits sizes = new SizeLimits(platform.network().maxMessageBytes());
+        history = platform.store().readNow(ROWS, rows -> EventRows.load(StoredRows.view(rows), sizes));
+        Collection<Catalog.Event> events = history.from(0);
+        rivals = new SplitBrainGuard(this, history, platform);
+        catalog = founded.with(events);
+        check.accept(catalog);
+        savedVersion.set(catalog.version());
+        ties = new PlacementCounts(self);
+        ties.note(founded.groups());
+        ties.note(events);
+        formerVoters.note(events, founded);
+        byte[] run = platform.store().readNow(ROWS, rows -> rows.get(Store.Table.STATE, ANSWERED_ROW));
+        answeredRun = run == null ? 0 : Longs.fromByteArray(run);
+        platform.network().inviteIf(this::mayInvite);
+        catalog.nodes().forEach(node -> platform.network().locate(node.id(), node.peer()));
+    }
+
+    /// The copy that a stopped node left in its store.
+    public static Catalog saved(NodeIdentity identity, Store store) {
+        return founded(identity)
+                .with(store.readNow(ROWS, rows -> EventRows.load(StoredRows.view(rows), SizeLimits.USUAL))
+                        .from(0));
+    }
+
+    /// Lets a node start again that has stopped for a rival history, until it next meets that. Call before it starts.
+    public static CompletableFuture<Void> keepHistory(Store store) {
+        return SplitBrainGuard.forgetDefeat(store);
+    }
+
+    private static Catalog founded(NodeIdentity identity) {
+        List<Catalog.Node> founders =
+                identity.founders().stream().map(NodeInfos::toNode).toList();
+        return Catalog.founded(founders, node -> identity.founders().get(node).getRun(), identity.ledgerShards());
+    }
+
+    /// A retired machine that is started empty must not get its old identity back. A node that has just lost its
+    /// disk knows only the founders, which may all be retired, so it invites nobody until it has compared its
+    /// catalog with another. Nor does any other node, until it has [CatalogFreshness].
+    private boolean mayInvite(int node) {
+        Catalog known = catalog;
+        if (node < known.nodes().size() && known.nodes().get(node).retired()) {
+            return false;
+        }
+        opinions.foundEmpty(node);
+        return (known.version() == 0 && wasFormedAsThisProcess)
+                || ((known.version() > 0 || compared) && lackingOpinions().isEmpty());
+    }
+
+    private List<Integer> lackingOpinions() {
+        return opinions.lacking(catalog.groups().get(Catalog.DIRECTORY).members().stream()
+                .filter(node -> node != self)
+                .toList());
+    }
+
+    /// If an empty node is at that one's address, the nodes for want of whose catalogs it is not told who it is.
+    public List<Integer> awaitedToName(int node) {
+        return opinions.isEmpty(node) ? lackingOpinions() : List.of();
+    }
+
+    /// What came with the directory's latest answer that this node could date. This copy holds that answer.
+    public Optional<DirectoryLease.Grant> lastGrant() {
+        return Optional.ofNullable(lastGrant);
+    }
+
+    /// Call once this node's logs are known to show all the moves that were on record at that time.
+    public synchronized void renewLease(DirectoryLease.Grant grant, Loop loop) {
+        if (contact.renew(grant, requireNonNull(groups))) {
+            unflushed = false;
+            StoredRows.then(saveNow(), loop, _ -> owesFirstLease = false);
+        }
+    }
+
+    /// Whether this node has no lease yet, and an answer that could give it one.
+    public boolean couldTakeAFirstLease() {
+        return lastGrant != null && !contact.hasHadALease();
+    }
+
+    /// Whether `init` has formed this process, which has yet to save a lease. Until one has, a power cut that costs a
+    /// disk needs an order, so the cluster is not ready.
+    public boolean owesFirstLease() {
+        return owesFirstLease;
+    }
+
+    /// For when the operator says to go on without the nodes that could have confirmed this copy.
+    public void inviteWithout(Set<Integer> nodes) {
+        opinions.goOnWithout(nodes);
+    }
+
+    /// False while the disk may have forgotten that some groups were placed here. That is also so in a process that has
+    /// outbid another, to which they may have been given.
+    public boolean knowsItsGroups() {
+        return answeredRun == requireNonNull(groups).run();
+    }
+
+    /// Whether this copy has all that every node had saved before this run. If this disk is bad, one of any two peers'
+    /// is not.
+    public boolean hasCaughtUp() {
+        return knowsItsGroups() || peersCompared.size() >= ENOUGH_PEERS;
+    }
+
+    public Catalog founded() {
+        return founded;
+    }
+
+    public Catalog get() {
+        return catalog;
+    }
+
+    /// The version that this copy would have after a power cut.
+    public int savedVersion() {
+        return savedVersion.get();
+    }
+
+    /// Whether the directory has lately confirmed this copy. Call on the gateway's loop.
+    public boolean isFresh(long nowNanos) {
+        return confirmedNanos.isPresent() && nowNanos - confirmedNanos.getAsLong() < FRESH_NANOS;
+    }
+
+    public void whenGroupMoves(Consumer<Catalog.Group> listener) {
+        groupMoved = listener;
+    }
+
+    /// Whether the group was moved here while this node was sound, and has yet to catch up. A process that has
+    /// since begun a higher run may have slept through the move, and another process may have been given the vote.
+    public boolean isArriving(int group) {
+        Long run = arriving.get(group);
+        return run != null && run == requireNonNull(groups).run();
+    }
+
+    public void arrived(int group) {
+        arriving.remove(group);
+    }
+
+    public synchronized void start(Groups started, Gateway own, AgeSource agreed) {
+        clock = agreed;
+        groups = started;
+        gateway = own;
+        started.loggedLease().ifPresent(contact::resume);
+        started.consult(new GroupsDirectory(own));
+        catalog.groups().forEach(this::place);
+        own.loop().execute(() -> poll(own));
+    }
+
+    /// Calls back on the gateway's loop, with a catalog that is at least as new as the directory's is now.
+    public void refresh(Gateway via, long deadlineNanos, Consumer<Catalog> refreshed, Runnable timedOut) {
+        refresh(via, Requester.NODE, deadlineNanos, refreshed, timedOut);
+    }
+
+    /// Times out as soon as the requester has gone, since nobody is charged for its call from then on.
+    public void refresh(
+            Gateway via, Requester requester, long deadlineNanos, Consumer<Catalog> refreshed, Runnable timedOut) {
+        long run = requireNonNull(groups).run();
+        Optional<AgeSource.Span> asked = requireNonNull(clock).span();
+        via.ask(
+                requester,
+                Catalog.DIRECTORY,
+                new ToDirectory.Fetch(
+                        position(),
+                        runToTell(run),
+                        platform.self().getApi(),
+                        platform.self().getPeer()),
+                deadlineNanos,
+                answer -> {
+                    if (answer instanceof ToGateway.Events news && takeIn(news, via.loop())) {
+                        if (!history.isLastPage(news.events())) {
+                            refresh(via, requester, deadlineNanos, refreshed, timedOut);
+                            return;
+                        }
+                        noteAnswered(run, via.loop());
+                        asked.ifPresent(span -> lastGrant = new DirectoryLease.Grant(span, news.oldestLeaseMillis()));
+                        refreshed.accept(catalog);
+                    } else if (answer instanceof ToGateway.OtherHistory other) {
+                        compareWithDirectory(via.bus(), other);
+                        via.loop()
+                                .schedule(Math.max(0, deadlineNanos - via.loop().nanoTime()), timedOut);
+                    } else {
+                        timedOut.run();
+                    }
+                },
+                timedOut);
+    }
+
+    /// The directory names this run in births, so it hears of it only once the disk has recorded it, and then at once.
+    /// A fetch that names a run also offers the node as a founder, which one whose log may be hanging cannot be.
+    private long runToTell(long run) {
+        Groups held = requireNonNull(groups);
+        if (held.hasRecorded(run)) {
+            return held.isStalled() || probing ? ToDirectory.Fetch.UNRECORDED : run;
+        }
+        if (!awaitingRecord.getAndSet(true)) {
+            Gateway own = requireNonNull(gateway);
+            own.loop().execute(() -> fetchOnceRecorded(own));
+        }
+        return ToDirectory.Fetch.UNRECORDED;
+    }
+
+    private void fetchOnceRecorded(Gateway own) {
+        Groups held = requireNonNull(groups);
+        if (held.hasRecorded(held.run())) {
+            awaitingRecord.set(false);
+            fetch(own);
+        } else {
+            own.loop().schedule(RECORD_POLL_NANOS, () -> fetchOnceRecorded(own));
+        }
+    }
+
+    public synchronized void compareWithPeer(MessageBus bus, int peer, ToGateway.OtherHistory other) {
+        rivals.compareWithPeer(bus, peer, other);
+    }
+
+    private synchronized void compareWithDirectory(MessageBus bus, ToGateway.OtherHistory other) {
+        rivals.compareWithDirectory(bus, other);
+    }
+
+    private synchronized void repeatWarning(MessageBus bus) {
+        rivals.repeatWarning(bus);
+    }
+
+    private synchronized void noteAnswered(long run, Loop loop) {
+        opinions.directoryAgreed();
+        if (run != answeredRun && run == requireNonNull(groups).run()) {
+            answeredRun = run;
+            var _ = platform.store()
+                    .write(ROWS, rows -> rows.put(Store.Table.STATE, ANSWERED_ROW, Longs.toByteArray(run)));
+            unflushed = true;
+            flushOnceQuiet(loop);
+        }
+    }
+
+    public void refreshSoon() {
+        Gateway own = gateway;
+        if (own != null) {
+            own.loop().execute(() -> fetch(own));
+        }
+    }
+
+    /// A reminder may be the roll call for a new group's founders, and a hung log would take seconds to show as a
+    /// stall.
+    /// So this node offers itself again only after a sync. If that is slow, it fetches the news meanwhile.
+    public void answerReminder() {
+        Gateway own = gateway;
+        if (own != null) {
+            own.loop().execute(() -> probeAndFetch(own));
+        }
+    }
+
+    private void probeAndFetch(Gateway own) {
+        if (!probing) {
+            probing = true;
+            requireNonNull(groups)
+                    .probeLog(() -> own.loop().execute(() -> {
+                        probeIsDurable = true;
+                        fetch(own);
+                    }));
+        }
+        own.loop().schedule(PROBE_WAIT_NANOS, () -> {
+            if (probing) {
+                fetch(own);
+            }
+        });
+    }
+
+    private void poll(Gateway own) {
+        fetch(own);
+        repeatWarning(own.bus());
+        flushIfChanged(own.loop());
+        own.loop().schedule(POLL_NANOS, () -> poll(own));
+    }
+
+    private void fetch(Gateway own) {
+        fetchAgain = fetching;
+        if (!fetching) {
+            fetching = true;
+            if (probeIsDurable) {
+                probeIsDurable = false;
+                probing = false;
+            }
+            long sentNanos = own.loop().nanoTime();
+            Consumer<Catalog> confirmed = _ -> {
+                confirmedNanos = OptionalLong.of(sentNanos);
+                fetched(own, fetchAgain);
+            };
+            refresh(own, sentNanos + FETCH_NANOS, confirmed, () -> {
+                askAPeer(own.bus());
+                fetched(own, true);
+            });
+        }
+    }
+
+    private void askAPeer(MessageBus bus) {
+        ReplyAddress own = new ReplyAddress(self, -1, 0);
+        bus.sendTo(self, Catalog.DIRECTORY, own, new ToDirectory.Share(position()));
+        List<Integer> peers = platform.network().callers();
+        for (int i = 0; i < Math.min(PEERS_ASKED_AT_ONCE, peers.size()); i++) {
+            bus.sendTo(
+                    peers.get(Math.floorMod(peersAsked++, peers.size())),
+                    -1,
+                    own,
+                    new ToGateway.ShareCatalog(position()));
+        }
+        if (opinions.hasFoundAnyEmpty()) {
+            lackingOpinions().forEach(peer -> bus.sendTo(peer, -1, own, new ToGateway.ShareCatalog(position())));
+        }
+    }
+
+    void askEveryNode(MessageBus bus) {
+        bus.sendTo(self, Catalog.DIRECTORY, new ReplyAddress(self, -1, 0), new ToDirectory.Share(position()));
+        sendToEveryNode(bus, new ToGateway.ShareCatalog(position()));
+    }
+
+    void sendToEveryNode(MessageBus bus, ToGateway message) {
+        Set<Integer> peers = new TreeSet<>(platform.network().callers());
+        catalog.nodes().stream().filter(node -> !node.retired()).forEach(node -> peers.add(node.id()));
+        peers.remove(self);
+        peers.forEach(peer -> bus.sendTo(peer, -1, new ReplyAddress(self, -1, 0), message));
+    }
+
+    /// Answers a peer that cannot reach the directory.
+    public void share(MessageBus bus, ReplyAddress asker, CatalogHistory.Position after) {
+        bus.reply(asker, -1, eventsAfter(after));
+    }
+
+    private synchronized ToGateway eventsAfter(CatalogHistory.Position after) {
+        return history.after(after)
+                .<ToGateway>map(news -> new ToGateway.SharedCatalog(new ToGateway.Events(after, news)))
+                .orElseGet(() -> rivals.lacks(after));
+    }
+
+    private synchronized CatalogHistory.Position position() {
+        return history.end();
+    }
+
+    private void fetched(Gateway own, boolean again) {
+        fetching = false;
+        if (again) {
+            fetch(own);
+        }
+    }
+
+    /// Takes in what a peer, or this node's own member of the directory, has shared.
+    public void takeInFrom(int peer, ToGateway.Events answer, Loop loop) {
+        if (takeIn(answer, loop) && history.isLastPage(answer.events()) && peer != self) {
+            opinions.peerAgreed(peer);
+            peersCompared.add(peer);
+        }
+    }
+
+    /// Returns whether this copy now holds those events, which it does not if they belong to another history.
+    private synchronized boolean takeIn(ToGateway.Events answer, Loop loop) {
+        List<Catalog.Event> known = history.after(answer.after()).orElse(null);
+        List<Catalog.Event> events = answer.events();
+        int common = known == null ? 0 : Math.min(known.size(), events.size());
+        if (groups == null || known == null || !known.subList(0, common).equals(events.subList(0, common))) {
+            return false;
+        }
+        history.add(events.subList(common, events.size()));
+        // Earlier pages wait for the last, so that old moves are not acted out.
+        if (history.isLastPage(events)) {
+            Collection<Catalog.Event> news = history.from(catalog.version());
+            if (!news.isEmpty()) {
+                apply(catalog.version(), news, catalog.with(news), loop);
+            }
+            compared = true;
+        }
+        return true;
+    }
+
+    private void apply(int version, Collection<Catalog.Event> news, Catalog next, Loop loop) {
+        check.accept(next);
+        Catalog before = catalog;
+        catalog = next;
+        ties.note(news);
+        formerVoters.note(news, before);
+        for (Catalog.Event event : news) {
+            switch (event) {
+                case Catalog.Revocation _, Catalog.Run _, Catalog.Retained _, Catalog.DrainOrder _, Catalog.Heap _ -> {}
+                case Catalog.Settled _, Catalog.Missed _, Catalog.Term _ -> {}
+                case Catalog.Node node -> platform.network().locate(node.id(), node.peer());
+                case Catalog.Group group -> changed(group, before);
+            }
+        }
+        for (int saved = version; saved < next.version(); saved += MOST_EVENTS_IN_A_WRITE) {
+            Consumer<GroupRows.Writer> writes =
+                    EventRows.save(saved, Iterables.limit(history.from(saved), MOST_EVENTS_IN_A_WRITE));
+            var _ = platform.store().write(ROWS, rows -> writes.accept(StoredRows.writer(rows)));
+        }
+        unflushed = true;
+        if (news.stream().anyMatch(Catalog.Revocation.class::isInstance)) {
+            flushIfChanged(loop);
+        } else if (!news.stream().allMatch(event -> isPartOfAMove(event, before))) {
+            // A move can wait for the poll's flush. There is one every second while a node fills.
+            flushOnceQuiet(loop);
+        }
+    }
+
+    private boolean isPartOfAMove(Catalog.Event event, Catalog before) {
+        return switch (event) {
+            case Catalog.Settled _, Catalog.Term _ -> true;
+            // Witnesses stay until this node has saved a record that names it.
+            case Catalog.Missed missed -> !missed.keepsWitnessesFor(self);
+            case Catalog.Group group ->
+                before.group(group.id()) instanceof Catalog.Group old
+                        && old.birth().equals(group.birth());
+            default -> false;
+        };
+    }
+
+    private synchronized Groups.Whereabouts whereabouts(int group, boolean byDirectory) {
+        return formerVoters.whereabouts(group, catalog, byDirectory);
+    }
+
+    /// Only a group's latest placement is passed on, so a node that replays old moves does not act them out.
+    private void changed(Catalog.Group group, Catalog before) {
+        if (!group.equals(catalog.group(group.id()))) {
+            return;
+        }
+        Catalog.Group old = before.group(group.id());
+        if (old != null) {
+            groupMoved.accept(group);
+        }
+        if (!group.members().contains(self)) {
+            arriving.remove(group.id());
+        } else if (old != null && !old.members().contains(self) && knowsItsGroups()) {
+            arriving.put(group.id(), answeredRun);
+        }
+        place(group);
+    }
+
+    /// Also a group that has left this node: its member may still lead, and must know to hand over.
+    private void place(Catalog.Group group) {
+        requireNonNull(groups).place(group.id(), placement(group));
+    }
+
+    private synchronized Optional<Groups.Placement> placementOf(int group) {
+        return Optional.ofNullable(catalog.group(group)).map(this::placement);
+    }
+
+    private Groups.Placement placement(Catalog.Group group) {
+        Catalog.Birth birth = group.birth();
+        return new Groups.Placement(
+                catalog.version(),
+                new Groups.Birth(birth.founders(), birth.runs(), birth.recorded()),
+                group.members(),
+                group.home(),
+                isArriving(group.id()) ? Groups.Tie.ARRIVING : ties.to(group.id()));
+    }
+
+    /// A flush is of the whole store, so a burst of changes shares one. If they never pause, the poll flushes.
+    private void flushOnceQuiet(Loop loop) {
+        int version = catalog.version();
+        loop.schedule(FLUSH_AFTER_NANOS, () -> {
+            if (catalog.version() == version) {
+                flushIfChanged(loop);
+            }
+        });
+    }
+
+    private synchronized void flushIfChanged(Loop loop) {
+        if (unflushed) {
+            unflushed = false;
+            StoredRows.then(saveNow(), loop, _ -> {});
+        }
+    }
+
+    /// Completes once this copy, as it is now, would survive a power cut.
+    public synchronized CompletableFuture<Void> saveNow() {
+        int version = catalog.version();
+        return platform.store()
+                .write(ROWS, _ -> {})
+                .thenCompose(_ -> platform.store().flush())
+                .thenRun(() -> savedVersion.accumulateAndGet(version, Math::max));
+    }
+
+    private final class GroupsDirectory implements Groups.Directory {
+        private final Gateway own;
+        private final CatalogSearch search;
+        /// These belong to the gateway's loop.
+        private final List<Runnable> waiting = new ArrayList<>();
+
+        private boolean isFetching;
+
+        GroupsDirectory(Gateway own) {
+            this.own = own;
+            search = new CatalogSearch(CatalogCache.this, own);
+        }
+
+        @Override
+        public void fetch(int group, Consumer<Groups.Placement> fetched) {
+            own.loop().execute(() -> {
+                waiting.add(() -> placementOf(group).ifPresent(fetched));
+                fetchForThoseWaiting();
+            });
+        }
+
+        /// Thousands of groups may ask at once, so they share a fetch. It must begin after they have asked.
+        private void fetchForThoseWaiting() {
+            if (isFetching || waiting.isEmpty()) {
+                return;
+            }
+            isFetching = true;
+            List<Runnable> served = List.copyOf(waiting);
+            waiting.clear();
+            Runnable next = () -> {
+                isFetching = false;
+                fetchForThoseWaiting();
+            };
+            Consumer<Catalog> answered = _ -> {
+                served.forEach(Runnable::run);
+                next.run();
+            };
+            refresh(own, own.loop().nanoTime() + PLACEMENT_NANOS, answered, next);
+        }
+
+        @Override
+        public void search(int group, Consumer<Groups.Whereabouts> found) {
+            own.loop().execute(() -> search.run(byDirectory -> found.accept(whereabouts(group, byDirectory))));
+        }
+
+        @Override
+        public boolean hasRecordedAsUnaware(int group, List<Integer> unaware, List<Integer> voters) {
+            return catalog.moves().hasRecorded(group, unaware, voters);
+        }
+
+        @Override
+        public Groups.Witnesses witnesses(int group) {
+            Catalog.Missed missed = catalog.moves().missed(group);
+            return new Groups.Witnesses(missed.kept(), missed.unaware());
+        }
+
+        @Override
+        public boolean wouldCrowdAZone(List<Integer> voters, int newcomer) {
+            return catalog.wouldCrowdAZone(voters, newcomer);
+        }
+
+        @Override
+        public boolean isUnused() {
+            return catalog.collections().isEmpty();
+        }
+
+        @Override
+        public Groups.Lease lease() {
+            return contact.lease();
+        }
+    }
+}

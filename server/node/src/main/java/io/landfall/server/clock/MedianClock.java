@@ -1,0 +1,136 @@
+package io.landfall.server.clock;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.landfall.api.ClockBounds;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToGateway;
+import io.landfall.server.messaging.MessageBus;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/// The time that gives transactions their age. The oldest gets a key first, so callers that were dated by a clock that
+/// is behind would starve the others. This is the median of the clocks of one group's members, which no minority can
+/// move. It orders rivals and dates outcomes: [QuorumClock] serves what cannot be undone.
+public final class MedianClock implements AgeSource {
+    private static final int INBOX = -1;
+    private static final long TICK_NANOS = SECONDS.toNanos(1);
+    private static final long LONGEST_ANSWER_NANOS = SECONDS.toNanos(10);
+
+    private final MessageBus bus;
+    private final Supplier<Catalog> catalog;
+    private final LongSupplier wallMicros;
+    private final long startNanos;
+
+    /// These belong to the post's loop.
+    private final Map<Integer, ClockBounds> readings = new HashMap<>();
+
+    private final Map<Integer, Long> readNanos = new HashMap<>();
+    private List<Integer> asked = List.of();
+    private Runnable spanFound = () -> {};
+
+    private volatile @Nullable ClockBounds median;
+    /// Without old readings, which have since gone by this node's clock, and so are as wrong as that is.
+    private volatile @Nullable ClockBounds recentMedian;
+
+    public MedianClock(MessageBus bus, Supplier<Catalog> catalog, LongSupplier wallMicros) {
+        this.bus = bus;
+        this.catalog = catalog;
+        this.wallMicros = wallMicros;
+        startNanos = bus.loop().nanoTime();
+    }
+
+    @Override
+    public long nowMicros() {
+        ClockBounds agreed = median;
+        long own = wallMicros.getAsLong();
+        return agreed == null ? own : agreed.correct(own, bus.loop().nanoTime());
+    }
+
+    @Override
+    public boolean isAgreed() {
+        return median != null;
+    }
+
+    @Override
+    public Optional<Span> span() {
+        long now = bus.loop().nanoTime();
+        return Optional.ofNullable(recentMedian)
+                .map(bounds -> new Span(bounds.earliest(now), Math.max(bounds.earliest(now), bounds.latest(now))));
+    }
+
+    /// Tells the listener each time that there is a [#span] again. Call before [#keepAsking].
+    public void whenSpanIsFound(Runnable listener) {
+        spanFound = listener;
+    }
+
+    /// Call once, on the post's loop. A question's call number is when it was asked, and is never 0.
+    public void keepAsking() {
+        List<Catalog.Group> groups = catalog.get().groups().stream().toList();
+        asked = groups.stream()
+                .filter(group -> group.members().contains(bus.self()))
+                .findFirst()
+                .or(() -> groups.stream().findFirst())
+                .map(Catalog.Group::members)
+                .orElse(List.of());
+        readings.keySet().retainAll(asked);
+        readNanos.keySet().retainAll(asked);
+        agree();
+        ReplyAddress from = new ReplyAddress(bus.self(), INBOX, bus.loop().nanoTime() - startNanos + 1);
+        asked.forEach(node -> bus.sendTo(node, INBOX, from, new ToGateway.AskClock()));
+        bus.loop().schedule(TICK_NANOS, this::keepAsking);
+    }
+
+    public void answered(ReplyAddress from, long wallMillis) {
+        bus.loop().execute(() -> {
+            long now = bus.loop().nanoTime();
+            long askedNanos = startNanos + from.call() - 1;
+            if (asked.contains(from.node()) && now - askedNanos >= 0 && now - askedNanos < LONGEST_ANSWER_NANOS) {
+                ClockBounds reading = ClockBounds.of(wallMillis * 1_000, askedNanos, now);
+                // The answer was rounded down to a millisecond.
+                readings.merge(
+                        from.node(),
+                        new ClockBounds(reading.least(), reading.most() + 1_000),
+                        (old, newer) -> old.and(newer, now));
+                readNanos.put(from.node(), now);
+                agree();
+            }
+        });
+    }
+
+    private void agree() {
+        median = medianOf(readings.values()).orElse(median);
+        long now = bus.loop().nanoTime();
+        boolean hadNone = recentMedian == null;
+        recentMedian = medianOf(asked.stream()
+                        .filter(node -> readNanos.get(node) instanceof Long read && now - read < LONGEST_ANSWER_NANOS)
+                        .map(readings::get)
+                        .toList())
+                .orElse(null);
+        if (hadNone && recentMedian != null) {
+            spanFound.run();
+        }
+    }
+
+    /// A majority of the members has reached the lower bound, and a majority has not passed the upper one.
+    private Optional<ClockBounds> medianOf(Collection<ClockBounds> clocks) {
+        int majority = asked.size() / 2 + 1;
+        return clocks.size() < majority
+                ? Optional.empty()
+                : Optional.of(new ClockBounds(
+                        ranked(clocks, ClockBounds::least, clocks.size() - majority),
+                        ranked(clocks, ClockBounds::most, majority - 1)));
+    }
+
+    private static long ranked(Collection<ClockBounds> clocks, ToLongFunction<ClockBounds> bound, int rank) {
+        return clocks.stream().mapToLong(bound).sorted().toArray()[rank];
+    }
+}

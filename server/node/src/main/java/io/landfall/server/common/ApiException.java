@@ -1,0 +1,34 @@
+package io.landfall.server.common;
+
+import io.grpc.Status;
+import io.landfall.api.Failure;
+
+/// A request that was not carried out. The message says what to do next.
+public final class ApiException extends RuntimeException {
+    public static final int RETRY_AFTER_MILLIS = 50;
+    public static final String NO_MAJORITY =
+            "no majority answered in time; send the same request again, and check `landfall status`";
+
+    private final Status.Code code;
+
+    public ApiException(Status.Code code, String message) {
+        super(message, null, false, false);
+        this.code = code;
+    }
+
+    public static ApiException invalid(String message) {
+        return new ApiException(Status.Code.INVALID_ARGUMENT, message);
+    }
+
+    public static ApiException noMajority() {
+        return new ApiException(Status.Code.UNAVAILABLE, NO_MAJORITY);
+    }
+
+    public Failure toFailure() {
+        return Failure.newBuilder()
+                .setCode(code.value())
+                .setMessage(String.valueOf(getMessage()))
+                .setRetryAfterMillis(code == Status.Code.RESOURCE_EXHAUSTED ? RETRY_AFTER_MILLIS : 0)
+                .build();
+    }
+}

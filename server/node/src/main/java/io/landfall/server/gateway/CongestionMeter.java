@@ -1,0 +1,174 @@
+package io.landfall.server.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.landfall.api.Throttle;
+import io.landfall.server.budget.ClientIds;
+import io.landfall.server.budget.ThrottleReporter;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/// Measures how long one gateway's calls queue, which is the signal that clients follow, and refuses the new work
+/// of callers that ignore it. Use it on that gateway's loop.
+///
+/// The delay is taken over the whole call, so it shows a full loop, disk or network alike. A key's line and a
+/// collection without a majority give no samples, and so slow nobody else.
+public final class CongestionMeter {
+    /// Calls that take a different number of rounds, and so have their own [LatencyBaselines].
+    public enum Path {
+        READ,
+        COMMIT
+    }
+
+    /// The mean delay that clients' windows aim for.
+    public static final long TARGET_NANOS = MILLISECONDS.toNanos(30);
+
+    /// Clients that follow the signal cannot keep most answers this late.
+    private static final long IGNORED_NANOS = 5 * TARGET_NANOS;
+
+    private static final long REVIEW_NANOS = MILLISECONDS.toNanos(100);
+
+    /// How long most answers must have been that late before anything is refused. A pause or a burst is shorter.
+    private static final int REVIEWS_BEFORE_REFUSING = 10;
+
+    /// With fewer open calls than this a gateway counts as idle.
+    private static final int FEW_CALLS = 64;
+
+    /// What a tenant may have open for each of a node's loops, whatever the delay. A delay can also come from a
+    /// lossy link, a busy host or another tenant, and without this floor its clients would slow to a standstill.
+    private static final int ALLOWED_CALLS = 256;
+
+    /// Clients at their allowance stay below this, although each transaction may have several reads open.
+    private static final int REFUSABLE_CALLS = 4 * ALLOWED_CALLS;
+
+    /// The refused share moves by one of this many steps in each review.
+    private static final int STEPS = 20;
+
+    private final ThrottleReporter throttles;
+    private final LatencyBaselines[] baselines = new LatencyBaselines[Path.values().length];
+    private final int[] openByTenant = new int[ClientIds.TENANTS];
+    private final int nodeAllowance;
+    private int open;
+
+    /// The connections that have called in this second, and how many each tenant has had in this one and the last.
+    private final BitSet connections = new BitSet(ClientIds.CONNECTIONS);
+
+    private int[] connectionsByTenant = new int[ClientIds.TENANTS];
+    private int[] lastConnectionsByTenant = new int[ClientIds.TENANTS];
+    private long countedSinceNanos;
+
+    // Since the last review.
+    private long reviewedNanos;
+    private int samples;
+    private int slow;
+    private int ignored;
+    private final int[] peakByTenant = new int[ClientIds.TENANTS];
+    private int mostOpen;
+    private int busiestClient;
+
+    /// Reviews in which most answers were far too late, less those in which they were not. Refusals begin once this
+    /// passes [#REVIEWS_BEFORE_REFUSING].
+    private int pressure;
+
+    /// The tenants that had under half as many calls open as the busiest, each at its peak before the last review.
+    /// They are neither slowed nor refused.
+    private final BitSet modestTenants = new BitSet(ClientIds.TENANTS);
+
+    CongestionMeter(ThrottleReporter throttles, int loops, long nowNanos) {
+        nodeAllowance = loops * ALLOWED_CALLS;
+        countedSinceNanos = nowNanos;
+        this.throttles = throttles;
+        reviewedNanos = nowNanos;
+        Arrays.setAll(baselines, _ -> new LatencyBaselines());
+    }
+
+    void opened(int client) {
+        open++;
+        if (!connections.get(ClientIds.connection(client))) {
+            connections.set(ClientIds.connection(client));
+            connectionsByTenant[ClientIds.tenant(client)]++;
+        }
+        int ofTenant = ++openByTenant[ClientIds.tenant(client)];
+        peakByTenant[ClientIds.tenant(client)] = Math.max(peakByTenant[ClientIds.tenant(client)], ofTenant);
+        if (ofTenant > mostOpen) {
+            mostOpen = ofTenant;
+            busiestClient = client;
+        }
+    }
+
+    void closed(int client) {
+        open--;
+        openByTenant[ClientIds.tenant(client)]--;
+    }
+
+    /// Returns the delay of a call that has been answered. It is as fast as the farthest leader that it needed.
+    ///
+    /// A tenant with under half as many calls open as the busiest is told of no delay. It would otherwise give up
+    /// all its share to one that does not slow down.
+    public long delayOf(int client, Path path, int[] leaders, long tookNanos, long nowNanos) {
+        long baseline = 0;
+        for (int node : leaders) {
+            baseline = Math.max(
+                    baseline,
+                    baselines[path.ordinal()].observe(Math.max(0, node), tookNanos, nowNanos, open < FEW_CALLS));
+        }
+        long delay = Math.max(0, tookNanos - baseline);
+        samples++;
+        slow += delay > TARGET_NANOS ? 1 : 0;
+        ignored += delay > IGNORED_NANOS ? 1 : 0;
+        return modestTenants.get(ClientIds.tenant(client)) ? 0 : delay;
+    }
+
+    /// The client's share of what its tenant may have open at this node.
+    public int allowanceOf(int client) {
+        int tenant = ClientIds.tenant(client);
+        return nodeAllowance / Math.max(1, Math.max(connectionsByTenant[tenant], lastConnectionsByTenant[tenant]));
+    }
+
+    /// Whether any new work of this client is being refused. Call it for every call.
+    public boolean isShedding(int client, long nowNanos) {
+        if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
+            review(nowNanos);
+        }
+        return pressure > REVIEWS_BEFORE_REFUSING && !modestTenants.get(ClientIds.tenant(client));
+    }
+
+    /// Whether to refuse this call of a client that [#isShedding]. As in DAGOR, the choice goes by a hash of the
+    /// transaction's name and the second, so that its parallel reads are refused together, and not for ever.
+    public boolean refuses(int client, int nameHash, long nowNanos) {
+        long mixed = (nameHash + nowNanos / SECONDS.toNanos(1) * 0x632BE5ABL) * 0x9E3779B97F4A7C15L;
+        boolean refused = (mixed >>> Integer.SIZE) % STEPS < pressure - REVIEWS_BEFORE_REFUSING;
+        if (refused) {
+            throttles.note(Throttle.Kind.REFUSED, client);
+        }
+        return refused;
+    }
+
+    private void review(long nowNanos) {
+        if (2 * ignored > samples && open >= REFUSABLE_CALLS) {
+            pressure = Math.min(pressure + 1, REVIEWS_BEFORE_REFUSING + STEPS);
+        } else {
+            long reviews = Math.min((nowNanos - reviewedNanos) / REVIEW_NANOS, pressure);
+            pressure -= (int) reviews;
+        }
+        if (2 * slow > samples && mostOpen >= FEW_CALLS) {
+            throttles.note(Throttle.Kind.SLOWED, busiestClient);
+        }
+        if (nowNanos - countedSinceNanos >= SECONDS.toNanos(1)) {
+            countedSinceNanos = nowNanos;
+            connections.clear();
+            lastConnectionsByTenant = connectionsByTenant;
+            connectionsByTenant = new int[ClientIds.TENANTS];
+        }
+        for (int tenant = 0; tenant < ClientIds.TENANTS; tenant++) {
+            modestTenants.set(tenant, peakByTenant[tenant] < mostOpen / 2);
+            peakByTenant[tenant] = openByTenant[tenant];
+        }
+        reviewedNanos = nowNanos;
+        samples = 0;
+        slow = 0;
+        ignored = 0;
+        mostOpen = 0;
+    }
+}

@@ -1,0 +1,273 @@
+package io.landfall.server.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.runtime.LeaderRunner;
+import io.landfall.replication.loop.Loop;
+import io.landfall.server.budget.FairScheduler;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.budget.ThrottleReporter;
+import io.landfall.server.messaging.LeaderCache;
+import io.landfall.server.messaging.LoopServices;
+import io.landfall.server.messaging.MessageBus;
+import io.landfall.server.metrics.LoopMetrics;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/// Asks groups' leaders on behalf of clients, from one loop. Every request is safe to repeat, so it is sent again
+/// whenever the leader changes or stays silent, until it is answered or its deadline passes.
+public final class Gateway {
+    /// One request, and what to do with its result.
+    public interface Errand {
+        int group();
+
+        /// @param waitMillis how long the leader may keep it before answering with what it has
+        Message request(int waitMillis);
+
+        void answered(ToGateway answer);
+
+        void timedOut();
+
+        /// Once this has gone, the errand ends as if its deadline had passed.
+        default Requester requester() {
+            return Requester.NODE;
+        }
+
+        /// Whether the request changes anything, so that it matters what became of an unanswered copy.
+        default boolean hasEffect() {
+            return false;
+        }
+
+        /// Whether it is for this node's own member, leader or not.
+        default boolean isLocal() {
+            return false;
+        }
+    }
+
+    private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(700);
+    /// Left for a leader's last word to arrive.
+    private static final long RETURN_TRIP_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final class Pending {
+        final Errand errand;
+        final ReplyAddress address;
+        final long deadlineNanos;
+        long sentNanos;
+        int sentRoute;
+        int copies;
+        long patienceNanos = ASK_AGAIN_NANOS;
+
+        Pending(Errand errand, ReplyAddress address, long deadlineNanos) {
+            this.errand = errand;
+            this.address = address;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private final MessageBus bus;
+    private final LeaderCache leaderCache;
+    private final LoopMetrics metrics;
+    private final int inbox;
+    private final FairScheduler scheduler;
+    private final MemoryBudget budget;
+    private final ThrottleReporter throttles;
+    private final CongestionMeter congestion;
+    private final Map<Long, Pending> pending = new LinkedHashMap<>();
+    private long nextCall;
+    private boolean ticking;
+
+    /// @param firstCall random, so that a late answer to this node's earlier life matches no call of this one
+    public Gateway(LoopServices services, long firstCall) {
+        bus = services.bus();
+        leaderCache = services.leaderCache();
+        metrics = services.metrics();
+        scheduler = services.scheduler();
+        inbox = bus.loop().index() - bus.loops();
+        budget = services.budget();
+        throttles = budget.throttles();
+        congestion = new CongestionMeter(throttles, bus.loops(), bus.loop().nanoTime());
+        nextCall = firstCall;
+    }
+
+    public MessageBus bus() {
+        return bus;
+    }
+
+    public Loop loop() {
+        return bus.loop();
+    }
+
+    public CongestionMeter congestion() {
+        return congestion;
+    }
+
+    public MemoryBudget budget() {
+        return budget;
+    }
+
+    public ThrottleReporter throttles() {
+        return throttles;
+    }
+
+    public FairScheduler scheduler() {
+        return scheduler;
+    }
+
+    public LoopMetrics metrics() {
+        return metrics;
+    }
+
+    /// The node that is thought to lead the group, or -1.
+    public int leaderOf(int group) {
+        return leaderCache.target(group);
+    }
+
+    public void ask(Errand errand, long deadlineNanos) {
+        int client = errand.requester().client();
+        congestion.opened(client);
+        Pending call = new Pending(errand, new ReplyAddress(bus.self(), inbox, nextCall++, client), deadlineNanos);
+        pending.put(call.address.call(), call);
+        send(call, loop().nanoTime());
+        keepTicking();
+    }
+
+    public void ask(
+            Requester requester,
+            int group,
+            Message request,
+            long deadlineNanos,
+            Consumer<ToGateway> answered,
+            Runnable timedOut) {
+        ask(new SimpleErrand(requester, group, request, answered, timedOut), deadlineNanos);
+    }
+
+    public void answered(long call, ToGateway answer) {
+        Pending waiting = pending.remove(call);
+        if (waiting != null) {
+            congestion.closed(waiting.address.client());
+            if (refusesOnlyOneCopy(waiting, answer)) {
+                waiting.errand.timedOut();
+            } else {
+                waiting.errand.answered(answer);
+            }
+        }
+    }
+
+    /// A refusal for lack of room tells a client that its call had no effect. But a leader refuses before it looks at
+    /// the ledger, and an earlier copy may have landed. So the refusal of a resend says no more than silence does.
+    private static boolean refusesOnlyOneCopy(Pending call, ToGateway answer) {
+        return call.copies > 1
+                && answer instanceof ToGateway.Declined declined
+                && declined.why() == ToGateway.Declined.Why.OVERLOADED
+                && call.errand.hasEffect();
+    }
+
+    /// Completes once every submit that is under way now has been answered. Any thread may call.
+    public CompletableFuture<Void> finishSubmits() {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        loop().execute(() -> awaitAnswers(
+                pending.values().stream()
+                        .filter(call -> call.errand.request(0) instanceof ToLedger.Submit)
+                        .map(call -> call.address.call())
+                        .toList(),
+                done));
+        return done;
+    }
+
+    private void awaitAnswers(List<Long> calls, CompletableFuture<Void> done) {
+        if (calls.stream().anyMatch(pending::containsKey)) {
+            loop().schedule(LeaderRunner.tickNanos(calls.size(), loop().beatNanos()), () -> awaitAnswers(calls, done));
+        } else {
+            done.complete(null);
+        }
+    }
+
+    private void send(Pending call, long nowNanos) {
+        Errand errand = call.errand;
+        call.copies++;
+        call.sentNanos = nowNanos;
+        call.sentRoute = leaderCache.version(errand.group());
+        long left = call.deadlineNanos - nowNanos;
+        Message request =
+                errand.request((int) NANOSECONDS.toMillis(Math.max(0, left - Math.min(RETURN_TRIP_NANOS, left / 2))));
+        transmit(call, request);
+    }
+
+    private void transmit(Pending call, Message message) {
+        if (call.errand.isLocal()) {
+            bus.sendTo(bus.self(), call.errand.group(), call.address, message);
+        } else {
+            bus.send(call.errand.group(), call.address, message);
+        }
+    }
+
+    private void keepTicking() {
+        if (!ticking && !pending.isEmpty()) {
+            ticking = true;
+            loop().schedule(LeaderRunner.tickNanos(pending.size(), loop().beatNanos()), this::tick);
+        }
+    }
+
+    private void tick() {
+        long now = loop().nanoTime();
+        List<Pending> expired = new ArrayList<>();
+        for (Pending call : pending.values()) {
+            if (now - call.deadlineNanos >= 0 || call.errand.requester().isGone()) {
+                expired.add(call);
+            } else if (leaderCache.version(call.errand.group()) != call.sentRoute) {
+                send(call, now);
+            } else if (now - call.sentNanos >= loop().patienceNanos(call.patienceNanos)) {
+                call.patienceNanos =
+                        leaderCache.isFirstHand(call.errand.group()) ? 3 * ASK_AGAIN_NANOS : ASK_AGAIN_NANOS;
+                leaderCache.doubt(call.errand.group(), now);
+                send(call, now);
+            }
+        }
+        for (Pending call : expired) {
+            pending.remove(call.address.call());
+            congestion.closed(call.address.client());
+            // A client that leaves may have thousands.
+            scheduler.run(call.address.client(), 0, () -> {
+                transmit(call, new ToGateway.Cancel());
+                call.errand.timedOut();
+            });
+        }
+        ticking = false;
+        keepTicking();
+    }
+
+    public record SimpleErrand(
+            Requester requester, int group, Message message, Consumer<ToGateway> onAnswer, Runnable onTimeout)
+            implements Errand {
+        @Override
+        public Message request(int waitMillis) {
+            return message;
+        }
+
+        @Override
+        public void answered(ToGateway answer) {
+            onAnswer.accept(answer);
+        }
+
+        @Override
+        public void timedOut() {
+            onTimeout.run();
+        }
+
+        @Override
+        public boolean isLocal() {
+            return message instanceof ToCollection.ListChanges changes && changes.local();
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.landfall.server.gateway;
+
+import java.util.Arrays;
+
+/// How long one kind of call takes when nothing queues, by the node that leads its group. What a call takes beyond
+/// that is its *delay*, so that distance is not taken for overload. Use it on one gateway's loop.
+///
+/// A baseline falls towards any shorter time. It must also rise when a path gets longer, but not with a standing
+/// queue, or clients would let that grow without end. So it follows longer times only while the gateway is too idle
+/// to have caused them, and otherwise drifts up very slowly.
+final class LatencyBaselines {
+    private static final long UNKNOWN = Long.MIN_VALUE;
+
+    /// Each sample moves a baseline by this fraction of the difference, so that one odd sample does little.
+    private static final int SMOOTHING = 8;
+
+    /// Half a millisecond in each second.
+    private static final int NANOS_PER_DRIFT = 2_000;
+
+    /// Each is stored less the drift at its time.
+    private long[] byNode = new long[0];
+
+    /// Learns from one call, and returns the baseline.
+    ///
+    /// @param idle whether the gateway has too few calls open to make a queue
+    long observe(int node, long tookNanos, long nowNanos, boolean idle) {
+        if (node >= byNode.length) {
+            int known = byNode.length;
+            byNode = Arrays.copyOf(byNode, 2 * node + 1);
+            Arrays.fill(byNode, known, byNode.length, UNKNOWN);
+        }
+        long drift = nowNanos / NANOS_PER_DRIFT;
+        long baseline = byNode[node] == UNKNOWN ? tookNanos : byNode[node] + drift;
+        if (tookNanos < baseline || idle) {
+            baseline += (tookNanos - baseline) / SMOOTHING;
+        }
+        byNode[node] = baseline - drift;
+        return baseline;
+    }
+}

@@ -1,0 +1,297 @@
+package io.landfall.server.group;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.core.collection.CollectionReplica;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Retention;
+import io.landfall.core.runtime.LeaderLog;
+import io.landfall.core.runtime.LeaderRunner;
+import io.landfall.core.runtime.OpenTransaction;
+import io.landfall.core.runtime.Replica;
+import io.landfall.replication.Leadership;
+import io.landfall.replication.StateMachine;
+import io.landfall.server.budget.HeapFootprints;
+import io.landfall.server.messaging.InjectedStalls;
+import io.landfall.server.messaging.LeaderCache;
+import io.landfall.server.messaging.LoopServices;
+import io.landfall.server.messaging.MessageBus;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/// One member of one group: applies its log to a [Replica], and runs a [LeaderRunner] whenever it leads.
+final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
+
+    /// Senders ask again sooner than this, so an older letter is a copy, or is from someone who has given up.
+    private static final long MAX_EARLY_NANOS = MILLISECONDS.toNanos(1000);
+
+    private static final long STALL_POLL_NANOS = MILLISECONDS.toNanos(10);
+
+    private record Early(MessageBus.Letter letter, long nanos, long bytes) {}
+
+    private final int group;
+    private final MessageBus bus;
+    private final LeaderCache leaderCache;
+    private final InjectedStalls stalls;
+    private final LoopGroupContext host;
+    private final OpenRequests requests;
+    private final Replica replica;
+    private final Runnable whenClosed;
+    /// What arrived between winning an election and being ready to lead, or was kept for a successor.
+    private final List<Early> early = new ArrayList<>();
+
+    private int leader = -1;
+    private @Nullable TermLog log;
+    private @Nullable LeaderRunner runner;
+    private boolean closed;
+    /// Read from another loop with no lock: a slightly old count does no harm.
+    private int messagesLed;
+    private long revisionAtLastLook = -1;
+
+    GroupStateMachine(int group, LoopServices services, LoopGroupContext host, Replica replica, Runnable whenClosed) {
+        this.whenClosed = whenClosed;
+        this.group = group;
+        bus = services.bus();
+        leaderCache = services.leaderCache();
+        stalls = services.stalls();
+        this.host = host;
+        requests = host.requests();
+        this.replica = replica;
+    }
+
+    void receive(MessageBus.Letter letter) {
+        if (OpenRequests.isNewWork(letter)) {
+            requests.admit(letter, this);
+        } else {
+            var _ = handle(letter);
+        }
+    }
+
+    void cancel(ReplyAddress asker) {
+        Message request = requests.cancel(asker);
+        if (request != null && runner != null) {
+            runner.cancelled(asker, request);
+        }
+    }
+
+    @Override
+    public boolean handle(MessageBus.Letter letter) {
+        if (!closed && replica.answerLocally(letter.from(), letter.message())) {
+            return true;
+        }
+        if (runner != null && letter.message() instanceof ToLedger.Submit && isHandingOver()) {
+            keepForSuccessor(letter);
+        } else if (runner != null) {
+            messagesLed++;
+            return runner.receive(letter.from(), letter.message());
+        } else if (leader != bus.self()) {
+            bus.redirect(letter, group, leader);
+        } else {
+            keepIfThereIsRoom(letter);
+        }
+        return false;
+    }
+
+    @Override
+    public void askedAgain(MessageBus.Letter letter) {
+        if (runner != null) {
+            runner.askedAgain(letter.message());
+        }
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return replica.isBacklogged();
+    }
+
+    private void keepIfThereIsRoom(MessageBus.Letter letter) {
+        long bytes = HeapFootprints.of(letter.message());
+        if (host.memory().tryCharge(letter.from().client(), bytes)) {
+            early.add(new Early(letter, host.nanoTime(), bytes));
+        }
+    }
+
+    private boolean isHandingOver() {
+        return log != null && log.leadership.isHandingOver();
+    }
+
+    /// A transaction that was begun now might be cut off half-staged, and be lost. It goes on once a new leader is
+    /// known, or once the handover has failed.
+    private void keepForSuccessor(MessageBus.Letter letter) {
+        if (early.isEmpty()) {
+            host.schedule(STALL_POLL_NANOS, this::awaitHandover);
+        }
+        keepIfThereIsRoom(letter);
+    }
+
+    private void awaitHandover() {
+        if (isHandingOver()) {
+            host.schedule(STALL_POLL_NANOS, this::awaitHandover);
+        } else if (runner != null) {
+            receiveEarly();
+        }
+    }
+
+    @Override
+    public boolean hasFragileWork() {
+        return runner != null && runner.isStaging();
+    }
+
+    int messagesLed() {
+        return messagesLed;
+    }
+
+    void age(Retention retention, long wallMillis) {
+        if (runner != null) {
+            runner.age(retention, wallMillis);
+        }
+    }
+
+    int open() {
+        return runner == null ? 0 : runner.open();
+    }
+
+    /// What has happened since the last look, or null unless this member leads.
+    @Nullable
+    GroupActivity look() {
+        long revision = replica instanceof CollectionReplica collection ? collection.revision() : 0;
+        long writes = revisionAtLastLook < 0 ? 0 : revision - revisionAtLastLook;
+        revisionAtLastLook = revision;
+        if (runner == null) {
+            return null;
+        }
+        List<OpenTransaction> longPending = new ArrayList<>();
+        runner.forEachOpenLongerThan(GroupActivity.LONG_NANOS, longPending::add);
+        return new GroupActivity(group, writes, runner.open(), host.contention().look(host.nanoTime()), longPending);
+    }
+
+    @Override
+    public long appliedIndex() {
+        return replica.appliedIndex();
+    }
+
+    @Override
+    public int appliedTerm() {
+        return replica.appliedTerm();
+    }
+
+    @Override
+    public void apply(long index, int entryTerm, byte[] entry) {
+        replica.apply(index, entryTerm, entry);
+    }
+
+    @Override
+    public void lead(Leadership leadership) {
+        TermLog started = new TermLog(leadership);
+        log = started;
+        replica.save(() -> {
+            if (started.isCurrent()) {
+                runner = new LeaderRunner(host, replica, started);
+                receiveEarly();
+            }
+        });
+    }
+
+    @Override
+    public void follow() {
+        if (runner != null) {
+            runner.end();
+        }
+        runner = null;
+        log = null;
+        requests.clear();
+    }
+
+    @Override
+    public void leaderChanged(int node) {
+        leader = node;
+        leaderCache.seen(group, node);
+        if (node != bus.self()) {
+            receiveEarly();
+        }
+    }
+
+    @Override
+    public void save(Runnable saved) {
+        replica.save(saved);
+    }
+
+    @Override
+    public void close(Runnable done) {
+        closed = true;
+        follow();
+        leaderChanged(-1);
+        whenClosed.run();
+        replica.close(done);
+    }
+
+    private void receiveEarly() {
+        long now = host.nanoTime();
+        List<MessageBus.Letter> letters = early.stream()
+                .filter(each -> now - each.nanos < MAX_EARLY_NANOS)
+                .map(Early::letter)
+                .toList();
+        early.forEach(each -> host.memory().release(each.letter.from().client(), each.bytes));
+        early.clear();
+        letters.forEach(this::receive);
+    }
+
+    private final class TermLog implements LeaderLog {
+        private final Leadership leadership;
+        /// Calls that a test's stall holds back. Later ones must not pass them.
+        private final Queue<Runnable> stalled = new ArrayDeque<>();
+
+        TermLog(Leadership leadership) {
+            this.leadership = leadership;
+        }
+
+        boolean isCurrent() {
+            return equals(log);
+        }
+
+        @Override
+        public int term() {
+            return leadership.term();
+        }
+
+        @Override
+        public void append(byte[] entry, Runnable committed) {
+            if (!stalled.isEmpty() || stalls.holdsEntriesOf(group)) {
+                stall(() -> leadership.append(entry, committed));
+            } else if (isCurrent()) {
+                leadership.append(entry, committed);
+            }
+        }
+
+        @Override
+        public void confirm(Runnable confirmed) {
+            if (stalled.isEmpty()) {
+                leadership.confirm(confirmed);
+            } else {
+                stall(() -> leadership.confirm(confirmed));
+            }
+        }
+
+        private void stall(Runnable call) {
+            if (stalled.isEmpty()) {
+                host.schedule(STALL_POLL_NANOS, this::release);
+            }
+            stalled.add(call);
+        }
+
+        private void release() {
+            if (stalls.holdsEntriesOf(group)) {
+                host.schedule(STALL_POLL_NANOS, this::release);
+                return;
+            }
+            while (isCurrent() && !stalled.isEmpty()) {
+                stalled.remove().run();
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package io.landfall.server.group;
+
+import io.landfall.core.collection.CollectionReplica;
+import io.landfall.core.coordinator.Coordinator;
+import io.landfall.core.directory.BalancingSettings;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.DirectoryReplica;
+import io.landfall.core.ledger.LedgerReplica;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.model.Retention;
+import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.ProtocolSettings;
+import io.landfall.core.runtime.RecentRows;
+import io.landfall.core.runtime.Replica;
+import io.landfall.core.runtime.SpareBuffers;
+import io.landfall.replication.StateMachine;
+import io.landfall.replication.loop.Loop;
+import io.landfall.server.messaging.LoopServices;
+import io.landfall.server.messaging.MessageBus;
+import io.landfall.storage.Store;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/// This node's members of groups.
+public final class LocalGroups implements StateMachine.Factory {
+    /// Work that has yet to finish, in the groups that this node leads.
+    public record Open(long transactions, long parts) {}
+
+    private final List<LoopServices> loops;
+    private final List<KeyLookups> lookups;
+    private final List<RecentRows> recentRows;
+    private final List<SpareBuffers> spareBuffers;
+    private final Store store;
+    private final StoreReads reads;
+    private final ProtocolSettings settings;
+    private final BalancingSettings balancing;
+    private final Catalog founded;
+    private final LongSupplier wallMicros;
+
+    private final Map<Integer, GroupStateMachine> byGroup = new ConcurrentHashMap<>();
+
+    public LocalGroups(
+            List<LoopServices> loops,
+            Store store,
+            ProtocolSettings settings,
+            BalancingSettings balancing,
+            Catalog founded,
+            LongSupplier wallMicros) {
+        this.wallMicros = wallMicros;
+        this.loops = loops;
+        this.lookups = loops.stream()
+                .map(services -> new KeyLookups(services.loop(), store, services.metrics()))
+                .toList();
+        int cacheBytes = (int) Math.min(store.rowCacheBytes() / loops.size(), 1 << 30);
+        recentRows = loops.stream().map(_ -> new RecentRows(cacheBytes)).toList();
+        spareBuffers = loops.stream().map(_ -> new SpareBuffers(cacheBytes / 2)).toList();
+        this.store = store;
+        reads = new StoreReads(store);
+        this.settings = settings;
+        this.balancing = balancing.withLoops(loops.size());
+        this.founded = founded;
+    }
+
+    @Override
+    public StateMachine open(int group) {
+        int loop = group % loops.size();
+        LoopServices services = loops.get(loop);
+        OpenRequests requests = new OpenRequests(group, services);
+        StoredRows rows = new StoredRows(group, services.loop(), store, lookups.get(loop), reads, requests);
+        LoopGroupContext host = new LoopGroupContext(
+                group, services, rows, recentRows.get(loop), spareBuffers.get(loop), requests, settings, wallMicros);
+        Replica replica = store.readNow(group, view -> load(host, StoredRows.view(view)));
+        // A member that has left its group would otherwise keep its open parts for ever, and uncharged.
+        GroupStateMachine member = new GroupStateMachine(group, services, host, replica, () -> byGroup.remove(group));
+        byGroup.put(group, member);
+        return member;
+    }
+
+    private Replica load(GroupContext context, GroupRows.View saved) {
+        if (context.group() == Catalog.DIRECTORY) {
+            return new DirectoryReplica(context, saved, founded, balancing);
+        }
+        return founded.isCollection(context.group())
+                ? new CollectionReplica(context, saved)
+                : new LedgerReplica(context, saved, Coordinator::new);
+    }
+
+    /// Call on the group's loop.
+    public void receive(MessageBus bus, int group, MessageBus.Letter letter) {
+        GroupStateMachine member = byGroup.get(group);
+        if (member != null) {
+            member.receive(letter);
+        } else if (group >= 0) {
+            bus.redirect(letter, group, -1);
+        }
+    }
+
+    /// Call on the group's loop.
+    public void cancel(int group, ReplyAddress asker) {
+        GroupStateMachine member = byGroup.get(group);
+        if (member != null) {
+            member.cancel(asker);
+        }
+    }
+
+    /// How many messages the group's member has handled as leader. It wraps around, and starts again after a copy.
+    public int messagesLed(int group) {
+        GroupStateMachine member = byGroup.get(group);
+        return member == null ? 0 : member.messagesLed();
+    }
+
+    /// Lets every group that is led here move its retention on.
+    public void age(Retention retention, long wallMillis) {
+        for (LoopServices services : loops) {
+            services.loop()
+                    .execute(() -> byGroup.forEach((group, member) -> {
+                        if (group % loops.size() == services.loop().index()) {
+                            member.age(retention, wallMillis);
+                        }
+                    }));
+        }
+    }
+
+    public CompletableFuture<Open> open() {
+        CompletableFuture<Open> total = CompletableFuture.completedFuture(new Open(0, 0));
+        for (LoopServices services : loops) {
+            total = total.thenCombine(
+                    CompletableFuture.supplyAsync(() -> openOn(services.loop()), services.loop()),
+                    (a, b) -> new Open(a.transactions + b.transactions, a.parts + b.parts));
+        }
+        return total;
+    }
+
+    /// What each group that is led on this loop has done since the last look. Call on that loop.
+    public List<GroupActivity> look(Loop loop) {
+        return byGroup.entrySet().stream()
+                .filter(member -> member.getKey() % loops.size() == loop.index())
+                .map(member -> member.getValue().look())
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private Open openOn(Loop loop) {
+        long transactions = 0;
+        long parts = 0;
+        for (Map.Entry<Integer, GroupStateMachine> member : byGroup.entrySet()) {
+            if (member.getKey() % loops.size() != loop.index()) {
+                continue;
+            }
+            if (founded.isCollection(member.getKey())) {
+                parts += member.getValue().open();
+            } else {
+                transactions += member.getValue().open();
+            }
+        }
+        return new Open(transactions, parts);
+    }
+}

@@ -1,0 +1,182 @@
+package io.landfall.server.group;
+
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.MemoryAccount;
+import io.landfall.core.runtime.Metric;
+import io.landfall.core.runtime.ProtocolSettings;
+import io.landfall.core.runtime.RecentReaders;
+import io.landfall.core.runtime.RecentRows;
+import io.landfall.core.runtime.SizeLimits;
+import io.landfall.core.runtime.SpareBuffers;
+import io.landfall.core.wire.Bytes;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.messaging.LeaderCache;
+import io.landfall.server.messaging.LoopServices;
+import io.landfall.server.messaging.MessageBus;
+import io.landfall.server.metrics.LoopMetrics;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/// Gives a group the loop, network and store that it shares with others.
+final class LoopGroupContext implements GroupContext {
+    private final int group;
+    private final MessageBus bus;
+    private final LeaderCache leaderCache;
+    private final LoopMetrics metrics;
+    private final GroupRows rows;
+    private final RecentRows recentRows;
+    private final RecentReaders recentReaders;
+    private final SpareBuffers spareBuffers;
+    private final OpenRequests requests;
+    private final MemoryBudget memory;
+    private final ProtocolSettings settings;
+    private final SizeLimits sizes;
+    private final LongSupplier wallMicros;
+    private final ReplyAddress address;
+    private final ContentionStats contention = new ContentionStats();
+
+    LoopGroupContext(
+            int group,
+            LoopServices services,
+            GroupRows rows,
+            RecentRows recentRows,
+            SpareBuffers spareBuffers,
+            OpenRequests requests,
+            ProtocolSettings settings,
+            LongSupplier wallMicros) {
+        this.wallMicros = wallMicros;
+        this.group = group;
+        bus = services.bus();
+        leaderCache = services.leaderCache();
+        metrics = services.metrics();
+        this.rows = rows;
+        this.recentRows = recentRows;
+        recentReaders = services.readers();
+        this.spareBuffers = spareBuffers;
+        this.requests = requests;
+        memory = services.budget();
+        this.settings = settings;
+        sizes = new SizeLimits(bus.maxMessageBytes());
+        address = new ReplyAddress(bus.self(), group, 0);
+    }
+
+    @Override
+    public int group() {
+        return group;
+    }
+
+    @Override
+    public ProtocolSettings settings() {
+        return settings;
+    }
+
+    @Override
+    public SizeLimits sizes() {
+        return sizes;
+    }
+
+    @Override
+    public GroupRows rows() {
+        return rows;
+    }
+
+    @Override
+    public RecentRows recentRows() {
+        return recentRows;
+    }
+
+    @Override
+    public RecentReaders recentReaders() {
+        return recentReaders;
+    }
+
+    @Override
+    public SpareBuffers spareBuffers() {
+        return spareBuffers;
+    }
+
+    @Override
+    public MemoryAccount memory() {
+        return memory;
+    }
+
+    @Override
+    public void whenLongRowsFit(Consumer<Runnable> task) {
+        memory.whenLongRowsFit(permit -> bus.loop().execute(() -> task.accept(permit::release)));
+    }
+
+    @Override
+    public long nanoTime() {
+        return bus.loop().nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+        return wallMicros.getAsLong() / 1000;
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+        bus.loop().schedule(delayNanos, task);
+    }
+
+    @Override
+    public long patienceNanos(long usualNanos) {
+        return bus.loop().patienceNanos(usualNanos);
+    }
+
+    @Override
+    public long beatNanos() {
+        return bus.loop().beatNanos();
+    }
+
+    @Override
+    public void soon(Runnable task) {
+        bus.loop().afterTurn(task);
+    }
+
+    @Override
+    public void send(int toGroup, Message message) {
+        bus.send(toGroup, address, message);
+    }
+
+    @Override
+    public void reply(ReplyAddress to, Message message) {
+        requests.answer(to, message);
+    }
+
+    @Override
+    public int route(int toGroup) {
+        return leaderCache.version(toGroup);
+    }
+
+    @Override
+    public void doubt(int toGroup) {
+        bus.doubt(group, toGroup);
+    }
+
+    @Override
+    public void mark(Metric metric, long amount) {
+        metrics.count(metric, amount);
+        if (metric == Metric.ROUND_MICROS) {
+            bus.hops().roundFinished(amount);
+        }
+    }
+
+    @Override
+    public void conflict(Metric metric, Bytes key) {
+        mark(metric);
+        contention.add(key, bus.loop());
+    }
+
+    OpenRequests requests() {
+        return requests;
+    }
+
+    ContentionStats contention() {
+        return contention;
+    }
+}

@@ -1,0 +1,2 @@
+/// Joins the protocol to Raft and the store. Start at [GroupStateMachine].
+package io.landfall.server.group;

@@ -1,0 +1,33 @@
+package io.landfall.server.messaging;
+
+import io.landfall.core.runtime.RecentReaders;
+import io.landfall.replication.loop.Loop;
+import io.landfall.server.budget.FairScheduler;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.metrics.LoopMetrics;
+
+/// What the gateway and the members on one loop share. The post, the marks, the scheduler and the readers are
+/// that loop's own; the routes, the stalls and the budget are the node's.
+public record LoopServices(
+        MessageBus bus,
+        LoopMetrics metrics,
+        LeaderCache leaderCache,
+        InjectedStalls stalls,
+        MemoryBudget budget,
+        FairScheduler scheduler,
+        RecentReaders readers) {
+    public LoopServices(MessageBus bus, LeaderCache leaderCache, InjectedStalls stalls, MemoryBudget budget) {
+        this(
+                bus,
+                new LoopMetrics(),
+                leaderCache,
+                stalls,
+                budget,
+                new FairScheduler(bus.loop()::nanoTime, bus.loop()::schedule),
+                new RecentReaders());
+    }
+
+    public Loop loop() {
+        return bus.loop();
+    }
+}

@@ -1,0 +1,178 @@
+package io.landfall.server.messaging;
+
+import io.landfall.core.message.Message;
+import io.landfall.core.message.MessageCodec;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Network;
+import io.landfall.server.metrics.HopTracer;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// Sends and opens the protocol's messages on one loop.
+public final class MessageBus {
+    /// @param from where an answer goes
+    /// @param forwarded whether a member that does not lead has passed it on, which is done only once
+    public record Letter(ReplyAddress from, boolean forwarded, Message message) {}
+
+    /// Takes the letters that a loop sends to itself.
+    public interface Local {
+        void deliver(Loop loop, int fromNode, int inbox, Letter letter);
+    }
+
+    private record OwnLetter(int inbox, Letter letter) {}
+
+    private static final int INCOMING_BUFFER_BYTES = 64 << 10;
+
+    private final int self;
+    private final Loop loop;
+    private final int loops;
+    private final Network network;
+    private final DetourRouter detours;
+    private final LeaderCache leaderCache;
+    private final InjectedStalls stalls;
+    private final HopTracer hops;
+    private final byte[] incoming = new byte[INCOMING_BUFFER_BYTES];
+    private final Consumer<ByteBuf> writer = this::writeOutgoing;
+    private volatile Local local = (_, _, _, _) -> {};
+    private final Encoder outgoing = new Encoder();
+    private List<OwnLetter> ownLetters = new ArrayList<>();
+
+    public MessageBus(
+            int self,
+            Loop loop,
+            int loops,
+            Network network,
+            DetourRouter detours,
+            LeaderCache leaderCache,
+            InjectedStalls stalls) {
+        this.self = self;
+        this.loop = loop;
+        this.loops = loops;
+        this.network = network;
+        this.detours = detours;
+        this.leaderCache = leaderCache;
+        this.stalls = stalls;
+        hops = new HopTracer(loop);
+    }
+
+    /// Given late, as with [Network#listen], because the receivers need this post in order to answer. Until then a
+    /// letter is lost like any other, and its sender asks again.
+    public void listen(Local receiver) {
+        local = receiver;
+    }
+
+    public int loops() {
+        return loops;
+    }
+
+    public int self() {
+        return self;
+    }
+
+    public int maxMessageBytes() {
+        return network.maxMessageBytes();
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    public HopTracer hops() {
+        return hops;
+    }
+
+    /// Sends to the node that is thought to lead the group.
+    public void send(int group, ReplyAddress from, Message message) {
+        int node = leaderCache.target(group);
+        if (node >= 0 && !stalls.drops(group, message)) {
+            sendTo(node, group, from, message);
+        }
+    }
+
+    /// Says that one group has had no answer from another for a while. Its leader may be elsewhere, or the link to that
+    /// node may be broken. Unless this node follows the leader itself, the other members are tried next, so their
+    /// links are tested too.
+    public void doubt(int asker, int group) {
+        detours.doubt(leaderCache.target(group), asker, group);
+        leaderCache.doubt(group, loop.nanoTime());
+        if (!leaderCache.isFirstHand(group)) {
+            leaderCache.members(group).forEach(member -> detours.doubt(member, asker, group));
+        }
+    }
+
+    public void sendTo(int node, int inbox, ReplyAddress from, Message message) {
+        transmit(node, inbox, from, false, message);
+    }
+
+    public void reply(ReplyAddress to, int fromGroup, Message message) {
+        if (!stalls.drops(fromGroup, message)) {
+            transmit(to.node(), to.inbox(), new ReplyAddress(self, fromGroup, to.call()), false, message);
+        }
+    }
+
+    /// For a message to a group that this node does not lead: passes it on, and tells the sender where to go.
+    ///
+    /// @param leader a node, or -1
+    public void redirect(Letter letter, int group, int leader) {
+        if (leader >= 0 && !letter.forwarded) {
+            transmit(leader, group, letter.from, true, letter.message);
+        }
+        if (letter.from.node() != self) {
+            reply(letter.from, group, new ToGateway.NotLeader(group, leader));
+        }
+    }
+
+    public Letter open(ByteBuf bytes) {
+        int length = bytes.readableBytes();
+        byte[] buffer = length <= incoming.length ? incoming : new byte[length];
+        bytes.readBytes(buffer, 0, length);
+        Decoder in = new Decoder(buffer, length);
+        return new Letter(
+                new ReplyAddress(in.integer(), (int) in.signed(), in.number(), in.integer()),
+                in.flag(),
+                MessageCodec.read(in));
+    }
+
+    private void transmit(int node, int inbox, ReplyAddress from, boolean forwarded, Message message) {
+        hops.sent(inbox, message);
+        if (node == self && Math.floorMod(inbox, loops) == loop.index()) {
+            // A frame would wait for the end of the turn. Messages are immutable, so this one can be passed as it is.
+            if (ownLetters.isEmpty()) {
+                loop.execute(this::deliverOwnLetters);
+            }
+            ownLetters.add(new OwnLetter(inbox, new Letter(from, forwarded, message)));
+            return;
+        }
+        outgoing.clear()
+                .number(from.node())
+                .signed(from.inbox())
+                .number(from.call())
+                .number(from.client())
+                .flag(forwarded);
+        MessageCodec.write(message, outgoing);
+        if (!detours.carry(loop, node, inbox, message, writer)) {
+            network.send(loop, node, Network.Channel.APPLICATION, inbox, writer);
+        }
+        outgoing.recycle();
+    }
+
+    /// One task takes them all, as with a frame from the network. A long turn puts off most of the tasks that it has
+    /// made, and a call would then reach its leader a whole turn after it reached the gateway on the same loop.
+    private void deliverOwnLetters() {
+        List<OwnLetter> present = ownLetters;
+        ownLetters = new ArrayList<>();
+        for (OwnLetter each : present) {
+            local.deliver(loop, self, each.inbox, each.letter);
+        }
+    }
+
+    private void writeOutgoing(ByteBuf frame) {
+        frame.writeBytes(outgoing.buffer(), 0, outgoing.size());
+    }
+}

@@ -1,0 +1,2 @@
+/// What each loop counts, times and traces. Start at [LoopMetrics].
+package io.landfall.server.metrics;

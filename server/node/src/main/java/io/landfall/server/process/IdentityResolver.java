@@ -1,0 +1,105 @@
+package io.landfall.server.process;
+
+import io.grpc.Status;
+import io.landfall.api.FormRequest;
+import io.landfall.api.NodeInfo;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.common.ClusterIdentity;
+import io.landfall.server.common.NodeIdentity;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Decides, once, which node of which cluster this process is: from its disk, from an operator, or from a peer.
+/// Any thread may call.
+public final class IdentityResolver {
+    private final NodeInfo self;
+    private final @Nullable String expectedCluster;
+    private final CompletableFuture<NodeIdentity> identity = new CompletableFuture<>();
+
+    /// @param self this process's addresses and zone
+    public IdentityResolver(NodeInfo self, @Nullable String expectedCluster) {
+        this.self = self;
+        this.expectedCluster = expectedCluster;
+    }
+
+    public CompletableFuture<NodeIdentity> identity() {
+        return identity;
+    }
+
+    /// The cluster that it belongs to, or else the only one that it may join. Once known, that never changes.
+    Optional<String> cluster() {
+        return identity.isDone() ? Optional.of(identity.join().cluster()) : Optional.ofNullable(expectedCluster);
+    }
+
+    /// Takes the identity that the folder holds, unless the folder is plainly not this node's.
+    public void resume(NodeIdentity stored, Path folder) {
+        if (!isExpected(stored.cluster())) {
+            throw new StartupException(
+                    "the data folder %s is from cluster %s, not %s: give --data this node's own folder, or an empty one",
+                    folder, stored.cluster(), String.valueOf(expectedCluster));
+        }
+        // A replacement may have taken over a founder's address, but no founder takes over another's.
+        Optional<NodeInfo> here = ClusterIdentity.of(stored).founderAt(self.getPeer());
+        if (stored.node() < stored.founders().size()
+                && here.isPresent()
+                && here.get().getId() != stored.node()) {
+            throw new StartupException(
+                    "the data folder %s is node %d's, but %s is node %d's address:"
+                            + " give --data this node's own folder, or an empty one",
+                    folder, stored.node(), self.getPeer(), here.get().getId());
+        }
+        identity.complete(stored);
+    }
+
+    public void form(FormRequest request) {
+        ClusterIdentity clusterIdentity = ClusterIdentity.of(request);
+        if (!isExpected(clusterIdentity.cluster())) {
+            throw conflict("this node was started with --cluster-id " + expectedCluster + ": form that cluster");
+        }
+        if (!identity.isDone()) {
+            NodeInfo founder = clusterIdentity
+                    .founderAt(self.getPeer())
+                    .orElseThrow(() -> ApiException.invalid(
+                            "no founder has this node's peer address: list it as " + self.getPeer()));
+            identity.complete(clusterIdentity.forNode(founder.getId()));
+        }
+        ClusterIdentity ours = ClusterIdentity.of(identity.join());
+        if (!ours.cluster().equals(clusterIdentity.cluster())) {
+            throw conflict("this node belongs to cluster " + ours.cluster() + ": use one with an empty data folder");
+        }
+        if (!ours.equals(clusterIdentity)) {
+            throw conflict("this cluster was formed with other founders or ledger shards, which cannot be changed");
+        }
+    }
+
+    /// A peer expects this process to be that node. An empty one believes it: that is how a node with a new disk
+    /// comes back, and how a replacement joins.
+    ///
+    /// @param dialled where the peer expects that node
+    /// @throws ApiException if the invitation is not one to accept
+    public void invited(String peerName, int node, String dialled, byte[] introduction) {
+        if (identity.isDone()) {
+            return;
+        }
+        ClusterIdentity clusterIdentity = ClusterIdentity.decode(introduction);
+        if (!clusterIdentity.peerName().equals(peerName) || !isExpected(clusterIdentity.cluster())) {
+            throw conflict(
+                    "it is from cluster " + clusterIdentity.cluster() + ", and --cluster-id is " + expectedCluster);
+        }
+        // The caller may have reached this process through a name that it resolved before the addresses changed.
+        if (!dialled.equals(self.getPeer())) {
+            throw conflict("the peer called " + dialled + ", and --peer is " + self.getPeer());
+        }
+        identity.complete(clusterIdentity.forNode(node));
+    }
+
+    private boolean isExpected(String cluster) {
+        return expectedCluster == null || expectedCluster.equals(cluster);
+    }
+
+    private static ApiException conflict(String message) {
+        return new ApiException(Status.Code.FAILED_PRECONDITION, message);
+    }
+}

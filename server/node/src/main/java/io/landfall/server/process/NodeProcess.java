@@ -1,0 +1,377 @@
+package io.landfall.server.process;
+
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import io.grpc.Status;
+import io.landfall.api.Faults;
+import io.landfall.api.FormRequest;
+import io.landfall.api.NodeInfo;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.ProcessMeters;
+import io.landfall.replication.log.FileSharedLog;
+import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.log.UnknownFormat;
+import io.landfall.replication.loop.Halt;
+import io.landfall.replication.loop.NettyLoops;
+import io.landfall.replication.member.NodeIncarnation;
+import io.landfall.replication.net.Handshakes;
+import io.landfall.replication.net.LinkFaults;
+import io.landfall.replication.net.NettyNetwork;
+import io.landfall.replication.net.PeerTls;
+import io.landfall.security.NodeKeys;
+import io.landfall.server.Node;
+import io.landfall.server.NodeService;
+import io.landfall.server.api.ApiServer;
+import io.landfall.server.api.ApiSettings;
+import io.landfall.server.api.Backend;
+import io.landfall.server.budget.Coalescer;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.common.NodeIdentity;
+import io.landfall.server.common.NodeSettings;
+import io.landfall.server.common.Platform;
+import io.landfall.storage.RocksStore;
+import io.landfall.storage.Salvage;
+import io.landfall.storage.Store;
+import io.landfall.storage.StoreFailure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Gives a [Node] real threads, sockets and a disk, as soon as it is known which node this is.
+///
+/// Nothing is ever closed: every way of stopping is a crash, so recovery is the path that is always tested.
+final class NodeProcess implements Backend, NodeStartup.Parts {
+    /// @param self the addresses that others use, and the zone
+    /// @param listenHost where to bind, if not at those addresses
+    record Options(
+            Path data,
+            NodeInfo self,
+            @Nullable String listenHost,
+            ApiSettings apiSettings,
+            @Nullable String expectedCluster,
+            int loops,
+            Duration beat,
+            boolean testFaults,
+            boolean keepHistory,
+            NodeSettings settings) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    private static final Duration STOP_STEP_LIMIT = Duration.ofSeconds(3);
+    /// For the last answers and forwarded messages to leave the process.
+    private static final Duration LAST_WORDS = Duration.ofMillis(200);
+
+    private final long startNanos = System.nanoTime();
+    private final Options options;
+    private final DataFolder folder;
+    private final IdentityResolver identityResolver;
+    private final MemoryBudget budget =
+            MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
+    private final NodeStartup startup;
+    private final NettyLoops loops;
+    private final NettyNetwork network;
+    private final CompletableFuture<NodeService> node = new CompletableFuture<>();
+    private final DiskFaults diskFaults = new DiskFaults();
+    private final long drawnRun = NodeIncarnation.draw(new SecureRandom());
+    private final Coalescer<NodeStatus> statusAlone = new Coalescer<>(() -> gatherStatus(false));
+    private final Coalescer<NodeStatus> statusWithGroups = new Coalescer<>(() -> gatherStatus(true));
+    private volatile @Nullable ApiServer api;
+    private volatile boolean stopping;
+    private volatile boolean refusingCalls;
+
+    private NodeProcess(Options options, DataFolder folder, IdentityResolver identityResolver, NodeStartup startup)
+            throws IOException {
+        this.startup = startup;
+        this.options = options;
+        this.folder = folder;
+        this.identityResolver = identityResolver;
+        this.loops = new NettyLoops(options.loops(), options.beat());
+        String peer = options.self().getPeer();
+        NodeKeys keys = options.apiSettings().keys();
+        PeerTls tls = keys == null ? null : new PeerTls(keys.key(), keys.chain(), keys.trustInNodes());
+        this.network = NettyNetwork.bind(loops, peer, bindAddress(peer).toString(), tls, startup::invited);
+    }
+
+    /// Returns once both ports are open.
+    static NodeProcess start(Options options) throws IOException {
+        IdentityResolver identityResolver = new IdentityResolver(options.self(), options.expectedCluster());
+        DataFolder folder;
+        NodeStartup startup;
+        try {
+            folder = DataFolder.lock(options.data());
+            startup = new NodeStartup(folder, identityResolver);
+        } catch (IOException e) {
+            throw new StartupException("%s", explain(options.data(), e));
+        }
+        NodeProcess process = new NodeProcess(options, folder, identityResolver, startup);
+        Halt.unless(process::restartIfDamaged);
+        var _ = identityResolver
+                .identity()
+                .thenAcceptAsync(
+                        process::become,
+                        task -> Thread.ofPlatform().name("start").start(task));
+        process.serveApi();
+        if (!identityResolver.identity().isDone()) {
+            LOG.info(
+                    "This node is empty, and listens at {}. It waits for `landfall init`, or for its peers.",
+                    options.self().getApi());
+        }
+        return process;
+    }
+
+    private void serveApi() {
+        HostAndPort at = bindAddress(options.self().getApi());
+        InetSocketAddress address = new InetSocketAddress(at.getHost(), at.getPort());
+        if (address.isUnresolved()) {
+            throw new StartupException("the host %s is unknown: check --api and --listen", at.getHost());
+        }
+        try {
+            api = ApiServer.start(address, options.apiSettings(), options.loops() / 2 + 1, budget, this);
+        } catch (IOException e) {
+            throw new StartupException(
+                    "cannot listen for clients at %s (%s): stop what is using it, or choose another --api address",
+                    at, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private HostAndPort bindAddress(String advertised) {
+        HostAndPort address = HostAndPort.fromString(advertised);
+        String host = options.listenHost();
+        return host == null ? address : HostAndPort.fromParts(host, address.getPort());
+    }
+
+    private void become(NodeIdentity identity) {
+        try {
+            node.complete(startup.become(identity, this));
+            LOG.info(
+                    "This is node {} of cluster {}, at {}.",
+                    identity.node(),
+                    identity.cluster(),
+                    options.self().getApi());
+        } catch (StoreFailure e) {
+            stop(e);
+        } catch (IOException | UncheckedIOException e) {
+            throw Halt.because(explain(folder.root(), e), null);
+        } catch (RuntimeException | Error e) {
+            throw Halt.because("it failed to start: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public Store openStore(Path state) {
+        return diskFaults.applyTo(RocksStore.open(state, this::stop));
+    }
+
+    @Override
+    public void awaitRoomToSalvage() throws IOException {
+        SalvageRoom.await(folder);
+    }
+
+    @Override
+    public List<Integer> salvage(Path damaged, Store into) {
+        return Salvage.copy(damaged, into);
+    }
+
+    @Override
+    public SharedLog openLog(Path log, NodeIdentity identity) throws IOException {
+        long keptBytes = options.settings().raft().keptLogBytes();
+        FileSharedLog opened = FileSharedLog.open(log, identity.cluster(), identity.node(), keptBytes);
+        var _ = node.thenRun(
+                () -> Thread.ofPlatform().name("scrub").daemon().start(new FolderScrubber(folder, identity, opened)));
+        return diskFaults.applyTo(opened);
+    }
+
+    @Override
+    public Node startNode(NodeIdentity identity, SharedLog log, Store store) {
+        if (options.keepHistory()) {
+            CatalogCache.keepHistory(store).join();
+        }
+        LongSupplier wallMicros = () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        Platform platform = new Platform(
+                options.self(),
+                loops.loops(),
+                network,
+                log,
+                store,
+                wallMicros,
+                () -> System.nanoTime() - startNanos,
+                new SecureRandom(),
+                drawnRun);
+        return Node.start(identity, platform, options.settings(), budget);
+    }
+
+    @Override
+    public Handshakes handshakes() {
+        return network.handshakes();
+    }
+
+    private void stop(StoreFailure failure) {
+        restartIfDamaged(failure);
+        throw Halt.because(String.valueOf(failure.getMessage()), failure.getCause());
+    }
+
+    /// Every thread that touches a damaged store fails. The first restarts the node, and the others wait here.
+
+    private synchronized void restartIfDamaged(Throwable thrown) {
+        NodeStartup.damageBehind(thrown).ifPresent(cause -> {
+            // Only once, since a failing sector may read now and then.
+            if (Restart.inARow() == 0 && cause instanceof StoreFailure failure && failure.hasPassed()) {
+                String reason = "its disk failed a read for a moment, so it seemed that " + cause.getMessage();
+                throw Halt.because("%s, and %s. Start it again".formatted(reason, Restart.because(reason)), null);
+            }
+            try {
+                startup.markDamaged();
+            } catch (IOException e) {
+                throw Halt.because(cause.getMessage() + ". Check its disk, and start it again", null);
+            }
+            String obstacle = Restart.because(String.valueOf(cause.getMessage()));
+            throw Halt.because(
+                    "%s, and %s. Start it again, and it will save what it can and copy the rest from its peers"
+                            .formatted(cause.getMessage(), obstacle),
+                    null);
+        });
+    }
+
+    private static String explain(Path data, Exception e) {
+        Throwable cause = Throwables.getRootCause(e);
+        if (cause instanceof UnknownFormat) {
+            return "the log in " + data + " " + cause.getMessage();
+        }
+        return cause.toString().contains("No space left")
+                ? "the disk is full: free some space for " + data + ", and start the node again"
+                : "cannot use the data folder " + data + " (" + cause + "): "
+                        + StoreFailure.advice(cause.toString(), "check its disk and permissions");
+    }
+
+    /// Makes a planned stop cost clients nothing: hands over what it leads, and answers the submits that it has
+    /// taken. Each step has a limit, since without a majority none of them can finish.
+    void prepareToStop() {
+        stopping = true;
+        LOG.info("Stopping on a signal: SIGTERM, Ctrl-C, or the SIGHUP of a terminal that closed.");
+        if (node.isDone()) {
+            NodeService nodeService = node.join();
+            await(nodeService.handOver(), STOP_STEP_LIMIT);
+            refusingCalls = true;
+            ApiServer served = api;
+            CompletableFuture<Void> streamsTold = served == null
+                    ? CompletableFuture.completedFuture(null)
+                    : served.endStreams(
+                            new ApiException(Status.Code.UNAVAILABLE, "this node is stopping: resume at another"));
+            await(CompletableFuture.allOf(nodeService.finishSubmits(), streamsTold), STOP_STEP_LIMIT);
+            // A leadership may have come home meanwhile.
+            await(nodeService.handOver(), STOP_STEP_LIMIT);
+            await(new CompletableFuture<>(), LAST_WORDS);
+        }
+    }
+
+    private static void await(CompletableFuture<Void> step, Duration limit) {
+        step.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS).join();
+    }
+
+    boolean isEmpty() {
+        return !identityResolver.identity().isDone();
+    }
+
+    @Override
+    public NodeService nodeService() {
+        if (refusingCalls) {
+            throw new ApiException(Status.Code.UNAVAILABLE, "this node is stopping: send the same call to another");
+        }
+        if (node.isDone()) {
+            return node.join();
+        }
+        throw new ApiException(
+                Status.Code.UNAVAILABLE,
+                identityResolver.identity().isDone()
+                        ? "this node is starting: send the same call again, or ask another node"
+                        : "this node belongs to no cluster yet: ask another node, or form one with `landfall init`");
+    }
+
+    @Override
+    public Optional<String> cluster() {
+        return identityResolver.cluster();
+    }
+
+    /// An empty node has heard of none. One that is starting cannot tell yet, and refuses to guess.
+    @Override
+    public boolean isRevoked(String tokenId) {
+        return identityResolver.identity().isDone() && nodeService().isRevoked(tokenId);
+    }
+
+    /// A node that is starting answers once it has. It must not look empty, or someone might form a cluster of it.
+    @Override
+    public CompletableFuture<NodeStatus> status(boolean withGroups) {
+        return (withGroups ? statusWithGroups : statusAlone).get();
+    }
+
+    private CompletableFuture<NodeStatus> gatherStatus(boolean withGroups) {
+        CompletableFuture<NodeStatus> status = identityResolver.identity().isDone()
+                ? node.thenCompose(nodeService -> nodeService.status(withGroups))
+                : CompletableFuture.completedFuture(
+                        NodeStatus.newBuilder().setState(NodeStatus.State.EMPTY).build());
+        NodeKeys keys = options.apiSettings().keys();
+        NodeStatus used = ProcessMeters.read();
+        return status.thenApply(found -> found.toBuilder()
+                .setSelf(describeSelf(found.getState())
+                        .setId(found.getSelf().getId())
+                        .setRetired(found.getSelf().getRetired()))
+                .setState(stopping && node.isDone() ? NodeStatus.State.STOPPING : found.getState())
+                .mergeFrom(used)
+                .setMemory(NodeStatus.Memory.newBuilder()
+                        .setBudgetBytes(budget.capacityBytes())
+                        .setRequestBytes(budget.requestBytes())
+                        .setUnsavedBytes(budget.unsavedBytes())
+                        .setRefusals(budget.refusals()))
+                .addAllThrottles(budget.throttles().current())
+                .setCertificateExpires(keys == null ? 0 : keys.expires().getEpochSecond())
+                .putAllCounters(network.counters())
+                .build());
+    }
+
+    private NodeInfo.Builder describeSelf(NodeStatus.State state) {
+        NodeInfo.Builder self = options.self().toBuilder();
+        return state == NodeStatus.State.EMPTY
+                ? self.setRun(drawnRun)
+                        .setMostGroups(options.settings().balancing().mostGroups())
+                : self;
+    }
+
+    @Override
+    public CompletableFuture<Void> form(FormRequest request) {
+        identityResolver.form(request);
+        return node.thenRun(() -> {});
+    }
+
+    @Override
+    public void setFaults(Faults faults) {
+        if (!options.testFaults()) {
+            throw new ApiException(
+                    Status.Code.PERMISSION_DENIED, "faults are for tests: start the node with --test-faults");
+        }
+        Map<Integer, LinkFaults.Fault> links = new HashMap<>();
+        for (Faults.Link link : faults.getLinksList()) {
+            Duration delay = Duration.ofMillis(Integer.toUnsignedLong(link.getDelayMillis()));
+            links.put(link.getNode(), new LinkFaults.Fault(link.getCut(), delay));
+        }
+        NodeService nodeService = nodeService();
+        network.faults().set(links);
+        diskFaults.set(faults);
+        nodeService.setFaults(faults);
+    }
+}

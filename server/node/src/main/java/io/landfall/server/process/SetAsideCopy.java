@@ -1,0 +1,61 @@
+package io.landfall.server.process;
+
+import io.landfall.api.Change;
+import io.landfall.core.collection.SavedChanges;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.server.calls.ResponseMapper;
+import io.landfall.server.group.StoredRows;
+import io.landfall.storage.RocksStore;
+import io.landfall.storage.SetAsideFile;
+import io.landfall.storage.Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/// What a file that a member set aside turned out to hold.
+///
+/// @param hasRows if not, the file may be of any kind of group
+/// @param hasLaterEntries whether log entries follow the changes
+public record SetAsideCopy(boolean hasRows, boolean isCollection, boolean hasLaterEntries) {
+    private static final int GROUP = 0;
+
+    /// Shows the visitor each change in the file, oldest first. A change may need its key's row, so the file is first
+    /// loaded into a store in the temporary folder.
+    public static SetAsideCopy read(Path file, Consumer<Change> visitor) throws IOException {
+        Path scratch = Files.createTempDirectory("landfall-set-aside");
+        try (Store store = RocksStore.open(scratch, _ -> {})) {
+            byte[] entries = SetAsideFile.load(file, store.startImport(GROUP));
+            boolean isCollection = store.readNow(GROUP, stored -> show(StoredRows.view(stored), visitor));
+            boolean hasRows = store.readNow(GROUP, stored -> hasRows(StoredRows.view(stored)));
+            return new SetAsideCopy(hasRows, isCollection, entries.length > 0);
+        } finally {
+            new FileTree.Local().delete(scratch);
+        }
+    }
+
+    private static boolean hasRows(GroupRows.View rows) {
+        AtomicBoolean found = new AtomicBoolean();
+        for (GroupRows.Table table : GroupRows.Table.values()) {
+            rows.scan(table, new byte[0], (_, _) -> {
+                found.set(true);
+                return false;
+            });
+        }
+        return found.get();
+    }
+
+    private static boolean show(GroupRows.View rows, Consumer<Change> visitor) {
+        boolean isCollection = SavedChanges.isCollection(rows);
+        if (isCollection) {
+            SavedChanges.forEach(
+                    rows,
+                    change -> visitor.accept(ResponseMapper.changes(new ToGateway.Changes(0, List.of(change)))
+                            .getChanges(0)));
+        }
+        return isCollection;
+    }
+}

@@ -1,0 +1,174 @@
+package io.landfall.server.process;
+
+import io.landfall.api.Entry;
+import io.landfall.core.collection.OfflineCollection;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.OfflineDirectory;
+import io.landfall.replication.log.FileSharedLog;
+import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.member.LogReplay;
+import io.landfall.server.calls.ResponseMapper;
+import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.common.ClusterIdentity;
+import io.landfall.server.common.NodeIdentity;
+import io.landfall.server.group.StoredRows;
+import io.landfall.storage.RocksStore;
+import io.landfall.storage.Salvage;
+import io.landfall.storage.Store;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/// Reads collections from the folder of a stopped node, for a new cluster.
+///
+/// It applies a member's whole log, as the member would if it were elected, since the last confirmed entries are not
+/// known to be committed. The folder may be the last copy, so it is only read: the rows are salvaged into a store
+/// elsewhere, and the log is applied there. So damage to one group's rows does not keep another from being read.
+public final class StoppedNode implements AutoCloseable {
+    /// A member's copy of a collection. Of several, the best has the highest term, and then the highest index.
+    public final class Copy {
+        private final int group;
+        private final OfflineCollection rows;
+
+        private Copy(int group, OfflineCollection rows) {
+            this.group = group;
+            this.rows = rows;
+        }
+
+        public int term() {
+            return rows.term();
+        }
+
+        public long index() {
+            return rows.index();
+        }
+
+        public long revision() {
+            return rows.revision();
+        }
+
+        /// The transactions with a part that is staged here, and so not among the keys. They may have landed elsewhere.
+        public List<String> staged() {
+            return rows.staged();
+        }
+
+        /// Whether the member once held later entries that cannot be read now.
+        public boolean isCutShort() {
+            return isLogDamaged || replay.hasLostData(group) || rows.index() < replay.lastIndex(group);
+        }
+
+        /// In the order of the keys.
+        public void forEach(Consumer<Entry> visitor) {
+            var _ = store.readNow(group, view -> {
+                rows.scan(
+                        StoredRows.view(view),
+                        page -> ResponseMapper.scan(page).getEntriesList().forEach(visitor));
+                return true;
+            });
+        }
+    }
+
+    private final DataFolder folder;
+    private final NodeIdentity identity;
+    private final LogReplay replay = new LogReplay();
+    private final boolean isLogDamaged;
+    private final Store store;
+    /// The names of the collections, by group.
+    private final Map<Integer, String> names = new TreeMap<>();
+
+    private final Map<String, Copy> unnamed = new TreeMap<>();
+
+    private StoppedNode(DataFolder folder, Path scratch) throws IOException {
+        this.folder = folder;
+        identity = folder.readIdentity()
+                .orElseThrow(() -> new IOException("the identity in " + folder.root()
+                        + " is damaged: copy that file from any other node of the cluster"));
+        isLogDamaged = FileSharedLog.inspect(folder.log(), replay) == SharedLog.Condition.DAMAGED;
+        store = RocksStore.open(scratch, _ -> {});
+        var _ = Salvage.copy(
+                folder.fullestState(), store, group -> group == CatalogCache.ROWS || group == Catalog.DIRECTORY);
+        findNames(CatalogCache.saved(identity, store));
+    }
+
+    /// The node's catalog is flushed some time after it changes, so the log can hold confirmed writes of collections
+    /// that it does not name. Those are named by the directory's log if that is here, and else after their group.
+    private void findNames(Catalog catalog) {
+        catalog.collections().forEach(group -> names.put(group.id(), group.name()));
+        OfflineDirectory directory =
+                store.readNow(Catalog.DIRECTORY, rows -> new OfflineDirectory(StoredRows.view(rows)));
+        replay.forEachEntry(Catalog.DIRECTORY, (index, _, entry) -> directory.apply(index, entry));
+        for (Catalog.Group group : directory.bornGroups()) {
+            if (catalog.isCollection(group.id())) {
+                names.putIfAbsent(group.id(), group.name());
+            }
+        }
+        for (int group : replay.groupIds()) {
+            if (catalog.isCollection(group) && !names.containsKey(group)) {
+                load(group)
+                        .filter(copy -> copy.revision() > 0)
+                        .ifPresent(copy -> unnamed.put("unnamed-group-" + group, copy));
+            }
+        }
+    }
+
+    /// @param scratch an empty folder, with room for the rows of the collections that will be read
+    public static StoppedNode open(Path data, Path scratch) throws IOException {
+        DataFolder folder = DataFolder.lockForReading(data);
+        try {
+            return new StoppedNode(folder, scratch);
+        } catch (IOException | RuntimeException e) {
+            folder.close();
+            throw e;
+        }
+    }
+
+    /// More than its name, which a later cluster may have too.
+    public String cluster() {
+        return ClusterIdentity.of(identity).peerName();
+    }
+
+    /// All that this node knows of, whether or not it holds them.
+    public List<String> collections() {
+        return Stream.concat(names.values().stream(), unnamed.keySet().stream()).toList();
+    }
+
+    /// Those of them whose real name this folder lacks.
+    public List<String> unnamed() {
+        return List.copyOf(unnamed.keySet());
+    }
+
+    /// Empty if the node is no member of it, has yet to catch up, or has damaged rows that its log cannot rebuild.
+    public Optional<Copy> read(String collection) throws IOException {
+        for (Map.Entry<Integer, String> known : names.entrySet()) {
+            if (known.getValue().equals(collection)) {
+                return load(known.getKey());
+            }
+        }
+        if (unnamed.containsKey(collection)) {
+            return Optional.of(unnamed.get(collection));
+        }
+        throw new IOException("this node knows no collection '" + collection + "'"
+                + (unnamed.isEmpty() ? "" : ". It holds some whose names it lacks: " + String.join(", ", unnamed())));
+    }
+
+    /// Only once for each group, since it leaves the log applied to the scratch store.
+    private Optional<Copy> load(int id) {
+        var _ = Salvage.copy(folder.fullestState(), store, other -> other == id);
+        OfflineCollection copy = store.readNow(id, rows -> new OfflineCollection(id, StoredRows.view(rows)));
+        replay.forEachEntry(id, copy::apply);
+        store.write(id, rows -> copy.save(StoredRows.writer(rows))).join();
+        return copy.index() == 0 ? Optional.empty() : Optional.of(new Copy(id, copy));
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (folder) {
+            store.close();
+        }
+    }
+}

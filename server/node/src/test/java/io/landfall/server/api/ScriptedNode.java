@@ -1,0 +1,213 @@
+package io.landfall.server.api;
+
+import com.linecorp.armeria.server.Route;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.ClusterOverview;
+import io.landfall.api.DrainRequest;
+import io.landfall.api.Faults;
+import io.landfall.api.FormRequest;
+import io.landfall.api.HopsRequest;
+import io.landfall.api.HopsResponse;
+import io.landfall.api.JoinRequest;
+import io.landfall.api.NodeStatus;
+import io.landfall.api.Outcome;
+import io.landfall.api.ReplaceRequest;
+import io.landfall.api.Retention;
+import io.landfall.server.NodeService;
+import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.metrics.MetricsSnapshot;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/// The real API in front of a node that records its calls and answers as a test tells it to.
+final class ScriptedNode implements Backend, NodeService, AutoCloseable {
+    final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+    volatile Answer answer = Answer.newBuilder()
+            .setOutcome(Outcome.newBuilder().setOutcome(Outcome.Kind.COMMITTED))
+            .build();
+    volatile NodeStatus status = NodeStatus.newBuilder()
+            .setState(NodeStatus.State.SERVING)
+            .setGroupsLed(7)
+            .putCounters("parts revoked", 3)
+            .build();
+    volatile boolean knowsItsRevocations = true;
+    volatile ClusterOverview overview = ClusterOverview.getDefaultInstance();
+    /// Takes the place of [#answer].
+    volatile @Nullable Function<Call, Answer> script;
+
+    volatile @Nullable String cluster;
+
+    volatile CompletableFuture<Void> retained = CompletableFuture.completedFuture(null);
+    volatile CompletableFuture<Void> revocationSaved = CompletableFuture.completedFuture(null);
+
+    private final Set<String> revoked = ConcurrentHashMap.newKeySet();
+    final MemoryBudget budget = MemoryBudget.forHeap(256 << 20);
+
+    private final ApiServer server;
+    private int port;
+
+    ScriptedNode() throws IOException {
+        this(ApiSettings.of(null, List.of("node.example")));
+    }
+
+    ScriptedNode(ApiSettings apiSettings) throws IOException {
+        server = listenOnAFreePort(apiSettings);
+    }
+
+    private ApiServer listenOnAFreePort(ApiSettings apiSettings) throws IOException {
+        for (int attempt = 0; ; attempt++) {
+            port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+            try {
+                return ApiServer.start(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), port), apiSettings, 1, budget, this);
+            } catch (IOException e) {
+                if (attempt == 20) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    int port() {
+        return port;
+    }
+
+    CompletableFuture<Void> endStreams(ApiException why) {
+        return server.endStreams(why);
+    }
+
+    List<Route> routes() {
+        return server.routes();
+    }
+
+    String url() {
+        return "http://127.0.0.1:" + port;
+    }
+
+    @Override
+    public void call(Requester requester, List<Call> batch, Consumer<Answer> answers) {
+
+        calls.addAll(batch);
+        Answer fixed = answer;
+        Function<Call, Answer> scripted = Objects.requireNonNullElse(script, _ -> fixed);
+        Thread.startVirtualThread(() -> batch.forEach(call -> answers.accept(
+                scripted.apply(call).toBuilder().setTag(call.getTag()).build())));
+    }
+
+    @Override
+    public Optional<String> cluster() {
+        return Optional.ofNullable(cluster);
+    }
+
+    @Override
+    public NodeService nodeService() {
+        return this;
+    }
+
+    @Override
+    public CompletableFuture<NodeStatus> status(boolean withGroups) {
+        return CompletableFuture.completedFuture(status);
+    }
+
+    @Override
+    public CompletableFuture<HopsResponse> hops(HopsRequest request) {
+        return CompletableFuture.completedFuture(HopsResponse.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<MetricsSnapshot> readings() {
+        return CompletableFuture.completedFuture(MetricsSnapshot.none());
+    }
+
+    @Override
+    public CompletableFuture<ClusterOverview> overview() {
+        return CompletableFuture.completedFuture(overview);
+    }
+
+    @Override
+    public CompletableFuture<Void> replace(ReplaceRequest request) {
+        return CompletableFuture.failedFuture(ApiException.invalid("node " + request.getDead() + " is alive"));
+    }
+
+    @Override
+    public CompletableFuture<Void> form(FormRequest request) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> revoke(String tokenId) {
+        revoked.add(tokenId);
+        return revocationSaved;
+    }
+
+    @Override
+    public CompletableFuture<Void> retain(Retention retention) {
+        return retained;
+    }
+
+    @Override
+    public boolean knowsItsRevocations() {
+        return knowsItsRevocations;
+    }
+
+    @Override
+    public boolean isRevoked(String tokenId) {
+        return revoked.contains(tokenId);
+    }
+
+    @Override
+    public void proceedWithout(Set<Integer> nodes) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void setFaults(Faults faults) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void stepDown() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> handOver() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> finishSubmits() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+
+    @Override
+    public CompletableFuture<Void> join(JoinRequest request) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> drain(DrainRequest request) {
+        return CompletableFuture.completedFuture(null);
+    }
+}

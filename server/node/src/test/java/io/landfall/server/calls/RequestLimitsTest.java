@@ -1,0 +1,45 @@
+package io.landfall.server.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.api.Call;
+import io.landfall.api.Put;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.Transaction;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+class RequestLimitsTest {
+    @Test
+    void aReadMayHaveExactlyOneMebibyteOfKeys() {
+        ReadRequest.Builder read =
+                ReadRequest.newBuilder().setCollection("a").addAllKeys(Collections.nCopies(1_024, "k".repeat(1_024)));
+        assertThat(RequestChecks.accepts(Call.newBuilder().setRead(read).build()))
+                .isTrue();
+        assertThat(RequestChecks.accepts(
+                        Call.newBuilder().setRead(read.addKeys("k")).build()))
+                .isFalse();
+    }
+
+    @Test
+    void theCallIdThatAClientAddsDoesNotCountAgainstATransaction() {
+        Transaction.Builder transaction = Transaction.newBuilder().setId("t");
+        Put.Builder put = transaction
+                .addPartsBuilder()
+                .setCollection("a")
+                .addActionsBuilder()
+                .getPutBuilder()
+                .setKey("k")
+                .setText("v".repeat(1_000_000));
+        put.setText(put.getText() + "v".repeat((1 << 20) - transaction.build().getSerializedSize()));
+        transaction.setCallId(7);
+        assertThat(RequestChecks.accepts(
+                        Call.newBuilder().setSubmit(transaction).build()))
+                .isTrue();
+
+        put.setText(put.getText() + "v");
+        assertThat(RequestChecks.accepts(
+                        Call.newBuilder().setSubmit(transaction).build()))
+                .isFalse();
+    }
+}

@@ -1,0 +1,88 @@
+package io.landfall.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledOnOs(OS.LINUX)
+class RestartTest {
+    @Test
+    void aRestartKeepsThePidArgumentsAndCoresLetsGoOfSocketsAndTheLockAndDoesNotLoop(@TempDir Path data)
+            throws Exception {
+        Process child = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Doomed.class.getName(),
+                        data.toString(),
+                        "two words",
+                        "")
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            List<String> lines = child.inputReader().lines().limit(20).toList();
+
+            assertThat(lines.subList(0, lines.size() - 1))
+                    .isEqualTo(Collections.nCopies(
+                            Restart.MOST_IN_A_ROW + 1, child.pid() + " [two words, ] 0 " + CpuAffinity.ofProcess()));
+            assertThat(lines.getLast()).contains("3 times in a row");
+        } finally {
+            child.destroyForcibly();
+        }
+    }
+
+    static final class Doomed {
+        private Doomed() {}
+
+        public static void main(String[] args) throws IOException {
+            long inherited = inherited(args[0]);
+            try (var _ = DataFolder.lock(Path.of(args[0]));
+                    var _ = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                BitSet cores = CpuAffinity.ofProcess();
+                System.out.println(ProcessHandle.current().pid() + " " + List.of(args[1], args[2]) + " " + inherited
+                        + " " + cores);
+                // A loop that finds the damage has one core, and may be given it again at any moment.
+                BitSet one = cores.get(0, cores.nextSetBit(0) + 1);
+                CpuAffinity.set(CpuAffinity.THIS_THREAD, one);
+                int loop = Integer.parseInt(
+                        Path.of("/proc/thread-self").toRealPath().getFileName().toString());
+                Thread.ofPlatform().daemon().start(() -> {
+                    while (true) {
+                        CpuAffinity.set(loop, one);
+                    }
+                });
+                System.out.println(Restart.because("it is a test"));
+            }
+        }
+
+        /// Counts the open sockets, and the files open in the folder.
+        private static long inherited(String folder) throws IOException {
+            try (Stream<Path> open = Files.list(Path.of("/proc/self/fd"))) {
+                return open.map(Doomed::target)
+                        .filter(target -> target.startsWith("socket:") || target.startsWith(folder))
+                        .count();
+            }
+        }
+
+        private static String target(Path link) {
+            try {
+                return Files.readSymbolicLink(link).toString();
+            } catch (IOException _) {
+                return "";
+            }
+        }
+    }
+}

@@ -1,0 +1,264 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.Groups;
+import io.microraft.report.RaftGroupMembers;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/// Moves a group towards its placement, one step a heartbeat, and then its leadership to the home member.
+///
+/// A new member joins as a learner, votes once it keeps up, and only then does an old one leave. So a leader with an
+/// out-of-date placement cannot shrink the group. A leader never removes itself: it hands over first.
+///
+/// Nor can it bring back a node that has left, and that may be about to be switched off: it changes no vote until its
+/// placement has been refreshed in its own term, which makes that as new as any that an earlier leader acted on.
+///
+/// While a voter lacks the latest change, it has the directory record that, and keeps three witnesses of the
+/// change.
+final class ConfigChanger {
+    private static final int BEATS_BEFORE_PROMOTION = 2;
+    private static final int BEATS_BEFORE_GOING_HOME = 12;
+    /// Each try holds new transactions back for a while, so tries that are put off come ever less often.
+    private static final int MOST_DOUBLINGS_OF_THAT = 4;
+
+    private static final int BEATS_BETWEEN_REFRESHES = 4;
+    private static final int BEATS_OF_WARMING_UP = 120;
+    private static final int BUSY_ENTRIES_PER_BEAT = 20;
+    private static final int UNREACHED_TICKS = 40 * TimeoutTicks.HEARTBEAT;
+
+    private final RaftMember member;
+    private final RaftWorker worker;
+    private final RaftLeader leader;
+    private final ProgressTracker followers;
+    private final LeadershipTransfer transfer;
+    private int beatsBeforeNextHandover;
+    private int beatsBeforeNextRefresh;
+    private boolean refreshed;
+    private List<Integer> unaware = List.of();
+
+    ConfigChanger(RaftMember member, RaftLeader leader, ProgressTracker followers, LeadershipTransfer transfer) {
+        this.member = member;
+        this.leader = leader;
+        this.followers = followers;
+        this.transfer = transfer;
+        worker = member.worker();
+    }
+
+    /// The nodes that the directory has yet to record as unaware, or on whose account no voter may leave.
+    List<Integer> unaware() {
+        return unaware;
+    }
+
+    /// The learners that this node cannot call. The directory may well hear from them, and so would wait for ever.
+    List<Integer> unreached() {
+        return member.log().latestMembers().learners().stream()
+                .filter(node -> !followers.answeredWithin(new Peer(node), UNREACHED_TICKS) && !worker.reaches(node))
+                .toList();
+    }
+
+    void step() {
+        unaware = List.of();
+        MemberLog log = member.log();
+        Configuration members = log.latestMembers();
+        Groups.Placement placement = member.placement();
+        if (placement == null || members.index() > log.committed()) {
+            return;
+        }
+        if (!log.hasRecordedMembers()) {
+            // The next entry records on every disk that the change is committed, so a cold start can rely on it.
+            leader.replicate(ValueCodec.EMPTY);
+            return;
+        }
+        Optional<Configuration> next = nextMembers(members, placement.members());
+        if (next.isEmpty()) {
+            moveLeadership(members, placement);
+        } else if (leader.replicate(next.get().asChange())) {
+            worker.count(RaftEvent.MEMBERSHIP_CHANGES);
+        }
+    }
+
+    private Optional<Configuration> nextMembers(Configuration members, List<Integer> wanted) {
+        List<Integer> learners = members.learners();
+        for (int learner : learners) {
+            if (!wanted.contains(learner)) {
+                return Optional.of(members.without(learner));
+            }
+        }
+        if (members.voters().size() > wanted.size()) {
+            return mayLeave(members, wanted).stream()
+                    .filter(voter -> voter != worker.self())
+                    .min(Comparator.comparingInt(followers::goodBeats))
+                    .map(members::without)
+                    .filter(this::couldCommit)
+                    // A node on whose account the witnesses stay may be wanted again,
+                    // and can catch up only as a member.
+                    .or(() -> withALearner(members, wanted.stream().filter(unaware::contains)));
+        }
+        if (members.voters().containsAll(wanted) || !isPlacementRefreshed()) {
+            return Optional.empty();
+        }
+        // This asks for the record, which is then there by the time that the new member has caught up.
+        boolean isRecorded = learners.isEmpty() || hasTheLackingOnRecord(members);
+        for (int learner : learners) {
+            if (members.voters().size() == wanted.size()
+                    && worker.wouldCrowdAZone(members.voters(), learner)
+                    && (!isRecorded || wouldStayCrowded(members, wanted, learner))) {
+                continue;
+            }
+            if (followers.goodBeats(learner) >= BEATS_BEFORE_PROMOTION
+                    || followers.followsFromAfar(learner)
+                    || followers.isLevel(learner)) {
+                return Optional.of(members.withVoter(learner)).filter(this::couldCommit);
+            }
+        }
+        return withALearner(members, wanted.stream());
+    }
+
+    private static Optional<Configuration> withALearner(Configuration members, Stream<Integer> candidates) {
+        boolean hasRoom = members.learners().size() < RaftGroupMembers.MAX_LEARNER_COUNT;
+        return candidates
+                .filter(node -> hasRoom && !members.all().contains(node))
+                .findFirst()
+                .map(members::withLearner);
+    }
+
+    /// A zone may have half of the votes for the moment that a swap takes, but not for a lease.
+    private boolean wouldStayCrowded(Configuration members, List<Integer> wanted, int learner) {
+        List<Integer> free = notKept(members, wanted);
+        return members.voters().stream().anyMatch(voter -> !wanted.contains(voter) && !free.contains(voter))
+                && free.stream()
+                        .allMatch(voter ->
+                                worker.wouldCrowdAZone(members.without(voter).voters(), learner));
+    }
+
+    /// An earlier leader may have had witnesses named, which only a refreshed placement is sure to show.
+    private List<Integer> mayLeave(Configuration members, List<Integer> wanted) {
+        return isPlacementRefreshed() && hasTheLackingOnRecord(members) ? notKept(members, wanted) : List.of();
+    }
+
+    private boolean hasTheLackingOnRecord(Configuration members) {
+        List<Integer> lacking = lacking(members, members.voters());
+        boolean isRecorded = lacking.isEmpty() || worker.hasRecordedAsUnaware(member, lacking, members.voters());
+        unaware = isRecorded ? List.of() : lacking;
+        return isRecorded;
+    }
+
+    /// The unwanted voters that are not kept as witnesses. If there are none, it notes on whose account.
+    ///
+    /// A change that one node has missed has four witnesses, so one may leave. If two have, all three must stay.
+    /// One of the two that has caught up is the fourth, also if no later record names it.
+    private List<Integer> notKept(Configuration members, List<Integer> wanted) {
+        Groups.Witnesses witnesses = worker.witnesses(member);
+        List<Integer> stillUnaware = lacking(members, witnesses.unaware());
+        int mostUnaware = members.voters().containsAll(witnesses.kept()) ? 1 : 0;
+        Predicate<Integer> isWitness = voter -> witnesses.kept().contains(voter)
+                || (!witnesses.kept().isEmpty()
+                        && witnesses.unaware().contains(voter)
+                        && !stillUnaware.contains(voter));
+        List<Integer> free = members.voters().stream()
+                .filter(voter -> !wanted.contains(voter))
+                .filter(voter -> !isWitness.test(voter)
+                        || stillUnaware.stream()
+                                        .filter(node -> !node.equals(voter))
+                                        .count()
+                                <= mostUnaware)
+                .toList();
+        unaware = free.isEmpty() ? stillUnaware : List.of();
+        return free;
+    }
+
+    /// Those that lack the latest change, or are silent and so would lack the next.
+    private List<Integer> lacking(Configuration members, List<Integer> nodes) {
+        return nodes.stream()
+                .filter(node -> node != worker.self())
+                .filter(node -> !followers.holds(new Peer(node), members.index())
+                        || !followers.answeredWithin(new Peer(node), TimeoutTicks.SILENCE))
+                .toList();
+    }
+
+    private boolean isPlacementRefreshed() {
+        if (!refreshed && --beatsBeforeNextRefresh <= 0) {
+            beatsBeforeNextRefresh = BEATS_BETWEEN_REFRESHES;
+            worker.refreshPlacement(member, _ -> refreshed = true);
+        }
+        return refreshed;
+    }
+
+    /// A node that has just come back is busy catching up, and its code is not yet compiled. So busy groups wait until
+    /// it has caught up in the others too, and then go home over half a minute, a few at first and then ever more.
+    private boolean isReadyToLead(int node) {
+
+        double warmingUp = BEATS_OF_WARMING_UP * Math.sqrt(GroupHash.place(member.group()));
+        return followers.goodBeats(node) >= BEATS_BEFORE_GOING_HOME
+                && !followers.isStalled(node)
+                && !leader.slowLeader().isSlow(node)
+                && !(isBusy()
+                        && worker.catchUpThrottle().hasFedWithin(node, (long) (warmingUp * worker.heartbeatNanos())));
+    }
+
+    /// An election that needs a vote from a slow log stops the group for several of its syncs.
+    private boolean couldElectPromptly(Configuration members) {
+        return followers.promptVoters(members) + (worker.writer().isSlow() ? 0 : 1)
+                > members.voters().size() / 2;
+    }
+
+    private boolean isBusy() {
+        return followers.committedInLastBeat() >= BUSY_ENTRIES_PER_BEAT;
+    }
+
+    /// A stalled voter answers, and may take no more entries. The change must not make the group depend on it.
+    private boolean couldCommit(Configuration next) {
+        return followers.haveSoundMajority(next, 2 * TimeoutTicks.HEARTBEAT);
+    }
+
+    /// A leader that must leave cannot wait for a fast successor where there may be none.
+    private Optional<Integer> anyIfMostAreSlow(List<Integer> staying) {
+        List<Integer> slow = staying.stream().filter(followers::isOnlySlow).toList();
+        return slow.size() > staying.size() / 2
+                ? Optional.of(slow.get(GroupHash.choose(member.group(), slow.size())))
+                : Optional.empty();
+    }
+
+    private void moveLeadership(Configuration members, Groups.Placement placement) {
+        if (--beatsBeforeNextHandover > 0) {
+            return;
+        }
+        int home = placement.home();
+        Optional<Integer> faster = leader.slowLeader().successor(members);
+        Optional<Integer> successor = Optional.empty();
+        boolean mustLeave = !placement.members().contains(worker.self())
+                && members.voters().size() > placement.members().size();
+        if (faster.isPresent()) {
+            successor = faster;
+        } else if (members.voters().contains(home) && isReadyToLead(home) && couldElectPromptly(members)) {
+            successor = Optional.of(home);
+        } else if (mustLeave) {
+            List<Integer> staying = members.voters().stream()
+                    .filter(placement.members()::contains)
+                    .toList();
+            successor = followers.fittest(staying, member.group()).or(() -> anyIfMostAreSlow(staying));
+        }
+        boolean isDue = mustLeave || faster.isPresent() || -beatsBeforeNextHandover >= furtherBeatsBeforeGoingHome();
+        if (successor.isPresent() && isDue && worker.takeHandover(isBusy())) {
+            beatsBeforeNextHandover = BEATS_BEFORE_GOING_HOME;
+            if (mustLeave) {
+                transfer.beginPatiently(successor.get());
+            } else if (faster.isPresent()) {
+                transfer.begin(successor.get());
+            } else {
+                transfer.beginIfHarmless(successor.get());
+            }
+            if (faster.isPresent()) {
+                worker.storePace().noteHandover();
+            }
+        }
+    }
+
+    private int furtherBeatsBeforeGoingHome() {
+        int doublings = Math.min(transfer.timesPutOff(), MOST_DOUBLINGS_OF_THAT);
+        return (BEATS_BEFORE_GOING_HOME << doublings) - BEATS_BEFORE_GOING_HOME;
+    }
+}

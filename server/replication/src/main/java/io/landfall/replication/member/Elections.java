@@ -1,0 +1,254 @@
+package io.landfall.replication.member;
+
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import java.util.List;
+
+/// Decides when a member stands for election, and keeps it from helping any candidate below its floor.
+///
+/// Members stand one after another, the home member first, so that votes are seldom split.
+///
+/// A vote waits for its voter's log, which may be far slower than the candidate's. Until it has been sent, that voter
+/// tells its candidate to wait and helps nobody else to stand. So an election that needs the vote is not cut short, and
+/// one that does not need it is repeated as soon as ever.
+final class Elections {
+    private static final int TICKS_BETWEEN_RANKS = 3;
+    private static final long NEVER = Long.MIN_VALUE;
+    private static final int WRITES_PER_ELECTION = 6;
+    private static final int MAX_ELECTION_TICKS = 12 * TimeoutTicks.HEARTBEAT;
+
+    private final RaftMember member;
+    private final RaftWorker worker;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+    private final RaftClock clock;
+    /// A member with an old disk can stand in one term twice. A vote names the candidacy, so it counts only once.
+    private final long ownCandidacy;
+
+    private long askingCandidacy;
+    private long heardAt;
+    private long leaderlessSince;
+    private long standAt;
+    private int lastLeader = Peer.NOBODY;
+    private int failedElections;
+    private int awaitedTerm;
+    private long votedAt = NEVER;
+    /// The term of this member's latest vote that is durable, and so has been sent.
+    private int syncedTerm;
+    /// Until this tick, a vote that was sent late may yet bring news of a leader.
+    private long lateVoteCountsUntil;
+    /// Until this tick, this candidate waits for a vote that it has been told is coming.
+    private long voteDueUntil;
+    /// MicroRaft stands as soon as it starts. Its requests are dropped until it is really this member's turn.
+    private boolean hasStood;
+
+    Elections(RaftMember member, RaftNodeImpl node, RaftClock clock) {
+        this.member = member;
+        this.node = node;
+        this.clock = clock;
+        worker = member.worker();
+        state = node.state();
+        ownCandidacy = worker.random().nextLong();
+        leaderlessSince = worker.now();
+        standAt = worker.now() + (member.isHome() ? 0 : TimeoutTicks.LEADER_TIMEOUT + stagger());
+    }
+
+    /// The member has learned that it is the home one.
+    void cameHome() {
+        if (!hasStood) {
+            standAt = worker.now();
+        }
+    }
+
+    void heardFromLeader() {
+        heardAt = worker.now();
+    }
+
+    long silentTicks() {
+        return worker.now() - heardAt;
+    }
+
+    long leaderlessTicks() {
+        return state.leader() == null ? worker.now() - leaderlessSince : 0;
+    }
+
+    boolean isDue() {
+        return state.leader() == null
+                ? worker.now() >= standAt && !waitsForSlowVotes() && !expectsAVote()
+                : silentTicks() >= TimeoutTicks.LEADER_TIMEOUT;
+    }
+
+    /// Call at each tick. No vote takes longer than two of the slowest syncs that a leader would put up with.
+    void announceLateVote() {
+        int candidate = Peer.nodeOf(state.votedEndpoint());
+        long waited = worker.now() - votedAt;
+        if (isVoteLate()
+                && waited % TimeoutTicks.HEARTBEAT == 0
+                && waited <= TimeoutTicks.SLOW_QUORUM_TIMEOUT
+                && candidate != Peer.NOBODY
+                && candidate != worker.self()) {
+            member.send(candidate, new ControlMessage.Stalled(!worker.isStalled()));
+        }
+    }
+
+    void heardOfALateVote() {
+        if (state.role() == RaftRole.CANDIDATE) {
+            voteDueUntil = worker.now() + TimeoutTicks.SILENCE;
+        }
+    }
+
+    private boolean isVoteLate() {
+        return syncedTerm != awaitedTerm && votedAt != NEVER && worker.now() - votedAt >= TimeoutTicks.HEARTBEAT;
+    }
+
+    private boolean expectsAVote() {
+        return state.role() == RaftRole.CANDIDATE && worker.now() < voteDueUntil;
+    }
+
+    void act() {
+        if (state.leader() != null) {
+            giveUpOnLeader(RaftEvent.LEADERS_TIMED_OUT);
+            return;
+        }
+        int pause = leaderlessTicks() < 2 * TimeoutTicks.LEADER_TIMEOUT ? 2 : 2 * TimeoutTicks.HEARTBEAT;
+        standAt = worker.now() + pause + worker.random().nextInt(TimeoutTicks.HEARTBEAT);
+        if (state.role() == RaftRole.CANDIDATE) {
+            node.toFollower(state.term());
+        }
+        if (mayStand()) {
+            hasStood = true;
+            node.runPreVote();
+        }
+    }
+
+    /// The leader's process seems to have gone. If it has not, the others stay loyal and nothing comes of this.
+    void leaderDisconnected() {
+        clock.skip(TimeoutTicks.LOYALTY);
+        giveUpOnLeader(RaftEvent.LEADERS_DISCONNECTED);
+    }
+
+    private void giveUpOnLeader(RaftEvent why) {
+        worker.count(why);
+        node.leader(null);
+        standAt = worker.now() + 1 + stagger();
+    }
+
+    void leaderChanged(int leader) {
+        if (leader != Peer.NOBODY) {
+            lastLeader = leader;
+            failedElections = 0;
+            votedAt = NEVER;
+            return;
+        }
+        leaderlessSince = worker.now();
+        if (standAt <= worker.now()) {
+            standAt = worker.now() + TimeoutTicks.HEARTBEAT + stagger();
+        }
+    }
+
+    /// Whether MicroRaft may see the message.
+    boolean admits(RaftMessage message, long candidacy) {
+        return switch (message) {
+            case AppendEntriesRequest append -> {
+                if (append.getTerm() >= state.term()) {
+                    heardFromLeader();
+                }
+                yield true;
+            }
+            case PreVoteRequest request ->
+                !isVoteLate()
+                        && worker.now() >= lateVoteCountsUntil
+                        && takesEntries()
+                        && clearsFloor(new LogEnd(request.getLastLogTerm(), request.getLastLogIndex()));
+            case VoteRequest request -> {
+                askingCandidacy = candidacy;
+                yield takesEntries() && clearsFloor(new LogEnd(request.getLastLogTerm(), request.getLastLogIndex()));
+            }
+            case VoteResponse _ -> candidacy == ownCandidacy;
+            // Only these two make a candidate, which votes for itself.
+            case PreVoteResponse _, TriggerLeaderElectionRequest _ -> mayStand();
+            default -> true;
+        };
+    }
+
+    /// Whether MicroRaft may send the message.
+    boolean releases(RaftMessage message) {
+        if (message instanceof VoteRequest || (message instanceof VoteResponse vote && vote.isGranted())) {
+            awaitElection();
+        }
+        return hasStood || !(message instanceof PreVoteRequest);
+    }
+
+    long candidacyOf(RaftMessage outgoing) {
+        return outgoing instanceof VoteResponse ? askingCandidacy : ownCandidacy;
+    }
+
+    /// Gives each election longer than the last, since slow disks or links may be why that one failed.
+    private void awaitElection() {
+        if (state.term() != awaitedTerm) {
+            awaitedTerm = state.term();
+            votedAt = worker.now();
+            int patience = Math.min(++failedElections * 2 * TimeoutTicks.HEARTBEAT, MAX_ELECTION_TICKS);
+            standAt = worker.now() + patience + worker.random().nextInt(patience);
+            int term = awaitedTerm;
+            member.log().whenDurable(() -> voteSynced(term));
+        }
+    }
+
+    private void voteSynced(int term) {
+        if (isVoteLate()) {
+            lateVoteCountsUntil = worker.now() + 2 * TimeoutTicks.HEARTBEAT;
+        }
+        syncedTerm = term;
+    }
+
+    /// The candidate's vote must be synced, and then the voters', each behind a sync that is already under way. If this
+    /// log is slow the others may be too, and standing again any sooner would spoil every election. It goes by the
+    /// latest write, so the wait ends as soon as the log is fast again.
+    private boolean waitsForSlowVotes() {
+        long beats = worker.writer().beatsOfLastWrite();
+        long ticks =
+                Math.min(WRITES_PER_ELECTION * beats * TimeoutTicks.HEARTBEAT, 2 * TimeoutTicks.SLOW_QUORUM_TIMEOUT);
+        return beats >= RaftMember.SLOW_LOG_BEATS && worker.now() < votedAt + ticks;
+    }
+
+    /// A candidate that needs the vote of a member which takes no entries could commit nothing, and would keep the
+    /// group from one that can.
+    private boolean takesEntries() {
+        return !worker.isStalled() || !member.machine().isBacklogged();
+    }
+
+    private boolean clearsFloor(LogEnd candidate) {
+        boolean barred = candidate.isBelow(member.log().hardState().floor());
+        if (barred) {
+            worker.count(RaftEvent.VOTES_BARRED_BY_FLOOR);
+        }
+        return !barred;
+    }
+
+    private boolean mayStand() {
+        return state.isVotingMember(state.localEndpoint())
+                && !worker.writer().isBacklogged()
+                // A stalled member lets the others go first. It must stand in the end, since its log may be the best.
+                && (!worker.isStalled() || leaderlessTicks() >= 2 * TimeoutTicks.LEADER_TIMEOUT)
+                && !member.log().isBelowFloor();
+    }
+
+    /// The order differs between groups, so that a lost node's groups spread over the others.
+    private int stagger() {
+        List<Integer> rivals = member.log().latestMembers().voters().stream()
+                .filter(voter -> voter != lastLeader || voter == worker.self())
+                .toList();
+        int count = Math.max(1, rivals.size());
+        int rank = Math.floorMod(rivals.indexOf(worker.self()) + GroupHash.choose(member.group(), count), count);
+        return TICKS_BETWEEN_RANKS * (member.isHome() ? 0 : rank);
+    }
+}

@@ -1,0 +1,19 @@
+package io.landfall.replication.member;
+
+/// Spreads groups evenly over some choices, whatever pattern their numbers have.
+///
+/// A remainder will not do. The groups of one loop share theirs, and would all choose the same of four survivors.
+final class GroupHash {
+    private static final double GOLDEN_RATIO = 0.6180339887;
+
+    private GroupHash() {}
+
+    /// From 0 up to 1.
+    static double place(int group) {
+        return group * GOLDEN_RATIO % 1;
+    }
+
+    static int choose(int group, int choices) {
+        return (int) (place(group) * choices);
+    }
+}

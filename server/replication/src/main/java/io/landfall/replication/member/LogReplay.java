@@ -1,0 +1,197 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.loop.Halt;
+import io.microraft.model.log.LogEntry;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// Reads the shared log at start, and sorts its records by group.
+public final class LogReplay implements SharedLog.BlockReader {
+    private static final int HEAP_PER_ENTRY = 64;
+    private static final int HEAP_PER_INDEXED_ENTRY = 16;
+    private static final int WEIGHINGS_PER_LIMIT = 8;
+
+    private final Map<Integer, Found> groups = new TreeMap<>();
+    private final long mostHeapBytes;
+    private long unweighedBytes;
+    private NodeIncarnation.Saved lastRun = NodeIncarnation.Saved.NOTHING;
+    private OptionalLong lastLease = OptionalLong.empty();
+
+    public LogReplay() {
+        this(Long.MAX_VALUE);
+    }
+
+    /// @param mostHeapBytes the node stops once what has been read takes more than about this
+    public LogReplay(long mostHeapBytes) {
+        this.mostHeapBytes = mostHeapBytes;
+    }
+
+    /// One group's records. The log is trimmed wherever a file ends, so they can begin with any kind.
+    static final class Found {
+        final LogIndex index = new LogIndex();
+        /// The entries after the base.
+        final Deque<LogEntry> entries = new ArrayDeque<>();
+
+        @Nullable
+        HardState hardState;
+
+        @Nullable
+        SnapshotMetadata base;
+
+        long committed;
+        private long basePosition;
+        /// Whether the index knows the real term and members at its origin.
+        private boolean anchored;
+
+        /// Whether nothing between the base and the last entry is missing.
+        boolean isWhole() {
+            return base != null && anchored && index.covers(base.index());
+        }
+
+        private long heapBytes() {
+            return HEAP_PER_INDEXED_ENTRY * (index.last() - index.origin())
+                    + entries.stream()
+                            .mapToLong(entry -> HEAP_PER_ENTRY + ValueCodec.payload(entry).length)
+                            .sum();
+        }
+
+        private void entry(LogEntry entry, LogBlock block, int offset, int size) {
+            long previous = entry.getIndex() - 1;
+            if (!anchored && base != null && previous == base.index()) {
+                // A checkpoint wrote the entries after the base again.
+                index.reset(base);
+                anchored = true;
+            } else if (!index.covers(previous)) {
+                index.reset(new SnapshotMetadata(previous, 0, Configuration.founding(List.of())));
+                entries.clear();
+                anchored = false;
+            }
+            while (!entries.isEmpty() && entries.getLast().getIndex() > previous) {
+                entries.removeLast();
+            }
+            entries.addLast(entry);
+            index.add(entry, block, offset, size);
+        }
+
+        private void base(SnapshotMetadata point, boolean reset, long position) {
+            base = point;
+            basePosition = position;
+            committed = reset ? point.index() : Math.max(committed, point.index());
+            if (reset || point.index() > index.last() || (!anchored && index.last() == 0)) {
+                index.reset(point);
+                entries.clear();
+                anchored = true;
+            } else if (!anchored && index.covers(point.index())) {
+                index.moveOrigin(point);
+                anchored = true;
+            }
+            while (!entries.isEmpty() && entries.getFirst().getIndex() <= point.index()) {
+                entries.removeFirst();
+            }
+        }
+    }
+
+    @Override
+    public void read(long position, ByteBuf in) {
+        weighNowAndThen(in.readableBytes());
+        LogBlock block = LogBlock.durableAt(position);
+        int start = in.readerIndex();
+        while (in.isReadable()) {
+            RecordKind kind = RecordKind.read(in);
+            int group = ValueCodec.readInt(in);
+            if (kind == RecordKind.RUN) {
+                lastRun = NodeIncarnation.Saved.read(in);
+                continue;
+            }
+            if (kind == RecordKind.LEASE) {
+                lastLease = OptionalLong.of(in.readLong());
+                continue;
+            }
+            Found found = groups.computeIfAbsent(group, _ -> new Found());
+            switch (kind) {
+                case ENTRY -> {
+                    long index = ValueCodec.readLong(in);
+                    found.committed = Math.max(found.committed, index - ValueCodec.readLong(in));
+                    int at = in.readerIndex();
+                    found.entry(ValueCodec.readEntry(in, index), block, at - start, in.readerIndex() - at);
+                }
+                case HARD_STATE -> found.hardState = HardState.read(in);
+                case BASE, RESET -> found.base(ValueCodec.readPoint(in), kind == RecordKind.RESET, position);
+                case RUN, LEASE -> {}
+            }
+        }
+    }
+
+    private void weighNowAndThen(int blockBytes) {
+        unweighedBytes += blockBytes;
+        if (unweighedBytes > mostHeapBytes / WEIGHINGS_PER_LIMIT) {
+            unweighedBytes = 0;
+            if (groups.values().stream().mapToLong(Found::heapBytes).sum() > mostHeapBytes) {
+                throw Halt.because(
+                        "its heap is too small for the log that it wrote with a larger one. Start it with that heap."
+                                + " Or, if `landfall status` shows every group serving, with an empty data folder",
+                        null);
+            }
+        }
+    }
+
+    /// Whether there are entries that a start will discard, because what came before them is missing.
+    public boolean hasStrandedEntries() {
+        return groups.values().stream().anyMatch(found -> !found.entries.isEmpty() && !found.isWhole());
+    }
+
+    /// Where the last complete checkpoint was written, roughly.
+    public long checkpointPosition() {
+        return groups.values().stream()
+                .filter(Found::isWhole)
+                .mapToLong(found -> found.basePosition)
+                .min()
+                .orElse(0);
+    }
+
+    public interface EntryVisitor {
+        void visit(long index, int term, byte[] payload);
+    }
+
+    /// Visits the group's entries after its base, committed or not.
+    public void forEachEntry(int group, EntryVisitor visitor) {
+        groups.getOrDefault(group, new Found())
+                .entries
+                .forEach(entry -> visitor.visit(entry.getIndex(), entry.getTerm(), ValueCodec.payload(entry)));
+    }
+
+    /// Where the group's log ends, or 0.
+    public long lastIndex(int group) {
+        return groups.getOrDefault(group, new Found()).index.last();
+    }
+
+    /// Whether the group's member has found that it lost entries, and has not got them back.
+    public boolean hasLostData(int group) {
+        Found found = groups.getOrDefault(group, new Found());
+        HardState state = found.hardState;
+        return state != null && state.lostData() && found.index.end().isBelow(state.floor());
+    }
+
+    public List<Integer> groupIds() {
+        return List.copyOf(groups.keySet());
+    }
+
+    public NodeIncarnation.Saved lastRun() {
+        return lastRun;
+    }
+
+    public OptionalLong lastLease() {
+        return lastLease;
+    }
+
+    Map<Integer, Found> groups() {
+        return groups;
+    }
+}

@@ -1,0 +1,609 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.Groups;
+import io.landfall.replication.StateStore;
+import io.landfall.replication.net.Network;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.model.message.VoteRequest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// This node's member of one group.
+///
+/// It always has a [MemberLog] and, until it retires, a [StateMachineHandle]. While [MemberRecovery] lets it take part,
+/// a [MicroRaftAdapter] runs MicroRaft. [SnapshotSender] and [SnapshotReceiver] move whole states, outside Raft.
+final class RaftMember {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
+
+    static final int SLOW_LOG_BEATS = 3;
+
+    private final int group;
+    private final RaftWorker worker;
+    private final MemberLog log;
+    private final StateMachineHandle machine;
+    private final MemberRecovery recovery;
+    private final Fencing fencing;
+    private final SnapshotSender sender;
+    private final SnapshotReceiver receiver;
+    /// The commit index at each of the host's last few marks, oldest first.
+    private final Deque<Long> heapMarks = new ArrayDeque<>();
+    /// The uncommitted entries, while there is no consensus to hold them.
+    private List<LogEntry> uncommitted = List.of();
+
+    private @Nullable MicroRaftAdapter consensus;
+    private Groups.@Nullable Placement placement;
+    private boolean replacingState;
+    /// Until this tick, the lack of a leader is put down to a handover. A dead leader would be believed in for as long.
+    private long successorDueAt;
+
+    private long lastIndexAtLastTick;
+    /// The run in which it joined without a vote, until it has first caught up.
+    private long arrivedInRun = NodeIncarnation.NONE;
+    /// The run in which it retired on evidence that no older disk could have given.
+    private long retiredInRun = NodeIncarnation.NONE;
+
+    RaftMember(int group, RaftWorker worker, MemberLog log, Groups.@Nullable Placement placement) {
+        this.group = group;
+        this.worker = worker;
+        this.log = log;
+        this.placement = placement;
+        machine = new StateMachineHandle(group, worker);
+        recovery = new MemberRecovery(this);
+        fencing = new Fencing(this);
+        sender = new SnapshotSender(this);
+        receiver = new SnapshotReceiver(this);
+    }
+
+    /// @param replayed the entries after the log's base
+    void start(Collection<LogEntry> replayed) {
+        if (isRetired()) {
+            return;
+        }
+        machine.open();
+        if (machine.appliedIndex() < log.base().index()) {
+            // The state is older than the log says: it was damaged, or they were not copied at the same moment.
+            worker.count(RaftEvent.LOGS_DISCARDED);
+            log.write(log.hardState().afterLoss());
+            uncommitted = List.copyOf(replayed);
+            setAside(LogEnd.UNKNOWN, () -> {});
+            return;
+        }
+        LogEnd applied = machine.applied();
+        if (log.contradicts(applied.index(), applied.term())) {
+            recovery.onFork();
+        }
+        replayed.stream()
+                .filter(entry -> entry.getIndex() <= log.committed())
+                .forEach(entry -> apply(entry.getIndex(), entry.getTerm(), ValueCodec.payload(entry)));
+        uncommitted = replayed.stream()
+                .filter(entry -> entry.getIndex() > log.committed())
+                .toList();
+        startConsensus();
+        recovery.review();
+        recovery.tick(0);
+    }
+
+    void place(Groups.Placement next) {
+        placement = next;
+        if (consensus != null && isHome()) {
+            consensus.elections().cameHome();
+        }
+    }
+
+    /// An old disk can show a member as retired that has since been given a vote again. So it starts, and then either
+    /// catches up or retires anew.
+    boolean mayHaveReturned() {
+        return isRetired()
+                && retiredInRun != worker.run()
+                && (log.hardState().retiredUnplaced() ? tie() != Groups.Tie.NONE : tie() == Groups.Tie.REPEATED);
+    }
+
+    private Groups.Tie tie() {
+        return placement == null ? Groups.Tie.NONE : placement.tie();
+    }
+
+    private void leaveRetirement() {
+        // An order to go on without someone was about the group as it stood then.
+        recovery.endExcuses();
+        log.write(log.hardState().placedAgain());
+        start(List.of());
+        noteArrival();
+    }
+
+    /// Call when a member that had no vote has started.
+    void noteArrival() {
+        arrivedInRun = tie() == Groups.Tie.ARRIVING ? worker.run() : NodeIncarnation.NONE;
+    }
+
+    void tick() {
+        if (replacingState) {
+            receiver.tickWhileReplacingState();
+            return;
+        }
+        if (isRetired()) {
+            if (isWanted() || mayHaveReturned()) {
+                leaveRetirement();
+            }
+            return;
+        }
+        recovery.review();
+        if (consensus != null) {
+            consensus.tick();
+            if (machine.isBacklogged() || worker.writer().isBacklogged()) {
+                worker.storePace().noteBacklog();
+            }
+            if (consensus.knownLeader() != Peer.NOBODY) {
+                recovery.endExcuses();
+                reportStall(consensus.knownLeader());
+                askForPause(consensus.knownLeader());
+            }
+        }
+        recovery.tick(consensus == null ? 0 : consensus.elections().leaderlessTicks());
+        sender.tick();
+        receiver.tick();
+        if (arrivedInRun != NodeIncarnation.NONE && !isCatchingUp()) {
+            arrivedInRun = NodeIncarnation.NONE;
+        }
+    }
+
+    /// Raft's answers wait for the log, so the leader could not otherwise tell a slow disk from a dead node.
+    private void reportStall(int leader) {
+        if (worker.now() % TimeoutTicks.HEARTBEAT != 0 || leader == worker.self()) {
+            return;
+        }
+        if (worker.isStalled() || worker.writer().isSlow()) {
+            send(leader, new ControlMessage.Stalled(!worker.isStalled()));
+        }
+        if (worker.storePace().isSlowOrResting()) {
+            send(leader, new ControlMessage.Slow(worker.storePace().meanWait()));
+        }
+    }
+
+    private void heardStalled(int from, boolean onlySlow) {
+        if (!asLeader(leader -> leader.followerStalled(from, onlySlow)) && consensus != null) {
+            consensus.elections().heardOfALateVote();
+        }
+    }
+
+    private void heardSlow(int from, ControlMessage.Slow slow) {
+        if (!asLeader(leader -> leader.slowLeader().heardSlow(from))
+                && worker.storePace().isFarFasterThan(slow.meanWait())) {
+            send(from, new ControlMessage.Faster());
+        }
+    }
+
+    private void askForPause(int leader) {
+        long last = log.index().last();
+        int ticks = last == lastIndexAtLastTick ? 0 : worker.ticksOfPauseLeft();
+        lastIndexAtLastTick = last;
+        if (ticks > 0 && !asLeader(own -> own.pause(ticks))) {
+            send(leader, new ControlMessage.Pause(ticks));
+        }
+    }
+
+    void receive(Fencing.Header header, RaftMessage message, long candidacy) {
+        if (consensus != null && fencing.admits(Peer.nodeOf(message.getSender()), header)) {
+            if (endsAHandover(message) && reportedLeader() != Peer.NOBODY) {
+                successorDueAt = worker.now() + TimeoutTicks.LEADER_TIMEOUT;
+            }
+            consensus.deliver(message, candidacy);
+        }
+    }
+
+    /// Only a candidate that its leader has told to stand asks for votes without regard to that leader.
+    private boolean endsAHandover(RaftMessage message) {
+        RaftLeader leader = leader();
+        return message instanceof TriggerLeaderElectionRequest
+                || (message instanceof VoteRequest request && !request.isSticky())
+                || (leader != null && leader.isHandingOver());
+    }
+
+    /// Takes a row of a batch, and says whether the batch's acknowledgement is to include it.
+    boolean receive(int from, Fencing.Header header, AppendBatcher.Append request) {
+        return consensus != null && fencing.admits(from, header) && consensus.deliver(from, request);
+    }
+
+    void receiveAcknowledgement(int from, Fencing.Header header, int term, long index, long check) {
+        if (consensus != null && fencing.admits(from, header)) {
+            consensus.deliverAcknowledgement(from, term, index, check);
+        }
+    }
+
+    void receive(int from, Fencing.Header header, FencedMessage sent) {
+        boolean admitted = fencing.admits(from, header, sent);
+        recovery.review();
+        if (!admitted) {
+            return;
+        }
+        switch (sent.note()) {
+            case ControlMessage.Ask ask -> answer(from, ask);
+            case ControlMessage.Answer answer -> recovery.onAnswer(from, header.run(), answer);
+            case ControlMessage.Confirmed confirmed -> recovery.onConfirmed(confirmed);
+            case ControlMessage.CopyOffer offer -> receiver.offered(from, offer);
+            case ControlMessage.PageRequest request -> sender.requested(from, request);
+            case ControlMessage.Page page -> receiver.received(page);
+            case ControlMessage.CopyGone gone -> receiver.gone(gone.copy());
+            case ControlMessage.Stalled(boolean onlySlow) -> heardStalled(from, onlySlow);
+            case ControlMessage.Slow slow -> heardSlow(from, slow);
+            case ControlMessage.Faster _ ->
+                asLeader(leader -> leader.slowLeader().heardFaster(from));
+            case ControlMessage.Pause(int ticks) -> asLeader(leader -> leader.pause(ticks));
+            case ControlMessage.FenceExchange _ -> {}
+        }
+    }
+
+    private void answer(int asker, ControlMessage.Ask ask) {
+        if (worker.incarnation().isRecorded(worker.run())) {
+            ControlMessage.Answer answer = RecoveryProbe.answer(this, ask);
+            log.whenDurable(() -> send(asker, answer));
+        }
+        if (ask.unconfirmed()) {
+            asLeader(leader -> leader.rejoin(asker, ask.nonce()));
+        }
+    }
+
+    void disconnected(int node) {
+        if (consensus != null && consensus.knownLeader() == node && node != worker.self()) {
+            consensus.run(consensus.elections()::leaderDisconnected);
+        }
+    }
+
+    /// Runs the task if this member leads, and says whether it does.
+    boolean asLeader(Consumer<RaftLeader> task) {
+        RaftLeader leader = leader();
+        if (consensus != null && leader != null) {
+            consensus.run(() -> task.accept(leader));
+        }
+        return leader != null;
+    }
+
+    void apply(long index, byte[] entry) {
+        log.commit(index);
+        apply(index, log.index().termAt(index), entry);
+        worker.applied(entry.length);
+    }
+
+    private void apply(long index, int term, byte[] entry) {
+        recovery.noteIfLeapt(term);
+        machine.apply(index, term, entry);
+    }
+
+    void send(int to, Network.Channel channel, RaftMessage message) {
+        worker.send(
+                to,
+                channel,
+                group,
+                out -> RaftMessageCodec.write(fencing.header().write(out), message));
+    }
+
+    void send(int to, RaftMessage message, long candidacy) {
+        worker.send(to, Network.Channel.RAFT, group, out -> {
+            RaftMessageCodec.write(fencing.header().write(out), message);
+            if (RaftMessageCodec.namesCandidacy(message)) {
+                out.writeLong(candidacy);
+            }
+        });
+    }
+
+    void send(int to, ControlMessage note) {
+        FencedMessage fenced = new FencedMessage(note, log.hardState().fences());
+        worker.send(
+                to,
+                note instanceof ControlMessage.Page ? Network.Channel.CATCH_UP : Network.Channel.RAFT,
+                group,
+                out -> fenced.write(fencing.header().write(out)));
+    }
+
+    /// This is the only way into Raft, and it is open only to a trusted member.
+    void startConsensus() {
+        if (recovery.isTrusted()) {
+            consensus = new MicroRaftAdapter(this, uncommitted);
+            uncommitted = List.of();
+            consensus.start();
+        }
+    }
+
+    /// Stops taking part in Raft, and keeps the log and the state.
+    void suspend() {
+        if (consensus != null) {
+            // The next consensus would take them for uncommitted, and let a rival history replace them unnoticed.
+            consensus.applyCommitted();
+        }
+        List<LogEntry> kept = List.copyOf(uncommitted());
+        stopConsensus();
+        uncommitted = kept;
+    }
+
+    private void stopConsensus() {
+        if (consensus != null) {
+            consensus.stop();
+            consensus = null;
+        }
+        uncommitted = List.of();
+        recovery.endProbe();
+        sender.close();
+        receiver.abandon();
+    }
+
+    /// Goes on from a point that the durable state has reached, and the log has not.
+    ///
+    /// It takes on the term of whoever named the point. Otherwise it might tell a deposed leader that it holds that
+    /// leader's entries up to there, when it holds a later leader's.
+    void skipTo(SnapshotMetadata point, int term) {
+        stopConsensus();
+        HardState hardState = log.hardState();
+        log.reset(term > hardState.term() ? hardState.withVote(term, Peer.NOBODY) : hardState, point);
+        startConsensus();
+    }
+
+    /// Goes on from a copy of the state. A crash half-way leaves the state ahead of the log, which does no harm.
+    void install(StateStore.Import copy, SnapshotMetadata point, int term, Runnable installed) {
+        List<LogEntry> tail = List.copyOf(uncommitted());
+        stopConsensus();
+        replacingState = true;
+        Runnable replace = () -> machine.replaceState(copy, () -> {
+            replacingState = false;
+            machine.open();
+            skipTo(point, term);
+            installed.run();
+        });
+        if (recovery.mayHoldWhatAnOrderLost(point.term())) {
+            recovery.warnIfUnmatched();
+            keepCopy(tail, "a snapshot replaces it", replace);
+        } else {
+            replace.run();
+        }
+    }
+
+    /// Call before the member gives up anything for a group that has reached that term. If it may hold what an order
+    /// lost, it pauses to keep a copy, and returns true. The caller then does nothing, and will get to try again.
+    boolean pausesToKeepACopy(int term, String before) {
+        if (!recovery.mayHoldWhatAnOrderLost(term)) {
+            return false;
+        }
+        suspend();
+        replacingState = true;
+        keepCopy(uncommitted, before, () -> {
+            replacingState = false;
+            startConsensus();
+        });
+        return true;
+    }
+
+    private void keepCopy(List<LogEntry> tail, String before, Runnable kept) {
+        worker.count(RaftEvent.MEMBERS_SET_ASIDE);
+        LOG.warn(
+                "The operator went on without this node, so its copy of group {} is kept in set-aside/ before {}.",
+                group,
+                before);
+        recovery.noteCopyKept();
+        machine.save(() -> worker.await(worker.store().setAside(group, encode(tail)), _ -> kept.run()));
+    }
+
+    /// Drops the log and the state, and keeps only the hard state. If the member is placed again, it is
+    /// unconfirmed.
+    ///
+    /// @param isRecent whether the removal is known to be later than all that the member may have forgotten
+    void retire(Configuration removedBy, boolean isRecent) {
+        worker.count(RaftEvent.MEMBERS_RETIRED);
+        retiredInRun = isRecent ? worker.run() : NodeIncarnation.NONE;
+        arrivedInRun = NodeIncarnation.NONE;
+        HardState.Standing standing =
+                tie() == Groups.Tie.NONE ? HardState.Standing.RETIRED_UNPLACED : HardState.Standing.RETIRED;
+        empty(log.hardState().afterLoss().removedBy(removedBy, standing), () -> {});
+    }
+
+    /// Keeps a copy of the state and of the entries after it for the operator, and then starts again with
+    /// neither.
+    ///
+    /// @param floor a log that makes up for what is given up, if one is known
+    void setAside(LogEnd floor, Runnable done) {
+        worker.count(RaftEvent.MEMBERS_SET_ASIDE);
+        LOG.warn("This node's copy of group {} is going to set-aside/, and its peers will restore the group.", group);
+        suspend();
+        replacingState = true;
+        byte[] entries = encode(uncommitted);
+        machine.save(() -> worker.await(
+                worker.store().setAside(group, entries),
+                _ -> empty(log.hardState().afterLoss().withFloor(floor), () -> {
+                    machine.open();
+                    done.run();
+                })));
+    }
+
+    private void empty(HardState next, Runnable emptied) {
+        stopConsensus();
+        log.reset(next, SnapshotMetadata.beginning(next.founders()));
+        replacingState = true;
+        // If the state went first, a crash would leave a log that looks as if it came from another disk.
+        log.whenDurable(() -> machine.replaceState(worker.store().startImport(group), () -> {
+            replacingState = false;
+            emptied.run();
+        }));
+    }
+
+    private static byte[] encode(Collection<LogEntry> entries) {
+        ByteBuf out = Unpooled.buffer();
+        for (LogEntry entry : entries) {
+            ValueCodec.writeLong(out, entry.getIndex());
+            ValueCodec.writeEntry(out, entry);
+        }
+        return ByteBufUtil.getBytes(out);
+    }
+
+    /// Notes how far the log is committed, and drops from the heap what was committed `kept` marks ago.
+    void markHeap(int kept) {
+        heapMarks.addLast(log.committed());
+        while (heapMarks.size() > kept) {
+            long old = heapMarks.removeFirst();
+            if (consensus != null) {
+                consensus.compact(old);
+            }
+        }
+    }
+
+    /// The uncommitted entries, or none if they are not at hand.
+    List<LogEntry> uncommitted() {
+        return consensus == null ? uncommitted : consensus.uncommitted();
+    }
+
+    /// Writes the uncommitted entries again. They then count as durable only once that write is, so a leader that was
+    /// waiting for an earlier write of them must wait for this one too.
+    void rewriteUncommitted() {
+        log.append(uncommitted(), log.committed());
+        if (leader() instanceof RaftLeader leader) {
+            leader.countOwnLogWhenDurable();
+        }
+    }
+
+    /// The position from which other members need the shared log to be kept.
+    long pin() {
+        RaftLeader leader = leader();
+        return Math.min(
+                sender.pin(), leader == null ? Long.MAX_VALUE : leader.catchUp().pin());
+    }
+
+    Groups.Status status() {
+        int known = reportedLeader();
+        return new Groups.Status(
+                group,
+                known,
+                known == Peer.NOBODY && consensus != null && worker.now() < successorDueAt,
+                log.hardState().term(),
+                log.awaitedVoters(placement == null ? log.latestMembers().all() : placement.members()),
+                log.latestMembers().voters().size(),
+                log.latestMembers().learners(),
+                machine.appliedIndex(),
+                isCatchingUp(),
+                consensus != null && consensus.lacksCommittedEntries(),
+                isNewcomer(),
+                silent(),
+                leader() instanceof RaftLeader leader ? leader.unaware() : List.of(),
+                leader() instanceof RaftLeader leader ? leader.unreached() : List.of(),
+                recovery.blockage());
+    }
+
+    /// A member that hears its leader and cannot answer it is no part of a majority, so it reports none. Nor does a
+    /// leader that has yet to commit in its term: until then, only its own disk may show who has left the group.
+    private int reportedLeader() {
+        RaftLeader leader = leader();
+        int known =
+                consensus == null || (leader != null && !leader.hasCommitted()) ? Peer.NOBODY : consensus.knownLeader();
+        return known == Peer.NOBODY || worker.reaches(known) ? known : Peer.NOBODY;
+    }
+
+    /// A later run of this node may have been given the vote that this one takes itself to lack.
+    private boolean isNewcomer() {
+        return arrivedInRun == worker.run() && !worker.incarnation().hasHeardOfALaterRun();
+    }
+
+    private boolean isCatchingUp() {
+        return consensus == null || receiver.isActive() || log.isCatchingUp();
+    }
+
+    private List<Integer> silent() {
+        RaftLeader leader = leader();
+        List<Integer> others = leader == null ? List.of() : leader.silentVoters();
+        return worker.isStalled()
+                        || worker.storePace().isBacklogged()
+                        || worker.sharedLog().damageEnd() > 0
+                ? Stream.concat(others.stream(), Stream.of(worker.self())).toList()
+                : others;
+    }
+
+    void forEachLag(BiConsumer<Integer, Long> viewer) {
+        RaftLeader leader = leader();
+        if (leader != null) {
+            leader.forEachLag(viewer);
+        }
+    }
+
+    private @Nullable RaftLeader leader() {
+        return consensus == null ? null : consensus.leader();
+    }
+
+    boolean leads() {
+        return leader() != null;
+    }
+
+    boolean leadsAFollowerWithout(int follower, long index) {
+        RaftLeader leader = leader();
+        return leader != null && leader.hasAFollowerWithout(follower, index);
+    }
+
+    boolean leadsAFollowerThatAnswers(int follower) {
+        RaftLeader leader = leader();
+        return leader != null && leader.hasAnswered(follower);
+    }
+
+    boolean leadsAStalledFollower(int follower) {
+        RaftLeader leader = leader();
+        return leader != null && leader.hasStalled(follower);
+    }
+
+    boolean isRunning() {
+        return consensus != null;
+    }
+
+    /// Whether the member is only waiting to be confirmed.
+    boolean isIdle() {
+        return consensus == null && !replacingState && !isRetired();
+    }
+
+    boolean isReplacingState() {
+        return replacingState;
+    }
+
+    boolean isWanted() {
+        return placement != null && placement.members().contains(worker.self());
+    }
+
+    boolean isRetired() {
+        return log.hardState().isRetired();
+    }
+
+    boolean isHome() {
+        return placement != null && placement.home() == worker.self();
+    }
+
+    int group() {
+        return group;
+    }
+
+    RaftWorker worker() {
+        return worker;
+    }
+
+    MemberLog log() {
+        return log;
+    }
+
+    Fencing fencing() {
+        return fencing;
+    }
+
+    MemberRecovery recovery() {
+        return recovery;
+    }
+
+    StateMachineHandle machine() {
+        return machine;
+    }
+
+    Groups.@Nullable Placement placement() {
+        return placement;
+    }
+}

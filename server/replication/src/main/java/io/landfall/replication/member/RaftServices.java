@@ -1,0 +1,22 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.RaftSettings;
+import io.landfall.replication.StateMachine;
+import io.landfall.replication.StateStore;
+import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.net.Network;
+
+/// What all the members on one node share.
+public record RaftServices(
+        int self,
+        NodeIncarnation run,
+        Network network,
+        SharedLog log,
+        StateStore store,
+        StateMachine.Factory machines,
+        RaftSettings settings,
+        SnapshotRateLimiter snapshotRate,
+        WritePause writePause,
+        DiskStallDetector stallDetector,
+        UnloggedLease lease,
+        RaftCounters counters) {}

@@ -1,0 +1,459 @@
+package io.landfall.replication.member;
+
+import io.landfall.replication.Groups;
+import io.landfall.replication.RaftSettings;
+import io.landfall.replication.StateMachine;
+import io.landfall.replication.StateStore;
+import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Network;
+import io.microraft.model.message.RaftMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/// The members on one loop, and what they share there. Call on that loop.
+public final class RaftWorker {
+    /// A leader's committed entries stay on the heap for this many marks. There is a mark at each heartbeat, and
+    /// whenever the loop has applied this part of its share of the heap since the last.
+    private static final int HEAP_MARKS = 3;
+
+    private static final int MAX_HANDOVERS_AT_ONCE = 8;
+    /// Of the rate for copies.
+    private static final double LEAST_FEED_SHARE = 0.1;
+
+    private final Loop loop;
+    private final RaftServices services;
+    private final RandomGenerator random;
+    private final LogWriter writer;
+    private final AppendBatcher batches = new AppendBatcher(this);
+    private final long bytesPerHeapMark;
+    private final IntObjectMap<RaftMember> byGroup = new IntObjectHashMap<>();
+    private final List<RaftMember> members = new ArrayList<>();
+
+    /// The newest of every group, also of one that has no member here: a peer's question may yet start one.
+    private final IntObjectMap<Groups.Placement> placements = new IntObjectHashMap<>();
+
+    private final CatchUpThrottle catchUpThrottle;
+
+    /// For each follower, so that one which takes nothing keeps no other from catching up.
+    private final Map<Integer, BackgroundSlots> feedSlots = new HashMap<>();
+
+    private final BackgroundSlots copySlots = new BackgroundSlots(4);
+    private Groups.Directory directory = (_, _) -> {};
+    private boolean started;
+
+    /// This loop's view of the [NodeIncarnation]. It changes only between tasks, so one task never acts under two
+    /// runs.
+    private long run;
+    private long now;
+    private long bytesSinceHeapMark;
+    private int handovers;
+    private volatile long indexableLogBytes = Long.MAX_VALUE;
+
+    public RaftWorker(Loop loop, int loopCount, RaftServices services, RandomGenerator random) {
+        this.loop = loop;
+        this.services = services;
+        this.random = random;
+        writer = new LogWriter(
+                loop,
+                services.log(),
+                services.stallDetector(),
+                services.lease(),
+                services.settings().heapLogBytes() / loopCount);
+        bytesPerHeapMark = services.settings().heapLogBytes() / loopCount / HEAP_MARKS;
+        double copyNanosPerByte = 1e9 * loopCount / services.settings().copyBytesPerSecond();
+        catchUpThrottle = new CatchUpThrottle(loop, LEAST_FEED_SHARE / copyNanosPerByte);
+    }
+
+    /// Starts the members that were found in the log.
+    public void start(LogReplay replay, IntPredicate isMine) {
+        run = incarnation().current();
+        if (loop.index() == 0) {
+            incarnation().write(writer);
+        }
+        replay.groups().forEach((group, found) -> {
+            if (isMine.test(group)) {
+                restore(group, found);
+            }
+        });
+        started = true;
+        tick();
+    }
+
+    private void restore(int group, LogReplay.Found found) {
+        HardState hardState = found.hardState;
+        if (hardState != null && found.base != null && found.isWhole()) {
+            MemberLog log = new MemberLog(group, writer, hardState, found.index, found.base, found.committed);
+
+            add(group, log, null).start(found.entries);
+        } else if (hardState != null) {
+            count(RaftEvent.LOGS_DISCARDED);
+            add(group, new MemberLog(group, writer, hardState.afterLoss()), null)
+                    .start(List.of());
+        }
+        found.entries.clear();
+    }
+
+    /// Tasks from different threads run in any order, so this may come before [#start], or after a newer placement.
+    public void place(int group, Groups.Placement placement) {
+        if (!started) {
+            // The log may yet turn out to hold this group.
+            loop.schedule(tickNanos(), () -> place(group, placement));
+            return;
+        }
+        Groups.Placement known = placements.get(group);
+        if (known != null && placement.version() < known.version()) {
+            return;
+        }
+        placements.put(group, placement);
+        RaftMember member = byGroup.get(group);
+        if (member != null) {
+            member.place(placement);
+        } else if (placement.members().contains(self())
+                || placement.birth().founders().contains(self())
+                || placement.tie() != Groups.Tie.NONE) {
+            // A member that is no longer wanted starts too: it has a vote until the group's own log removes it.
+            startBlank(group, placement.birth()).noteArrival();
+        }
+    }
+
+    private RaftMember startBlank(int group, Groups.Birth birth) {
+        RaftMember member = add(group, new MemberLog(group, writer, HardState.blank(birth)), placements.get(group));
+        member.start(List.of());
+        return member;
+    }
+
+    public void consult(Groups.Directory next) {
+        directory = next;
+    }
+
+    /// Calls back, if ever, with a placement that is at least as new as the directory's is now, and that the
+    /// member has.
+    void refreshPlacement(RaftMember member, Consumer<Groups.Placement> refreshed) {
+        directory.fetch(
+                member.group(),
+                placement -> loop.execute(() -> {
+                    place(member.group(), placement);
+                    refreshed.accept(placement);
+                }));
+    }
+
+    boolean hasRecordedAsUnaware(RaftMember member, List<Integer> unaware, List<Integer> voters) {
+        return directory.hasRecordedAsUnaware(member.group(), unaware, voters);
+    }
+
+    Groups.Witnesses witnesses(RaftMember member) {
+        return directory.witnesses(member.group());
+    }
+
+    boolean wouldCrowdAZone(List<Integer> voters, int newcomer) {
+        return directory.wouldCrowdAZone(voters, newcomer);
+    }
+
+    void search(RaftMember member, Consumer<Groups.Whereabouts> found) {
+        directory.search(member.group(), whereabouts -> loop.execute(() -> found.accept(whereabouts)));
+    }
+
+    boolean isUnused() {
+        return directory.isUnused();
+    }
+
+    Groups.Lease lease() {
+        return directory.lease();
+    }
+
+    private RaftMember add(int group, MemberLog log, Groups.@Nullable Placement placement) {
+        RaftMember member = new RaftMember(group, this, log, placement);
+        byGroup.put(group, member);
+        members.add(member);
+        return member;
+    }
+
+    public void excuse(Set<Integer> nodes) {
+        members.forEach(member -> member.recovery().excuse(nodes));
+    }
+
+    public void stepDown(Runnable done) {
+        Countdown handingOver = new Countdown(done);
+        for (RaftMember member : members) {
+            Runnable one = handingOver.add();
+            if (!member.asLeader(leader -> leader.stepDown(one))) {
+                one.run();
+            }
+        }
+        handingOver.start();
+    }
+
+    /// Call on the first loop. The run's record says nothing new, and is the smallest write that must reach the disk.
+    public void probeLog(Runnable durable) {
+        incarnation().write(writer);
+        writer.whenDurable(durable);
+    }
+
+    /// Any thread may call.
+    public CompletableFuture<Void> lastChangeOfMembers() {
+        return writer.lastChangeOfMembers();
+    }
+
+    public void stepDownAbruptly() {
+        members.forEach(member -> member.asLeader(RaftLeader::stepDownAbruptly));
+    }
+
+    public List<Groups.Status> status() {
+        return members.stream()
+                .filter(member -> !member.isRetired() || member.mayHaveReturned())
+                .map(RaftMember::status)
+                .toList();
+    }
+
+    public void forEachLag(BiConsumer<Integer, Long> viewer) {
+        members.forEach(member -> member.forEachLag(viewer));
+    }
+
+    public void receive(int from, int group, ByteBuf in) {
+        Fencing.Header header;
+        Object message;
+        long candidacy;
+        try {
+            header = Fencing.Header.read(in);
+            boolean isNote = in.getByte(in.readerIndex()) >= ControlMessage.FIRST_KIND;
+            message = isNote ? FencedMessage.read(in) : RaftMessageCodec.read(in, group, new Peer(from));
+            candidacy =
+                    message instanceof RaftMessage raft && RaftMessageCodec.namesCandidacy(raft) ? in.readLong() : 0;
+        } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
+            count(RaftEvent.MALFORMED_MESSAGES);
+            return;
+        }
+        if (started
+                && !byGroup.containsKey(group)
+                && message instanceof FencedMessage sent
+                && sent.note() instanceof ControlMessage.Ask ask) {
+            // A cold start waits for a member that has lost its disk, even if the directory cannot place it or no
+            // longer does.
+            startBlank(group, ask.birth());
+        }
+        RaftMember member = byGroup.get(group);
+        if (member != null && message instanceof FencedMessage note) {
+            member.receive(from, header, note);
+        } else if (member != null) {
+            member.receive(header, (RaftMessage) message, candidacy);
+        }
+    }
+
+    /// @param workers all of this node's, by loop
+    public void receiveBatch(int from, ByteBuf in, List<RaftWorker> workers) {
+        batches.receive(from, in, workers);
+    }
+
+    public void disconnected(int node) {
+        members.forEach(member -> member.disconnected(node));
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    private void tick() {
+        now++;
+        if (loop.index() == 0 && incarnation().tick(now, random)) {
+            count(RaftEvent.RUNS_SUPERSEDED);
+            incarnation().write(writer);
+        }
+        run = incarnation().current();
+        handovers = Math.min(handovers + 2, MAX_HANDOVERS_AT_ONCE);
+        members.forEach(RaftMember::tick);
+        if (now % TimeoutTicks.HEARTBEAT == 0) {
+            catchUpThrottle.review(heartbeatNanos());
+            writer.review();
+            markHeap();
+        }
+        if (loop.index() == 0) {
+            services.stallDetector().review(this);
+        }
+        loop.schedule(tickNanos(), this::tick);
+    }
+
+    void applied(int bytes) {
+        boolean wasBelow = bytesSinceHeapMark < bytesPerHeapMark;
+        bytesSinceHeapMark += bytes;
+        if (wasBelow && bytesSinceHeapMark >= bytesPerHeapMark) {
+            loop.execute(this::markHeap);
+        }
+    }
+
+    private void markHeap() {
+        // Entries larger than a mark's share count as several marks.
+        long marks = Math.clamp(bytesSinceHeapMark / Math.max(1, bytesPerHeapMark), 1, HEAP_MARKS);
+        bytesSinceHeapMark = 0;
+        for (; marks > 0; marks--) {
+            members.forEach(member -> member.markHeap(HEAP_MARKS));
+        }
+    }
+
+    /// Whether another group may change its leader now. Each pauses for a moment, so only a few do at a time.
+    /// A busy group takes the whole allowance.
+    boolean takeHandover(boolean busy) {
+        int cost = busy ? MAX_HANDOVERS_AT_ONCE : 1;
+        if (handovers < cost) {
+            return false;
+        }
+        handovers -= cost;
+        return true;
+    }
+
+    /// Runs the task once the node's rate for copies allows it to send these bytes.
+    void throttleCopy(int bytes, Runnable task) {
+        loop.schedule(services.snapshotRate().reserve(bytes, loop.nanoTime()), task);
+    }
+
+    /// No further entry is added to a message of this size.
+    int fullMessageBytes() {
+        return services.network().maxMessageBytes() / 16;
+    }
+
+    void pauseWrites(int ticks) {
+        services.writePause().extendTo(loop.nanoTime() + ticks * tickNanos());
+    }
+
+    int ticksOfPauseLeft() {
+        return (int) (services.writePause().nanosLeft(loop.nanoTime()) / tickNanos());
+    }
+
+    /// Goes on with the result on the loop. A failure stops the node.
+    <T> void await(CompletableFuture<T> future, Consumer<T> next) {
+        var _ = future.whenComplete((result, error) -> loop.execute(() -> {
+            if (error != null) {
+                throw new IllegalStateException("The state store has failed", error);
+            }
+            next.accept(result);
+        }));
+    }
+
+    void send(int to, Network.Channel channel, int group, Consumer<ByteBuf> message) {
+        services.network().send(loop, to, channel, group, message);
+    }
+
+    /// Any thread may call.
+    void limitPins(long indexableBytes) {
+        indexableLogBytes = indexableBytes;
+    }
+
+    /// The most of the shared log that is kept for a copy.
+    long pinnableLogBytes() {
+        return Math.min(settings().pinnedLogBytes(), indexableLogBytes);
+    }
+
+    boolean isStalled() {
+        return services.stallDetector().isStalled();
+    }
+
+    SlowStoreDetector storePace() {
+        return services.stallDetector().pace();
+    }
+
+    /// Reads a block of the shared log under the [DiskStallDetector].
+    CompletableFuture<byte[]> readLog(long position) {
+        Runnable answered = services.stallDetector().beginLogCall();
+        return sharedLog().read(position).whenComplete((_, _) -> answered.run());
+    }
+
+    boolean reaches(int node) {
+        return node == self() || services.network().isAnswering(loop, node);
+    }
+
+    /// Whether a test wants MicroRaft to take the next step, although the fast path could.
+    boolean forcesHandBack() {
+        double share = settings().handBackShare();
+        return share > 0 && random.nextDouble() < share;
+    }
+
+    void count(RaftEvent event) {
+        services.counters().count(event);
+    }
+
+    /// The number of [TimeoutTicks] so far.
+    long now() {
+        return now;
+    }
+
+    long heartbeatNanos() {
+        return settings().heartbeat().toNanos();
+    }
+
+    long tickNanos() {
+        return heartbeatNanos() / TimeoutTicks.HEARTBEAT;
+    }
+
+    long run() {
+        return run;
+    }
+
+    NodeIncarnation incarnation() {
+        return services.run();
+    }
+
+    @Nullable
+    RaftMember member(int group) {
+        return byGroup.get(group);
+    }
+
+    AppendBatcher batches() {
+        return batches;
+    }
+
+    List<RaftMember> members() {
+        return members;
+    }
+
+    int self() {
+        return services.self();
+    }
+
+    RaftSettings settings() {
+        return services.settings();
+    }
+
+    SharedLog sharedLog() {
+        return services.log();
+    }
+
+    StateStore store() {
+        return services.store();
+    }
+
+    StateMachine.Factory machines() {
+        return services.machines();
+    }
+
+    RandomGenerator random() {
+        return random;
+    }
+
+    LogWriter writer() {
+        return writer;
+    }
+
+    CatchUpThrottle catchUpThrottle() {
+        return catchUpThrottle;
+    }
+
+    BackgroundSlots feedSlots(int follower) {
+        return feedSlots.computeIfAbsent(follower, _ -> new BackgroundSlots(8));
+    }
+
+    BackgroundSlots copySlots() {
+        return copySlots;
+    }
+}

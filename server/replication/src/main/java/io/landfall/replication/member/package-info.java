@@ -1,0 +1,12 @@
+/// One node's members of Raft groups: the only code that knows MicroRaft.
+///
+/// A [RaftWorker] runs the members of one loop. Start reading at [RaftMember], which names its parts.
+///
+/// - Raft itself: [MicroRaftAdapter], [Elections], [RaftLeader] and [ProgressTracker].
+/// - The fast path for appends: [AppendPipeline], [AppendBatcher] and [AppendReceiver].
+/// - Changes of members and of leader: [ConfigChanger] and [LeadershipTransfer].
+/// - What is durable: [MemberLog], [HardState], [LogWriter], [LogReplay] and [Checkpointer].
+/// - Members that are behind: [LogCatchUp], [SnapshotSender] and [SnapshotReceiver].
+/// - Disks that may be old or empty: [NodeIncarnation], [MemberRecovery], [RecoveryProbe] and [Fencing].
+/// - Disks that are slow: [DiskStallDetector], [SlowStoreDetector], [StalledLeader] and [SlowLeader].
+package io.landfall.replication.member;

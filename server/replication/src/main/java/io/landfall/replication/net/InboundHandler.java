@@ -1,0 +1,170 @@
+package io.landfall.replication.net;
+
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Hello.Reply;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/// The receiving end of a connection. Anything malformed closes it, and harms nothing else.
+final class InboundHandler extends ByteToMessageDecoder {
+    private static final long SIGN_OF_LIFE_NANOS = 500_000_000;
+    private static final long HELLO_SECONDS = 10;
+
+    /// What a connection needs of its node.
+    interface Host {
+        Reply admit(Hello hello);
+
+        /// Whether the process that sent the hello still speaks for its node.
+        default boolean holdsItsId(Hello hello, long nowNanos) {
+            return true;
+        }
+
+        default void disconnected(Hello hello) {}
+
+        void complain(String problem);
+    }
+
+    private enum State {
+        AWAITING_HELLO,
+        OPEN,
+        CLOSED
+    }
+
+    private final Host host;
+    private final FrameDispatcher dispatcher;
+    private final Loop loop;
+    private State state = State.AWAITING_HELLO;
+    private @Nullable Future<?> eviction;
+    private @Nullable Hello sender;
+    private long repliedNanos;
+    private int framesSinceReply;
+
+    /// @param loop the one that reads the connection
+    InboundHandler(Host host, FrameDispatcher dispatcher, Loop loop) {
+        this.loop = loop;
+        this.host = host;
+        this.dispatcher = dispatcher;
+    }
+
+    /// A stranger that says nothing, or says it slowly, must not keep a socket.
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        Channel connection = context.channel();
+        eviction = context.executor()
+                .schedule(
+                        () -> {
+                            var _ = connection.close();
+                        },
+                        HELLO_SECONDS,
+                        TimeUnit.SECONDS);
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        cancelEviction();
+        if (sender != null) {
+            host.disconnected(sender);
+        }
+    }
+
+    boolean isAdmitted() {
+        return state == State.OPEN;
+    }
+
+    private void cancelEviction() {
+        if (eviction != null) {
+            eviction.cancel(false);
+        }
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf stream, List<Object> unused) {
+        switch (state) {
+            case AWAITING_HELLO -> readHello(context, stream);
+            case OPEN -> readMessages(context, stream);
+            case CLOSED -> stream.skipBytes(stream.readableBytes());
+        }
+    }
+
+    private void readHello(ChannelHandlerContext context, ByteBuf stream) {
+        ByteBuf body = Frames.readBody(stream, Hello.MAX_BYTES);
+        if (body == null) {
+            return;
+        }
+        int version = Hello.readVersion(body);
+        if (version != Hello.WIRE_VERSION) {
+            host.complain("Refused a peer with wire version " + version + "; this node has " + Hello.WIRE_VERSION);
+            refuse(context, Reply.OTHER_VERSION);
+            return;
+        }
+        Hello hello = Hello.read(body);
+        Reply verdict = host.admit(hello);
+        if (verdict != Reply.WELCOME) {
+            refuse(context, verdict);
+            return;
+        }
+        cancelEviction();
+        state = State.OPEN;
+        sender = hello;
+        signOfLife(context, loop.nanoTime());
+    }
+
+    private void readMessages(ChannelHandlerContext context, ByteBuf stream) {
+        long now = loop.nanoTime();
+        Hello from = Objects.requireNonNull(sender);
+        if (!host.holdsItsId(from, now)) {
+            refuse(context, Reply.ID_IN_USE);
+            return;
+        }
+        ByteBuf body = Frames.readBody(stream, Frames.MAX_BODY_BYTES);
+        // A ping may be stuck behind a backlog, so a busy connection is answered without one.
+        boolean busy = body == null || ++framesSinceReply >= PeerLink.FRAMES_PER_PING;
+        if ((busy && now - repliedNanos > SIGN_OF_LIFE_NANOS) || (body != null && !body.isReadable())) {
+            signOfLife(context, now);
+        }
+        if (body != null) {
+            dispatcher.dispatch(loop, from.from(), body);
+        }
+    }
+
+    private void signOfLife(ChannelHandlerContext context, long now) {
+        repliedNanos = now;
+        framesSinceReply = 0;
+        if (context.channel().isWritable()) {
+            var _ = context.writeAndFlush(encode(context, Reply.WELCOME));
+        }
+    }
+
+    private void refuse(ChannelHandlerContext context, Reply reply) {
+        state = State.CLOSED;
+        context.writeAndFlush(encode(context, reply)).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private static ByteBuf encode(ChannelHandlerContext context, Reply reply) {
+        return context.alloc().buffer(1).writeByte(reply.ordinal());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (state != State.CLOSED && !(cause instanceof IOException)) {
+            String why = cause.getCause() instanceof SSLException tls ? RateLimitedLog.explain(tls) : cause.toString();
+            SocketAddress from = context.channel().remoteAddress();
+            host.complain("Closed a connection to the peer port from "
+                    + (from instanceof InetSocketAddress inet ? inet.getHostString() : from) + ": " + why);
+        }
+        state = State.CLOSED;
+        var _ = context.close();
+    }
+}

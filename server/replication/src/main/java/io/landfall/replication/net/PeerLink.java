@@ -1,0 +1,313 @@
+package io.landfall.replication.net;
+
+import io.landfall.replication.loop.NettyLoop;
+import io.landfall.replication.net.Hello.Reply;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/// The connection to one peer. It opens when there is something to send. Any loop may call the methods of
+/// [FrameBatcher.Route], and all else runs on the network's loop.
+final class PeerLink implements FrameBatcher.Route {
+    /// Beyond this much unsent, messages are dropped. It is direct memory, of which the JVM allows as much as heap.
+    private static final int MAX_UNSENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 4 << 20, 16 << 20);
+
+    private static final long MIN_BACKOFF_NANOS = 10_000_000;
+    private static final long MAX_BACKOFF_NANOS = 200_000_000;
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    /// Silence is counted in pings rather than in time, so that a pause of this process blames nobody.
+    private static final long PING_NANOS = 1_000_000_000;
+
+    private static final int MAX_UNANSWERED_PINGS = 3;
+    private static final int MAX_IDLE_PERIODS = 120;
+
+    /// A ping is due once this many frames, or any frame for this many periods, have had no sign of life. So an
+    /// unused connection costs nothing, and a node's pings follow its traffic and not the number of its peers.
+    static final int FRAMES_PER_PING = 8;
+
+    private static final int PERIODS_PER_PING = 8;
+
+    private final NettyNetwork network;
+    private final NettyLoop loop;
+    private final int peer;
+    private final Bootstrap bootstrap;
+
+    /// Frames that wait for the network's next turn, or for the present attempt to connect. They are dropped if that
+    /// fails.
+    private final Queue<ByteBuf> waiting = new ConcurrentLinkedQueue<>();
+
+    private final AtomicLong waitingBytes = new AtomicLong();
+    private final AtomicBoolean writeIsDue = new AtomicBoolean();
+    private final Runnable writeWaiting = this::writeWaiting;
+
+    private volatile @Nullable Connection connection;
+    private volatile long backoffNanos;
+    private int failedAttempts;
+
+    /// The introduction lists every founder, so only a peer that has said it is empty gets one.
+    private boolean peerIsEmpty;
+
+    PeerLink(NettyNetwork network, NettyLoop loop, int peer, Class<? extends Channel> socketType) {
+        this.network = network;
+        this.loop = loop;
+        this.peer = peer;
+        this.bootstrap = new Bootstrap()
+                .group(loop.eventLoop())
+                .channel(socketType)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.ALLOCATOR, PeerBuffers.ALLOCATOR)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(
+                        ChannelOption.WRITE_BUFFER_WATER_MARK,
+                        new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
+    }
+
+    @Override
+    public boolean hasRoom() {
+        Connection present = connection;
+        Channel open = present == null ? null : present.welcomed;
+        return waitingBytes.get() < MAX_UNSENT_BYTES && (open == null || open.isWritable());
+    }
+
+    @Override
+    public void carry(ByteBuf frame, int messages) {
+        network.traffic().messages.add(messages);
+        network.traffic().frames.increment();
+        Frames.seal(frame);
+        long delayNanos = network.faults().delayNanos(peer);
+        if (delayNanos == 0) {
+            enqueue(frame);
+        } else {
+            loop.execute(() -> loop.schedule(delayNanos, () -> enqueue(frame)));
+        }
+    }
+
+    @Override
+    public boolean isAnswering() {
+        Connection present = connection;
+        if (present == null) {
+            loop.execute(this::connect);
+        }
+        return (present == null || present.unansweredPings <= 1) && backoffNanos == 0;
+    }
+
+    private void enqueue(ByteBuf frame) {
+        waitingBytes.addAndGet(frame.capacity());
+        waiting.add(frame);
+        if (loop.isInTurn()) {
+            writeWaiting();
+        } else if (!writeIsDue.get() && writeIsDue.compareAndSet(false, true)) {
+            loop.execute(writeWaiting);
+        }
+    }
+
+    private @Nullable ByteBuf takeWaiting() {
+        ByteBuf frame = waiting.poll();
+        if (frame != null) {
+            waitingBytes.addAndGet(-frame.capacity());
+        }
+        return frame;
+    }
+
+    private Connection connect() {
+        if (connection == null) {
+            connection = new Connection();
+            loop.schedule(backoffNanos, connection::resolve);
+        }
+        return connection;
+    }
+
+    private void writeWaiting() {
+        writeIsDue.set(false);
+        if (waiting.isEmpty()) {
+            return;
+        }
+        Connection present = connect();
+        present.idlePeriods = 0;
+        Channel open = present.welcomed;
+        if (open != null) {
+            for (ByteBuf frame; (frame = takeWaiting()) != null; ) {
+                present.framesInDoubt++;
+                var _ = open.write(frame, open.voidPromise());
+            }
+            open.flush();
+        }
+    }
+
+    private static void send(Channel channel, ByteBuf frame) {
+        var _ = channel.writeAndFlush(frame, channel.voidPromise());
+    }
+
+    /// One attempt to connect, and the life of the connection if it succeeds.
+    private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+        private @Nullable Channel socket;
+        private volatile @Nullable Channel welcomed;
+        private Handshakes.Pairing pairing = network.handshakes().pairWith(peer, "");
+        private volatile int unansweredPings;
+        private int idlePeriods;
+        private int framesInDoubt;
+        private int periodsInDoubt;
+        private boolean ended;
+
+        void resolve() {
+            String address = network.handshakes().addressOf(peer, failedAttempts);
+            if (address == null) {
+                end();
+                return;
+            }
+            pairing = network.handshakes().pairWith(peer, address);
+            var _ = Addresses.resolve(address)
+                    .whenComplete((resolved, failure) -> loop.execute(() -> {
+                        if (failure == null) {
+                            connect(resolved);
+                        } else {
+                            network.complain(
+                                    "Cannot find node " + peer + " at " + address + ": " + failure.getMessage());
+                            end();
+                        }
+                    }));
+        }
+
+        private void connect(InetSocketAddress address) {
+            ChannelFuture attempt = bootstrap.clone().handler(this).connect(address);
+            socket = attempt.channel();
+            attempt.addListener(_ -> {
+                if (attempt.isSuccess()) {
+                    network.secure(attempt.channel(), address);
+                    greet(attempt.channel());
+                } else if (attempt.cause() instanceof ConnectException failure
+                        && !(failure instanceof ConnectTimeoutException)) {
+                    peerHasGone();
+                } else {
+                    end();
+                }
+            });
+        }
+
+        private void greet(Channel channel) {
+            ByteBuf frame = Frames.begin(channel.alloc().buffer());
+            network.helloFor(peer, pairing.peerAddress(), peerIsEmpty).write(frame);
+            send(channel, Frames.seal(frame));
+            watchAgain();
+        }
+
+        /// On the stroke of the period, so that one waking of the loop serves all its connections.
+        private void watchAgain() {
+            loop.schedule(PING_NANOS - Math.floorMod(loop.nanoTime(), PING_NANOS), this::watch);
+        }
+
+        private void watch() {
+            periodsInDoubt += framesInDoubt > 0 ? 1 : 0;
+            Channel open = welcomed;
+            // A full connection takes no more frames, so after a sign of life none would ever be in doubt.
+            boolean due = open == null
+                    || !open.isWritable()
+                    || framesInDoubt >= FRAMES_PER_PING
+                    || periodsInDoubt >= PERIODS_PER_PING;
+            int unanswered = unansweredPings + (due ? 1 : 0);
+            unansweredPings = unanswered;
+            if (ended
+                    || unanswered > MAX_UNANSWERED_PINGS
+                    || ++idlePeriods > MAX_IDLE_PERIODS
+                    || network.handshakes().isOutdated(peer, pairing)) {
+                end();
+                return;
+            }
+            if (due && open != null) {
+                send(open, Frames.seal(Frames.begin(open.alloc().buffer(Frames.HEADER_BYTES))));
+            }
+            watchAgain();
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf replies) {
+            if (ended || !replies.isReadable()) {
+                return;
+            }
+            // A refusal is the last thing that a peer sends, and may follow signs of life.
+            int reply = replies.getUnsignedByte(replies.writerIndex() - 1);
+            peerIsEmpty = reply == Reply.NO_IDENTITY.ordinal();
+            if (reply != Reply.WELCOME.ordinal()) {
+                refused(reply);
+                return;
+            }
+            unansweredPings = 0;
+            framesInDoubt = 0;
+            periodsInDoubt = 0;
+            if (welcomed == null) {
+                welcomed = context.channel();
+                network.traffic().connectionsOpened.increment();
+                backoffNanos = 0;
+                failedAttempts = 0;
+                writeWaiting();
+            }
+        }
+
+        private void refused(int reply) {
+            boolean isInUse = reply == Reply.ID_IN_USE.ordinal();
+            // A peer refuses an earlier run of this very process once it has heard from the present one.
+            boolean isStale = isInUse && !network.handshakes().isOfThisRun(pairing);
+            if (isInUse && !isStale) {
+                network.refused();
+            }
+            if (reply != Reply.NO_IDENTITY.ordinal() && !isStale) {
+                String why = reply < Reply.values().length ? Reply.values()[reply].meaning : "it is not a peer port";
+                network.complain("Cannot use " + pairing.peerAddress() + " as node " + peer + ": " + why);
+            }
+            end();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            peerHasGone();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (cause.getCause() instanceof SSLException tls) {
+                network.complain("Cannot use " + pairing.peerAddress() + " as node " + peer + ": "
+                        + RateLimitedLog.explain(tls));
+            }
+            peerHasGone();
+        }
+
+        private void peerHasGone() {
+            if (!ended) {
+                end();
+                network.disconnected(peer);
+            }
+        }
+
+        private void end() {
+            if (ended) {
+                return;
+            }
+            ended = true;
+            network.traffic().connectionsClosed.add(welcomed != null ? 1 : 0);
+            connection = null;
+            failedAttempts += welcomed == null && !peerIsEmpty ? 1 : 0;
+            backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+            for (ByteBuf frame; (frame = takeWaiting()) != null; ) {
+                frame.release();
+            }
+            if (socket != null && socket.isRegistered()) {
+                var _ = socket.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/// The transport between nodes. [Network] is the contract, and [NettyNetwork] keeps it.
+package io.landfall.replication.net;

@@ -1,0 +1,2 @@
+/// Makes and checks certificates and tokens. Start at [Authority].
+package io.landfall.security;

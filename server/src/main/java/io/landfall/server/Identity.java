@@ -1,9 +1,0 @@
-package io.landfall.server;
-
-import io.landfall.api.NodeInfo;
-import java.util.List;
-
-/// Which node of which cluster a data folder belongs to. None of it ever changes.
-///
-/// @param founders the nodes that formed the cluster, numbered from 0
-public record Identity(String cluster, int node, List<NodeInfo> founders, int ledgerShards) {}

@@ -1,0 +1,397 @@
+package io.landfall.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.WriteBatch;
+
+/// The [Store] in one RocksDB, with its log turned off and all tables flushed together.
+public final class RocksStore implements Store {
+    static final byte[] FORMAT_KEY = "format".getBytes(UTF_8);
+    private static final byte[] FORMAT = {1};
+
+    private static final int HEAP_PER_ROW_CACHE_BYTE = 16;
+
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    /// A batch of lookups that has read this much moves to other threads, and holds up no small batch.
+    private static final long QUICK_LOOKUP_BYTES = 256 << 10;
+
+    /// Stands for the work of finding a row, however small that is: it may be on the disk.
+    private static final int LOOKUP_BYTES = 8 << 10;
+
+    private final Database database;
+    private final Generations generations;
+    private final NegativeLookupCache negativeCache;
+    /// A group always writes in the same lane, which keeps its writes in order.
+    private final List<StoreWorkers> lanes =
+            Stream.generate(() -> new StoreWorkers("write", 1)).limit(4).toList();
+
+    /// One for each lane.
+    private final List<WriteBatchBuilder> batches;
+
+    /// These mostly wait for the disk, which serves many reads at once.
+    private final StoreWorkers lookups = new StoreWorkers("lookup", Math.clamp(2L * CORES, 2, 32));
+
+    private final StoreWorkers slowLookups = new StoreWorkers("slow-lookup", Math.clamp(CORES / 2, 1, 16));
+
+    /// One more than readers may use, so that they cannot hold up a copy.
+    private final StoreWorkers slowReads = new StoreWorkers("read", readThreads() + 1);
+
+    private final StoreWorkers copying = new StoreWorkers("copy", RowCopies.THREADS);
+    private final StoreWorkers flushes = new StoreWorkers("flush", 1);
+    private final StoreWorkers settingAside = new StoreWorkers("set-aside", 1);
+    private final StoreWorkers upkeep = new StoreWorkers("upkeep", 4);
+
+    private RocksStore(Database database, Generations generations, long filterBytes) {
+        this.database = database;
+        this.generations = generations;
+        batches = lanes.stream().map(_ -> new WriteBatchBuilder(database)).toList();
+        negativeCache = new NegativeLookupCache(database, generations, this::laneOf, filterBytes);
+        upkeep.execute(negativeCache);
+        upkeep.execute(new Scrubber(database));
+        upkeep.execute(database.reclaimer());
+        upkeep.execute(database.backgroundRate());
+    }
+
+    /// Opens the store in the folder, or makes an empty one.
+    ///
+    /// @param stop hears, on any thread, of a failure of the open store, and should end the process
+    /// @throws StoreFailure if it cannot be opened
+    public static RocksStore open(Path folder, Consumer<StoreFailure> stop) {
+        return StoreFailure.outwait(() -> open(folder, stop, RocksOptions.keyFilterBytes()));
+    }
+
+    static RocksStore open(Path folder, Consumer<StoreFailure> stop, long filterBytes) {
+        Database database = new Database(folder);
+        try {
+            checkFormat(database, folder);
+            Generations generations = new Generations(database);
+            generations.recallDeleted();
+            database.reclaimer().recallDeletedHistory();
+            database.onFailure(stop);
+            return new RocksStore(database, generations, filterBytes);
+        } catch (StoreFailure e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    private static void checkFormat(Database database, Path folder) {
+        database.run(rocks -> {
+            byte[] found = rocks.get(FORMAT_KEY);
+            if (found == null) {
+                // It becomes durable with the first rows.
+                try (WriteBatch batch = new WriteBatch()) {
+                    batch.put(FORMAT_KEY, FORMAT);
+                    database.write(batch);
+                }
+            } else if (!Arrays.equals(found, FORMAT)) {
+                throw new StoreFailure(
+                        StoreFailure.Kind.UNKNOWN_FORMAT,
+                        "the state in %s has format %s, and this version reads %s: run the version that wrote it"
+                                .formatted(folder, Arrays.toString(found), Arrays.toString(FORMAT)),
+                        null);
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> write(int group, Consumer<Writer> writes) {
+        return run(laneOf(group), () -> {
+            KeyPrefix prefix = generations.live().of(group);
+            WriteBatchBuilder batch = batchFor(prefix);
+            try {
+                writes.accept(batch);
+            } catch (RuntimeException | Error e) {
+                throw database.fail(
+                        new StoreFailure(StoreFailure.Kind.OTHER, "group " + group + " failed to save: " + e, e));
+            }
+            if (!batch.copies().isEmpty()) {
+                new RowCopies(database, copying).make(prefix, batch.copies());
+            }
+            NegativeLookupCache.Known known = negativeCache.toTell(prefix);
+            if (known != null) {
+                batch.tellKeys(known);
+            }
+            batch.write();
+        });
+    }
+
+    @Override
+    public int readThreads() {
+        return Math.clamp(CORES, 4, 32);
+    }
+
+    @Override
+    public long rowCacheBytes() {
+        return Runtime.getRuntime().maxMemory() / HEAP_PER_ROW_CACHE_BYTE;
+    }
+
+    @Override
+    public Glimpse glimpse(int group, byte[] key) {
+        Generations.Live live = generations.live();
+        KeyPrefix prefix = live.of(group);
+        NegativeLookupCache.Known known = negativeCache.of(prefix);
+        Glimpse found = known.rulesOut(key) ? Glimpse.ABSENT : database.glimpse(prefix, key);
+        if (found.row() == null) {
+            known.missed();
+        }
+        return generations.isCurrent(live) ? found : Glimpse.UNKNOWN;
+    }
+
+    @Override
+    public CompletableFuture<List<byte @Nullable []>> lookUp(List<Lookup> wanted) {
+        List<byte @Nullable []> found = new ArrayList<>(wanted.size());
+        return supply(lookups, () -> lookUp(wanted, found, QUICK_LOOKUP_BYTES))
+                .thenCompose(done -> done
+                        ? CompletableFuture.completedFuture(found)
+                        : run(slowLookups, () -> lookUp(wanted, found, Long.MAX_VALUE))
+                                .thenApply(_ -> found));
+    }
+
+    /// Adds the rows that `found` lacks, and says whether it got through all of them before reading `mostBytes`.
+    private boolean lookUp(List<Lookup> wanted, List<byte @Nullable []> found, long mostBytes) {
+        for (long bytes = 0; found.size() < wanted.size() && bytes < mostBytes; ) {
+            Lookup lookup = wanted.get(found.size());
+            Generations.Live live = generations.live();
+            // The caller may cache a whole row, but only the quick part of a batch is small enough to keep them.
+            int wholeBytes = mostBytes == QUICK_LOOKUP_BYTES ? Database.BUFFERED_ROW_BYTES : 0;
+            byte[] row = database.get(
+                    live.of(lookup.group()),
+                    lookup.key(),
+                    length -> length <= wholeBytes ? length : Math.min(length, lookup.mostBytes()));
+            bytes += LOOKUP_BYTES + (row == null ? 0 : row.length);
+            if (generations.isCurrent(live)) {
+                found.add(row);
+            }
+        }
+        return found.size() == wanted.size();
+    }
+
+    @Override
+    public <T> CompletableFuture<T> read(int group, Function<View, T> reader) {
+        return supply(slowReads, () -> readNow(group, reader));
+    }
+
+    @Override
+    public <T> T readNow(int group, Function<View, T> reader) {
+        try (ReadSnapshot readSnapshot = ReadSnapshot.now(database, generations, group)) {
+            return reader.apply(readSnapshot);
+        }
+    }
+
+    /// Flushes that queue up behind one another find little or nothing left to do.
+    @Override
+    public CompletableFuture<Void> flush() {
+        return run(flushes, database::flush);
+    }
+
+    @Override
+    public CompletableFuture<Export> export(int group) {
+        return supply(slowReads, () -> new RocksExport(ReadSnapshot.now(database, generations, group)));
+    }
+
+    @Override
+    public Import startImport(int group) {
+        return new RocksImport(generations.unused(group));
+    }
+
+    /// The copy is a [SetAsideFile] in the folder `set-aside`, beside the store's own.
+    @Override
+    public CompletableFuture<Void> setAside(int group, byte[] entries) {
+        Path folder = database.folder().resolveSibling("set-aside");
+        return run(settingAside, () -> {
+            try (ReadSnapshot readSnapshot = ReadSnapshot.now(database, generations, group)) {
+                SetAsideFile.write(folder, group, entries, new SnapshotPages(readSnapshot::scan));
+            } catch (IOException e) {
+                throw database.fail(new StoreFailure(
+                        StoreFailure.Kind.OTHER,
+                        "cannot write in " + folder + " (" + e.getMessage() + "): "
+                                + StoreFailure.advice(e.toString(), "free some space, or check the disk"),
+                        e));
+            }
+        });
+    }
+
+    @Override
+    public long oldestTask() {
+        return StoreWorkers.oldestTask(Stream.concat(lanes.stream(), Stream.of(lookups, slowLookups, slowReads))
+                .toList());
+    }
+
+    @Override
+    public long oldestTaskNanos() {
+        long began = oldestTask();
+        return began == 0 ? 0 : System.nanoTime() - began;
+    }
+
+    @Override
+    public long oldestFlush() {
+        return StoreWorkers.oldestTask(List.of(flushes));
+    }
+
+    /// Nothing is written until the task has ended, on each thread that writes. It is a fault, for tests.
+    public void occupyWriters(Runnable task) {
+        lanes.forEach(lane -> lane.execute(task));
+    }
+
+    /// Like a crash, this keeps only what has been flushed.
+    @Override
+    public void close() {
+        if (!upkeep.isShutdown()) {
+            upkeep.shutdownNow();
+            database.reclaimer().cancel();
+        }
+        lanes.forEach(ExecutorService::close);
+        List.of(copying, lookups, slowLookups, slowReads, flushes, settingAside, upkeep)
+                .forEach(ExecutorService::close);
+        negativeCache.close();
+        database.close();
+    }
+
+    /// Does now what is otherwise done about twice a minute.
+    void reclaim() {
+        database.reclaimer().reclaim();
+    }
+
+    /// Whether the key is known to be absent without asking RocksDB.
+    boolean rulesOut(int group, byte[] key) {
+        return negativeCache.of(generations.live().of(group)).rulesOut(key);
+    }
+
+    long keyFilterBytes() {
+        return negativeCache.bytes();
+    }
+
+    private ExecutorService laneOf(int group) {
+        return lanes.get(Math.floorMod(group, lanes.size()));
+    }
+
+    /// Call in the group's lane.
+    private WriteBatchBuilder batchFor(KeyPrefix prefix) {
+        return batches.get(Math.floorMod(prefix.group(), lanes.size())).begin(prefix);
+    }
+
+    private static CompletableFuture<Void> run(ExecutorService threads, Runnable task) {
+        return CompletableFuture.runAsync(task, threads);
+    }
+
+    private static <T> CompletableFuture<T> supply(ExecutorService threads, Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, threads);
+    }
+
+    private final class RocksExport implements Export {
+        private final ReadSnapshot readSnapshot;
+        private final SnapshotPages pages;
+        private final ReadWriteLock closing = new ReentrantReadWriteLock();
+
+        RocksExport(ReadSnapshot readSnapshot) {
+            this.readSnapshot = readSnapshot;
+            this.pages = new SnapshotPages(readSnapshot::scan);
+        }
+
+        @Override
+        public byte @Nullable [] state(byte[] key) {
+            closing.readLock().lock();
+            try {
+                return readSnapshot.get(Table.STATE, key);
+            } finally {
+                closing.readLock().unlock();
+            }
+        }
+
+        @Override
+        public CompletableFuture<byte[]> nextPage() {
+            return supply(slowReads, () -> {
+                closing.readLock().lock();
+                try {
+                    return pages.next();
+                } finally {
+                    closing.readLock().unlock();
+                }
+            });
+        }
+
+        /// In the background, because a page may be being read.
+        @Override
+        public void close() {
+            var _ = run(slowReads, () -> {
+                closing.writeLock().lock();
+                try {
+                    readSnapshot.close();
+                } finally {
+                    closing.writeLock().unlock();
+                }
+            });
+        }
+    }
+
+    /// Every step runs in the group's lane.
+    private final class RocksImport implements Import {
+        private final KeyPrefix prefix;
+        private final ExecutorService lane;
+        private boolean ended;
+
+        RocksImport(KeyPrefix prefix) {
+            this.prefix = prefix;
+            this.lane = laneOf(prefix.group());
+            var _ = step(() -> generations.markSpare(prefix));
+        }
+
+        @Override
+        public CompletableFuture<Void> add(byte[] page) {
+            return step(() -> {
+                WriteBatchBuilder batch = batchFor(prefix);
+                try {
+                    SnapshotPages.read(page, batch::put);
+                } catch (IllegalArgumentException e) {
+                    discard();
+                    throw e;
+                }
+                batch.write();
+            });
+        }
+
+        @Override
+        public CompletableFuture<Void> finish() {
+            return step(() -> {
+                        ended = true;
+                        generations.makeLive(prefix);
+                    })
+                    .thenCompose(_ -> flush());
+        }
+
+        @Override
+        public void abandon() {
+            var _ = step(this::discard);
+        }
+
+        private void discard() {
+            ended = true;
+            generations.delete(prefix);
+        }
+
+        private CompletableFuture<Void> step(Runnable step) {
+            return run(lane, () -> {
+                if (ended) {
+                    throw new IllegalStateException("this import has ended");
+                }
+                step.run();
+            });
+        }
+    }
+}

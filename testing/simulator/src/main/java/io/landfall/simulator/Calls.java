@@ -1,0 +1,115 @@
+package io.landfall.simulator;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.checker.Operation;
+import io.landfall.simulator.world.SimulatedProcess;
+import io.landfall.simulator.world.World;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Carries clients' calls to nodes, and records each with its answer, or without one.
+final class Calls {
+    /// How long past its deadline a client waits for an answer.
+    private static final long GRACE_NANOS = 1_000_000_000;
+
+    private static final long RESET_NOTICED_NANOS = 200_000_000;
+
+    private final World world;
+    private final SimulatedCluster cluster;
+    private final Diary diary;
+    private long tags;
+    private int open;
+
+    Calls(World world, SimulatedCluster cluster, Diary diary) {
+        this.world = world;
+        this.cluster = cluster;
+        this.diary = diary;
+    }
+
+    /// Asks a running node, if there is one.
+    void send(Call.Builder call, Consumer<Operation> done) {
+        List<Host> running = cluster.answering();
+        send(world.pick(running.isEmpty() ? cluster.members() : running), call, done);
+    }
+
+    void send(Host host, Call.Builder call, Consumer<Operation> done) {
+        if (call.getDeadlineMillis() == 0) {
+            call.setDeadlineMillis(world.pick(List.of(100, 500, 2000, 4000)));
+        }
+        open++;
+        new Exchange(host, call.setTag(++tags).build(), done).start();
+    }
+
+    boolean allEnded() {
+        return open == 0;
+    }
+
+    private long latencyNanos() {
+        return world.random().nextLong(50_000, 500_000);
+    }
+
+    private final class Exchange {
+        private final Host host;
+        private final Call call;
+        private final Consumer<Operation> done;
+        private final long startNanos = world.nowNanos();
+        private int answers;
+        private boolean ended;
+
+        Exchange(Host host, Call call, Consumer<Operation> done) {
+            this.host = host;
+            this.call = call;
+            this.done = done;
+        }
+
+        void start() {
+            if (!host.isUp()) {
+                world.after(RESET_NOTICED_NANOS, () -> end(null));
+                return;
+            }
+            SimulatedProcess process = host.machine.process();
+            var nodeService = host.nodeService();
+            process.after(latencyNanos(), () -> nodeService.call(List.of(call), this::answered));
+            watch(process);
+        }
+
+        private void answered(Answer answer) {
+            world.after(latencyNanos(), () -> {
+                if (++answers > 1 || answer.getTag() != call.getTag()) {
+                    throw new AssertionError("a second or mistagged answer to " + call + ": " + answer);
+                }
+                end(answer);
+            });
+        }
+
+        private void watch(SimulatedProcess process) {
+            world.after(RESET_NOTICED_NANOS, () -> {
+                if (ended) {
+                    return;
+                }
+                long allowedNanos = (long) (call.getDeadlineMillis() * 1e6 / Nemesis.SLOWEST_CLOCK) + GRACE_NANOS;
+                boolean overdue = world.nowNanos() - startNanos > allowedNanos;
+                if (overdue && !process.hasEnded() && !process.wasPausedSince(startNanos)) {
+                    throw new AssertionError("node " + host.id() + " ran undisturbed, yet never answered " + call);
+                }
+                if (overdue || process.hasEnded()) {
+                    end(null);
+                } else {
+                    watch(process);
+                }
+            });
+        }
+
+        private void end(@Nullable Answer answer) {
+            if (!ended) {
+                ended = true;
+                open--;
+                Operation operation = new Operation(host.id(), startNanos, world.nowNanos(), call, answer);
+                diary.add(operation);
+                done.accept(operation);
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package io.landfall.simulator;
+
+import io.landfall.core.directory.BalancingSettings;
+import io.landfall.core.runtime.ProtocolSettings;
+import io.landfall.replication.RaftSettings;
+import io.landfall.server.common.NodeSettings;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/// What one seed does. Each picks its own few kinds of fault, because some bugs need one kind many times over, and
+/// others hide when a harsher fault is present.
+///
+/// @param keys how many keys of each sort a collection has; fewer make more rivals
+/// @param shortHolds the share of transactions whose hold is zero or short
+/// @param retention whether an operator has outcomes and changes pruned, and most names are UUIDv7s
+/// @param faultGap the longest time between two faults
+record Plan(
+        int nodes,
+        int ledgerShards,
+        List<String> collections,
+        int keys,
+        int clients,
+        double shortHolds,
+        List<Fault> faults,
+        Duration faultGap,
+        Duration length,
+        int segmentBytes,
+        NodeSettings settings,
+        boolean retention) {
+
+    static Plan draw(World world) {
+        var random = world.random();
+        double share = world.pick(List.of(0.15, 0.4, 1.0));
+        int nodes = drawNodes(world);
+        int moreCells = nodes / 5 - 1;
+        List<Fault> faults = world.chance(0.35)
+                ? Fault.OF_RECOVERY.stream().filter(_ -> world.chance(0.35)).toList()
+                : Arrays.stream(Fault.values()).filter(_ -> world.chance(share)).toList();
+        return new Plan(
+                nodes,
+                random.nextInt(1, 4) + moreCells / 2,
+                IntStream.range(0, random.nextInt(2, 5) + moreCells)
+                        .mapToObj(i -> "c" + i)
+                        .toList(),
+                random.nextInt(1, 5),
+                random.nextInt(2, 7),
+                world.pick(List.of(0.0, 0.3, 0.8)),
+                faults,
+                Duration.ofMillis(world.pick(List.of(500, 1500, 4000))),
+                Duration.ofSeconds(world.pick(List.of(5, 8, 8, 20))),
+                world.pick(List.of(2 << 10, 16 << 10)),
+                drawSettings(world),
+                world.chance(0.4));
+    }
+
+    /// Half have five nodes, which is cheapest. A fifth have one larger cell, and the rest two to six cells.
+    private static int drawNodes(World world) {
+        double draw = world.random().nextDouble();
+        if (draw < 0.7) {
+            return draw < 0.5 ? 5 : world.random().nextInt(6, 10);
+        }
+        return draw < 0.95
+                ? world.pick(List.of(10, 10, 10, 11, 12, 15))
+                : world.random().nextInt(13, 31);
+    }
+
+    /// So little log that even a short run trims it, and members catch up from disk and by copy.
+    private static NodeSettings drawSettings(World world) {
+        NodeSettings usual = NodeSettings.defaults();
+        ProtocolSettings protocol = usual.protocol();
+        int checkpointBytes = world.pick(List.of(2 << 10, 8 << 10, 1 << 20));
+        return new NodeSettings(
+                new ProtocolSettings(
+                        protocol.depth(),
+                        protocol.turn(),
+                        // A patient part outwaits short holds, and so meets revocations more often.
+                        world.chance(0.5) ? Duration.ofMillis(world.pick(List.of(0, 600))) : protocol.patience()),
+                new RaftSettings(
+                        usual.raft().heartbeat(),
+                        world.pick(List.of(8 << 10, 1 << 20)),
+                        world.pick(List.of(16, 2048)),
+                        checkpointBytes,
+                        (long) checkpointBytes * world.pick(List.of(1, 4)),
+                        usual.raft().pinnedLogBytes(),
+                        world.pick(List.of(32 << 10, 4 << 20)),
+                        world.pick(List.of(0.0, 0.0, 0.02, 0.3))),
+                usual.maxTimeout(),
+                usual.maxHold(),
+                // So impatient that an ordinary outage gets a node replaced, and any load moves leaders.
+                world.chance(0.3)
+                        ? usual.balancing()
+                        : new BalancingSettings(
+                                Duration.ofSeconds(world.pick(List.of(1, 2, 4))), world.pick(List.of(1, 8)), 1),
+                usual.relayAbove());
+    }
+
+    /// The same, with messages relayed as in a large cluster.
+    Plan relayed() {
+        return new Plan(
+                nodes,
+                ledgerShards,
+                collections,
+                keys,
+                clients,
+                shortHolds,
+                faults,
+                faultGap,
+                length,
+                segmentBytes,
+                settings.withRelayAbove(0),
+                retention);
+    }
+
+    /// The same with five founders, few groups and no faults.
+    Plan calm() {
+        return new Plan(
+                5,
+                1,
+                collections.subList(0, 2),
+                keys,
+                clients,
+                shortHolds,
+                List.of(),
+                faultGap,
+                Duration.ofSeconds(1),
+                segmentBytes,
+                settings,
+                retention);
+    }
+
+    @Override
+    public String toString() {
+        return "%d nodes, %d shards, %d collections, %d clients, %d s of %s"
+                .formatted(nodes, ledgerShards, collections.size(), clients, length.toSeconds(), faults);
+    }
+}

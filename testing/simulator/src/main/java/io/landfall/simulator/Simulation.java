@@ -1,0 +1,373 @@
+package io.landfall.simulator;
+
+import io.landfall.api.Call;
+import io.landfall.api.Outcome;
+import io.landfall.api.Put;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.Reason;
+import io.landfall.api.Transaction;
+import io.landfall.checker.Census;
+import io.landfall.checker.Checker;
+import io.landfall.checker.Conditions;
+import io.landfall.checker.History;
+import io.landfall.checker.Report;
+import io.landfall.checker.Verdict;
+import io.landfall.checker.facts.Facts;
+import io.landfall.core.directory.BalancingSettings;
+import io.landfall.simulator.world.World;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// One seed: forms a cluster of production nodes, books through faults, heals, and has the history judged.
+public final class Simulation {
+    /// In simulated time, for each thing that a healthy cluster must do.
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    /// This seed and all later ones play [FormerMembers], in place of other faults.
+    static final long FIRST_WITH_FORMER_MEMBERS = 1_000_000_000_000L;
+
+    private static final Duration GLANCE = Duration.ofMillis(100);
+
+    /// Longer than any message straggles, or any node goes on with a call.
+    private static final Duration AFTERMATH = Duration.ofSeconds(5);
+
+    /// A reader whose last attempt was slow, and that has gone, may keep its keys for this long.
+    private static final Duration LONGEST_TURN = Duration.ofSeconds(10);
+
+    private static final Duration BETWEEN_VISITS = Duration.ofSeconds(4);
+    private static final int REPAIRERS = 2;
+
+    /// So small that whatever grows with the data, and is not cut into pages, outgrows it.
+    private static final int SMALL_MESSAGE_BYTES = 4 << 10;
+
+    /// The promises that need the final outcome of every ID, which a group that refuses cannot give. The others need
+    /// only the commit orders, and the [Archive] has those.
+    private static final Set<String> NEED_A_CENSUS =
+            Set.of("finishes", "partials-listed", "partials-feed", "closed-once", "expiry");
+
+    /// @param trace equal for two runs only if they did the same things at the same times
+    /// @param counts how often each fault was injected, and each notable path was reached
+    public record Result(
+            long seed,
+            long trace,
+            Map<String, Long> counts,
+            History history,
+            @Nullable Throwable failure) {
+        public String replayCommand() {
+            return "./landfall simulate --seed " + seed + " --verbose";
+        }
+    }
+
+    private OptionalLong leaseEndNanos = OptionalLong.empty();
+
+    private long turnsEndNanos;
+
+    private final World world;
+    private final Plan plan;
+    private final Diary diary;
+    private final SimulatedCluster cluster;
+    private final Calls calls;
+    private final SimulatedWorkload workload;
+    private final Retainer retainer;
+    private final Life life;
+    private final boolean hasFormerMembers;
+    private final FaultBudget budget;
+    private final Outages outages;
+    private final Operator operator;
+    private final Archive archive = new Archive();
+
+    private Simulation(long seed, @Nullable PrintStream narration) {
+        world = new World(seed);
+        if (hasSmallMessages(seed)) {
+            world.limitMessages(SMALL_MESSAGE_BYTES);
+        }
+        hasFormerMembers = seed >= FIRST_WITH_FORMER_MEMBERS;
+        Plan drawn = Plan.draw(world);
+        plan = seed < 0 ? drawn.relayed() : hasFormerMembers ? drawn.calm() : drawn;
+        boolean skewed = plan.faults().contains(Fault.CLOCK_SKEW);
+        Conditions conditions = skewed ? Conditions.ANY_FAULTS_AND_SKEWED_CLOCKS : Conditions.ANY_FAULTS;
+        diary = new Diary(world, History.builder(conditions.withRetention(plan.retention())), narration);
+        cluster = new SimulatedCluster(world, plan);
+        calls = new Calls(world, cluster, diary);
+        workload = new SimulatedWorkload(world, plan, calls);
+        retainer = new Retainer(world, cluster, diary);
+        life = hasFormerMembers ? new Life(0, null, 0.01) : Life.draw(world, plan);
+        budget = new FaultBudget(cluster);
+        outages = new Outages(world, cluster, budget, diary);
+        operator = new Operator(world, plan, cluster, budget, diary);
+        world.watchStores(archive);
+        cluster.fitMachines(machine -> machine.crowd(world.pick(List.of(0.0, 0.5, 1.0)), life.lateWaking()));
+    }
+
+    /// Every fourth seed, apart from those near zero and those with former members.
+    private static boolean hasSmallMessages(long seed) {
+        return Math.abs(seed) >= 1000 && seed < FIRST_WITH_FORMER_MEMBERS && seed % 4 == 0;
+    }
+
+    /// @param seed a negative one relays messages, as a large cluster does
+    /// @param narration where to tell of every call and fault, if anywhere
+    public static Result run(long seed, @Nullable PrintStream narration) {
+        Simulation simulation = new Simulation(seed, narration);
+        Throwable failure = null;
+        try {
+            simulation.play();
+        } catch (RuntimeException | Error e) {
+            failure = e;
+            simulation.diary.note("failed, with\n" + simulation.cluster);
+        }
+        Diary diary = simulation.diary;
+        simulation.cluster.addCountsTo(diary.counts);
+        simulation.cluster.switchOff();
+        return new Result(seed, simulation.world.trace(), diary.counts, diary.history.build(), failure);
+    }
+
+    private void play() {
+        diary.note(plan + ", " + life);
+        cluster.members().forEach(Host::start);
+        plan.collections().subList(1, plan.collections().size()).forEach(workload::create);
+        await(
+                "the cluster forms",
+                () -> cluster.isWhole() && !workload.collections().isEmpty());
+        operator.answerForUnlistedNodes();
+        if (world.hasSmallMessages()) {
+            lengthenTheCatalog();
+        }
+        cluster.whenStarted(host -> {
+            diary.note("node " + host.id() + " has started");
+            if (world.chance(0.5)) {
+                workload.askAgainAt(host);
+            }
+        });
+        if (cluster.voters().values().stream().flatMap(List::stream).distinct().count() >= 10) {
+            diary.count("several_cells");
+        }
+        if (world.chance(0.2)) {
+            diary.count("confirmed_late");
+            new Ambushes(world, cluster, workload).confirmLate(world.pick(cluster.members()));
+        }
+
+        world.after(
+                world.random().nextLong(plan.length().toNanos() / 2),
+                () -> workload.create(plan.collections().getFirst()));
+        if (life.turnover() > 0) {
+            operator.replaceFounders(life.turnover());
+            bookThroughFaults();
+            while (!operator.founders().isEmpty()) {
+                int before = operator.founders().size();
+                awaitVoters("a founder is removed", () -> operator.founders().size() < before, operator::attend);
+            }
+            awaitQuiet();
+        }
+        bookThroughFaults();
+        awaitQuiet();
+        if (hasFormerMembers) {
+            new FormerMembers(world, plan, cluster, workload, operator, budget, diary).play();
+            awaitQuiet();
+        }
+        if (life.disaster() != null) {
+            awaitEndOfMoves();
+            if (!new Disaster(world, cluster, workload, outages, operator, archive, diary).play(life.disaster())) {
+                judgeWithoutACensus();
+                return;
+            }
+            awaitQuiet();
+        }
+        commitEverywhere();
+
+        awaitEndOfMoves();
+        diary.history.healed(world.nowNanos());
+        takeCensus();
+        archive.asOperations(world.nowNanos()).forEach(diary.history::add);
+        judge();
+    }
+
+    /// Until its history would not fit in one message, as that of an old cluster does not.
+    private void lengthenTheCatalog() {
+        for (int token = 0; token < SMALL_MESSAGE_BYTES / 64; token++) {
+            var _ = cluster.members().getFirst().nodeService().revoke("%064d".formatted(token));
+        }
+    }
+
+    private void bookThroughFaults() {
+        Nemesis nemesis = new Nemesis(world, plan, cluster, workload, outages, operator, diary);
+        workload.resume();
+        nemesis.start();
+        if (plan.retention()) {
+            retainer.start(workload);
+        }
+        for (int i = 0; i < REPAIRERS; i++) {
+            new Repairer(world, calls, workload, nemesis).start();
+        }
+        world.runFor(plan.length());
+        nemesis.finish();
+
+        diary.note("heal");
+        workload.stop();
+        nemesis.heal();
+    }
+
+    private void awaitQuiet() {
+        awaitWithOperator(
+                "every collection is made",
+                () -> workload.collections().size() == plan.collections().size());
+        await("every call ends", calls::allEnded);
+        world.runFor(AFTERMATH);
+        turnsEndNanos = world.nowNanos() + LONGEST_TURN.toNanos();
+        // Before the census, whose questions could finish what must finish by itself.
+        awaitWithOperator(
+                "everything finishes by itself",
+                () -> cluster.isQuiet() || (cluster.keepsAVoterForTheDead() && cluster.hasNoOpenWork()));
+        if (!cluster.isQuiet()) {
+            awaitVoters("the kept voters leave", cluster::isQuiet, operator::attend);
+        }
+        cluster.members().forEach(Host::hasMetItsPeers);
+    }
+
+    /// The operator looks in now and then, and acts only on a status that names a dead node. See [Operator#attend].
+    private void awaitWithOperator(String what, BooleanSupplier condition) {
+        long deadline = world.nowNanos() + PATIENCE.toNanos();
+        while (!world.runUntilSeen(condition, BETWEEN_VISITS)) {
+            if (world.nowNanos() > deadline) {
+                throw new AssertionError("waited in vain until " + what);
+            }
+            operator.attend();
+        }
+    }
+
+    /// The patience begins anew for as long as a group may keep a voter.
+    private void awaitVoters(String what, BooleanSupplier condition, Runnable visit) {
+        long deadline = world.nowNanos() + PATIENCE.toNanos();
+        while (!world.runUntilSeen(condition, BETWEEN_VISITS)) {
+            if (isWithinALease()) {
+                deadline = world.nowNanos() + PATIENCE.toNanos();
+            } else if (world.nowNanos() > deadline) {
+                throw new AssertionError("waited in vain until " + what);
+            }
+            visit.run();
+        }
+    }
+
+    /// A group may keep a voter for one lease in a seed, and only on account of two nodes that really are off.
+    private boolean isWithinALease() {
+        if (!cluster.keepsAVoterForTheDead()) {
+            return false;
+        }
+        if (leaseEndNanos.isEmpty()) {
+            Duration lease = BalancingSettings.lease(plan.settings().balancing().replaceAfter());
+            leaseEndNanos = OptionalLong.of(world.nowNanos() + lease.toNanos() * 11 / 10);
+        }
+        return world.nowNanos() <= leaseEndNanos.getAsLong();
+    }
+
+    /// The census asks each listed member for its copy, so a group must not be about to leave one. The directory
+    /// may let a period pass before it starts to even out.
+    private void awaitEndOfMoves() {
+        if (cluster.members().size() == 5) {
+            return;
+        }
+        Duration stillness = Duration.ofNanos(3 * plan.settings().balancing().periodNanos());
+        BooleanSupplier isStill = () -> {
+            Set<String> before = cluster.holdings();
+            world.runFor(stillness);
+            return cluster.isWhole() && cluster.holdings().equals(before);
+        };
+        awaitVoters("groups stop moving", isStill, () -> {});
+    }
+
+    /// A check of the whole collection conflicts with any reservation that has been left behind.
+    private void commitEverywhere() {
+        List<String> committed = new ArrayList<>();
+        plan.collections().forEach(collection -> commitAlone(collection, 1, committed));
+        await(
+                "every collection takes a write",
+                () -> committed.size() == plan.collections().size());
+    }
+
+    private void commitAlone(String collection, int attempt, List<String> committed) {
+        var read = ReadRequest.newBuilder().setCollection(collection).addKeys("last");
+        calls.send(world.pick(cluster.members()), patiently().setRead(read), seen -> {
+            Transaction.Builder last = Transaction.newBuilder().setId("last-" + collection + "-" + attempt);
+            last.addPartsBuilder()
+                    .setCollection(collection)
+                    .setRevision(seen.heard().getRead().getRevision())
+                    .addActionsBuilder()
+                    .setPut(Put.newBuilder().setKey("last").setText(last.getId()));
+            calls.send(world.pick(cluster.members()), patiently().setSubmit(last), result -> {
+                Outcome outcome = result.heard().getOutcome();
+                if (outcome.getOutcome() == Outcome.Kind.COMMITTED) {
+                    committed.add(collection);
+                } else if (outcome.getReason() == Reason.INTERRUPTED && attempt < 3) { // a leader is moving home
+                    diary.count("last_write_interrupted");
+                    commitAlone(collection, attempt + 1, committed);
+                } else if (outcome.getReason() == Reason.BUSY && attempt < 3 && world.nowNanos() < turnsEndNanos) {
+                    diary.count("last_write_behind_a_turn");
+                    world.after(
+                            turnsEndNanos - world.nowNanos(), () -> commitAlone(collection, attempt + 1, committed));
+                } else {
+                    throw new AssertionError("a quiet cluster did not take a write: " + result);
+                }
+            });
+        });
+    }
+
+    private static Call.Builder patiently() {
+        return Call.newBuilder().setDeadlineMillis(10_000);
+    }
+
+    private void takeCensus() {
+        Census census = new Census(diary.history.build());
+        census.start().forEach(question -> ask(census, question));
+        for (int stage = 0; stage < 4 && !world.runUntil(census::done, PATIENCE); stage++) {
+            census.stopWaiting();
+        }
+    }
+
+    private void ask(Census census, Census.Question question) {
+        Host host = question.node() == Census.ANY_NODE ? world.pick(cluster.members()) : cluster.host(question.node());
+        world.after(
+                question.repeated() ? GLANCE.toNanos() : 0,
+                () -> calls.send(
+                        host,
+                        question.call().toBuilder(),
+                        result -> census.answered(question, result).forEach(next -> ask(census, next))));
+    }
+
+    private void judgeWithoutACensus() {
+        diary.count("left_waiting_for_the_operator");
+        world.runFor(AFTERMATH);
+        archive.asOperations(world.nowNanos()).forEach(diary.history::add);
+        List<Verdict> broken = Checker.check(diary.history.build()).broken().stream()
+                .filter(verdict -> !NEED_A_CENSUS.contains(verdict.promise()))
+                .toList();
+        if (!broken.isEmpty()) {
+            throw new AssertionError(new Report(broken, Map.of()).toString());
+        }
+    }
+
+    private void judge() {
+        Report report = Checker.check(diary.history.build());
+        report.figures().forEach((name, count) -> diary.counts.put("history_" + name, count));
+        if (cluster.members().stream().anyMatch(Host::discardedAGoodLog)) {
+            throw new AssertionError("a node discarded a log although its disk was never bad");
+        }
+        if (!report.passed()) {
+            throw new AssertionError(new Report(report.broken(), Map.of()).toString());
+        }
+        if (plan.retention()) {
+            retainer.requireNothingPrunedEarly(new Facts(diary.history.build()));
+        }
+    }
+
+    private void await(String what, BooleanSupplier condition) {
+        if (!world.runUntilSeen(condition, PATIENCE)) {
+            throw new AssertionError("waited in vain until " + what);
+        }
+    }
+}

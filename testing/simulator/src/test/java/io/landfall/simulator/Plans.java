@@ -1,0 +1,26 @@
+package io.landfall.simulator;
+
+import io.landfall.server.common.NodeSettings;
+import java.time.Duration;
+import java.util.List;
+
+final class Plans {
+    private Plans() {}
+
+    /// Five nodes with the default settings, and no clients or faults but those that a test adds.
+    static Plan idle(int ledgerShards, List<String> collections) {
+        return new Plan(
+                5,
+                ledgerShards,
+                collections,
+                0,
+                0,
+                0,
+                List.of(),
+                Duration.ZERO,
+                Duration.ZERO,
+                1 << 20,
+                NodeSettings.defaults(),
+                false);
+    }
+}

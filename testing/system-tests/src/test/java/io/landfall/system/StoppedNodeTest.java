@@ -1,0 +1,249 @@
+package io.landfall.system;
+
+import static io.landfall.api.Faults.Stall.Step.COMMIT;
+import static io.landfall.system.Command.landfall;
+import static io.landfall.system.TestCluster.stall;
+import static io.landfall.system.TestCluster.unique;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.client.Draft;
+import io.landfall.client.Landfall;
+import io.landfall.client.Outcome;
+import io.landfall.core.directory.Catalog;
+import io.landfall.local.LocalCluster;
+import io.landfall.server.catalog.CatalogCache;
+import io.landfall.storage.RocksStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+
+/// `export` and `set-aside`, which read what a node has left on its disk. `NewClusterTest` goes on to `import`.
+class StoppedNodeTest {
+    /// With so little log, the state is flushed early and the log alone cannot rebuild it.
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster(5, settings -> settings.withNodeOptions("--tiny-log"));
+
+    private final LocalCluster nodes = cluster.nodes();
+    private final Landfall landfall = cluster.client();
+    private final String orders = cluster.newCollection("orders");
+
+    @Test
+    void anExportHasTheLastWriteNamesWhatIsOnlyStagedAndChangesNothing(@TempDir Path to) throws IOException {
+        put(orders, "confirmed", "yes");
+        cluster.setFaults(stall(orders, COMMIT));
+        var _ = landfall.async()
+                .submit(new Draft().put(orders, "staged", "not yet").build("half-way"));
+        int leader = cluster.leaderOf(orders);
+        Path data = nodes.data(leader);
+        Await.until("its log has the staged part", () -> holds(data.resolve("log"), "not yet"));
+        assertThat(landfall("export", data, orders).error()).contains("is in use");
+        nodes.kill(leader);
+        Map<Path, String> before = contents(data);
+
+        Command.Result listed = landfall("export", data, orders, "--json").succeeded();
+        Command.Result written = landfall("export", data, orders, "--to", to).succeeded();
+
+        assertThat(listed.out()).hasLineCount(1);
+        assertThat(listed.json().path("text").asText()).isEqualTo("yes");
+        assertThat(written.err()).contains("'half-way' is only staged");
+        assertThat(contents(to)).containsOnlyKeys(to.resolve(orders + ".jsonl"));
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(to.resolve(orders + ".jsonl"))))
+                .isEqualTo("rw-------");
+        assertThat(landfall("export", data, orders, "--to", to).error()).contains("exists");
+        assertThat(landfall("export", data, "unheard-of").error()).contains("knows no collection");
+        assertThat(landfall("export", to.resolve("typo"), orders).error()).contains("not the data folder of a node");
+        assertThat(contents(data).equals(before)).as("the folder is as it was").isTrue();
+    }
+
+    /// A node flushes its catalog after it changes, so a crash can leave the writes of a collection without its name.
+    @Test
+    void aCollectionIsExportedAlthoughTheSavedCatalogLacksIt(@TempDir Path copy, @TempDir Path to) throws IOException {
+        put(orders, "k", "confirmed");
+        Path data = flushedCopy(orders, copy);
+        forget(data, CatalogCache.ROWS);
+
+        var _ = landfall("export", data, "--to", to.resolve("named")).succeeded();
+        assertThat(to.resolve("named/" + orders + ".jsonl")).content().contains("confirmed");
+
+        // Now it is like a node that is no member of the directory.
+        forget(data, Catalog.DIRECTORY);
+        Command.Result unnamed = landfall("export", data, "--to", to.resolve("unnamed"));
+        assertThat(unnamed.exit()).isEqualTo(1);
+        assertThat(unnamed.err()).contains("lacks the real names of unnamed-group-");
+        assertThat(contents(to.resolve("unnamed")).values()).anyMatch(file -> file.contains(orders + "-mid"));
+    }
+
+    @Test
+    void aCollectionThatWasCreatedJustBeforeACrashIsExported(@TempDir Path to) {
+        String young = cluster.newCollection("young");
+        put(young, "k", "confirmed");
+        nodes.members().forEach(nodes::kill);
+
+        for (int node : nodes.members()) {
+            var _ = landfall("export", nodes.data(node), "--to", to.resolve("node-" + node));
+        }
+
+        assertThat(contents(to)).anySatisfy((file, text) -> {
+            assertThat(file).hasFileName(young + ".jsonl");
+            assertThat(text).contains("confirmed");
+        });
+    }
+
+    /// A start cuts a damaged log back to an intact one.
+    @Test
+    void anExportWarnsOfDamageThatAStartHasFound(@TempDir Path copy) throws IOException {
+        put(orders, "k", "early");
+        var _ = flushedCopy(orders, copy);
+        nodes.killAll();
+        try (Stream<Path> files = Files.list(nodes.data(0).resolve("log"))) {
+            Path newest = files.filter(file -> file.toString().endsWith(".log"))
+                    .max(Path::compareTo)
+                    .orElseThrow();
+            Files.write(newest, new byte[(int) Files.size(newest)]);
+        }
+        nodes.launch(0);
+        Await.until(
+                "it has started",
+                () -> nodes.status(0)
+                        .filter(status -> status.getGroupsCatchingUp() > 0)
+                        .isPresent());
+        nodes.stop(0);
+
+        assertThat(landfall("export", nodes.data(0), orders).err()).contains("may lack later writes");
+    }
+
+    private static void forget(Path data, int group) throws IOException {
+        try (RocksStore store = RocksStore.open(data.resolve("state"), _ -> {})) {
+            store.startImport(group).finish().join();
+            store.flush().join();
+        }
+    }
+
+    @Test
+    void damageToOneCollectionIsToldAndDoesNotKeepAnotherFromBeingExported(@TempDir Path copy) throws IOException {
+        String spoiled = cluster.newCollection("spoiled");
+        put(orders, "k", "intact");
+        Path data = flushedCopy(spoiled, copy);
+        // If the part was flushed while it was staged, its body is in another table too, beside other groups' rows.
+        for (Map.Entry<Path, String> file : contents(data.resolve("state")).entrySet()) {
+            if (isTableOfKeys(file.getKey())) {
+                String damaged = file.getValue().replace(spoiled + "-mid", spoiled + "-mud");
+                Files.writeString(file.getKey(), damaged, ISO_8859_1);
+            }
+        }
+
+        assertThat(landfall("export", data, spoiled).error()).contains("no readable copy of " + spoiled);
+        assertThat(landfall("export", data, orders).succeeded().out()).contains("intact");
+    }
+
+    @Test
+    void setAsideListsTheChangesOfACopyAndRefusesOneThatIsCutShort(@TempDir Path copy) throws IOException {
+        String first = put(orders, "k", "kept");
+        Path data = flushedCopy(orders, copy);
+        // Groups are numbered in the order of their making, and only the filler is younger.
+        int group = nodes.health().groups().size() - 2;
+        try (RocksStore store = RocksStore.open(data.resolve("state"), _ -> {})) {
+            store.setAside(group, new byte[1]).join();
+            store.setAside(1, new byte[0]).join();
+        }
+        Path rows = data.resolve("set-aside/group-" + group + ".1.rows");
+
+        Command.Result shown = landfall("set-aside", rows, "--json").succeeded();
+
+        assertThat(shown.out()).contains(first, "kept", orders + "-mid");
+        assertThat(landfall("changes", orders, "--json", "--cluster", cluster.addresses())
+                        .out())
+                .startsWith(shown.out());
+        assertThat(shown.err()).contains("later log entries");
+        assertThat(landfall("set-aside", data.resolve("set-aside/group-1.1.rows"))
+                        .error())
+                .contains("not a copy of a collection");
+        byte[] whole = Files.readAllBytes(rows);
+        Files.write(rows, Arrays.copyOf(whole, whole.length - 10));
+        assertThat(landfall("set-aside", rows).error()).contains("not a whole copy");
+    }
+
+    /// A copy of a stopped node's folder in which only the state has the collection's key `COLLECTION-mid`. Other keys
+    /// lie on both sides of that one, so that its row shares no block with another group.
+    private Path flushedCopy(String collection, Path to) {
+        Draft keys = new Draft().put(collection, "m", collection + "-mid");
+        for (int key = 0; key < 2000; key++) {
+            keys.put(collection, "a" + key, unique("a")).put(collection, "z" + key, unique("z"));
+        }
+        assertThat(landfall.submit(keys.build(unique("keys")))).isInstanceOf(Outcome.Committed.class);
+        // A staged part is flushed too, so only a later write shows that the commit has left the log.
+        put(collection, "n", collection + "-later");
+        String filler = cluster.newCollection("filler");
+        Await.until("the write is flushed, and trimmed from the log", () -> {
+            byte[] noise = new byte[50_000];
+            new Random().nextBytes(noise);
+            var _ = landfall.transact(unique("filler"), tx -> tx.put(filler, "k", noise));
+            return holds(nodes.data(0).resolve("state"), collection + "-later")
+                    && !holds(nodes.data(0).resolve("log"), collection + "-later");
+        });
+        nodes.kill(0);
+        nodes.copyData(0, to);
+        nodes.up();
+        return to;
+    }
+
+    private String put(String collection, String key, String text) {
+        Outcome outcome = landfall.transact(unique("put"), tx -> tx.put(collection, key, text));
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+        return outcome.id();
+    }
+
+    private static boolean isTableOfKeys(Path file) {
+        RocksDB.loadLibrary();
+        try (Options options = new Options();
+                SstFileReader table = new SstFileReader(options)) {
+            table.open(file.toString());
+            return new String(table.getTableProperties().getColumnFamilyName(), ISO_8859_1).startsWith("keys-");
+        } catch (RocksDBException noWholeTable) {
+            return false;
+        }
+    }
+
+    private static boolean holds(Path folder, String text) {
+        return contents(folder).entrySet().stream()
+                .anyMatch(file -> !file.getKey().toString().endsWith(".spare")
+                        && file.getValue().contains(text));
+    }
+
+    /// Of the folder and those within it, with one character for each byte.
+    private static Map<Path, String> contents(Path folder) {
+        return Stream.of(Objects.requireNonNull(folder.toFile().listFiles()))
+                .flatMap(file -> file.isDirectory()
+                        ? contents(file.toPath()).entrySet().stream()
+                        : Stream.of(Map.entry(file.toPath(), read(file.toPath()))))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    /// Empty if a running node has just deleted the file.
+    private static String read(Path file) {
+        try {
+            return Files.readString(file, ISO_8859_1);
+        } catch (NoSuchFileException e) {
+            return "";
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

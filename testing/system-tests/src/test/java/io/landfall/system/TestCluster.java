@@ -1,0 +1,301 @@
+package io.landfall.system;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Duration;
+import io.landfall.api.Faults;
+import io.landfall.api.GroupStatus;
+import io.landfall.api.NodeStatus;
+import io.landfall.client.Landfall;
+import io.landfall.local.Health;
+import io.landfall.local.LocalCluster;
+import io.landfall.local.LocalNode;
+import io.landfall.local.LocalSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/// Real node processes, shared by the tests of one class and healed after each. Register it as a static field.
+///
+/// When a test fails, the nodes' logs are kept in `target/node-logs`.
+@SuppressWarnings("NullAway.Init")
+final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
+    private static final Pattern BUG =
+            Pattern.compile("^(Caused by: )?java\\.lang\\.\\w+(Exception|Error)|This is a bug|A fatal error");
+
+    private final Supplier<LocalSettings> settings;
+    private final Map<Integer, Landfall> singleClients = new ConcurrentHashMap<>();
+    private LocalCluster nodes;
+    private Landfall client;
+    private Thread cleanUp;
+
+    TestCluster(int size) {
+        this(size, UnaryOperator.identity());
+    }
+
+    TestCluster(int size, UnaryOperator<LocalSettings> adjust) {
+        this(() -> adjust.apply(settings(size)));
+    }
+
+    TestCluster(Supplier<LocalSettings> settings) {
+        this.settings = settings;
+    }
+
+    /// Small JVMs that start quickly, with two loops so that work still crosses threads.
+    static LocalSettings settings(int size) {
+        return settings(size, 2);
+    }
+
+    static LocalSettings settings(int size, int loops) {
+        int clustersAtOnce = Math.max(1, Runtime.getRuntime().availableProcessors() / 8);
+        return LocalSettings.forTests(size)
+                .withJvms(size * clustersAtOnce)
+                .withJvmOptions("-XX:TieredStopAtLevel=1", "-ea:io.landfall...")
+                .withNodeOptions("--loops", Integer.toString(loops));
+    }
+
+    @Override
+    public void beforeAll(ExtensionContext context) throws IOException {
+        nodes = LocalCluster.create(Files.createTempDirectory("landfall-test-"), settings.get());
+        cleanUp = new Thread(nodes::destroy);
+        Runtime.getRuntime().addShutdownHook(cleanUp);
+        client = Landfall.connect(nodes.addresses()).withDeadline(Await.LIMIT);
+        nodes.up();
+    }
+
+    @Override
+    public void afterEach(ExtensionContext context) throws IOException {
+        if (context.getExecutionException().isPresent()) {
+            keepLogs(context.getRequiredTestMethod().getName());
+        }
+        nodes.members().forEach(nodes::resume);
+        nodes.members().forEach(nodes::launch);
+        nodes.members().forEach(nodes::start);
+        setFaults(Faults.getDefaultInstance());
+        nodes.awaitServing();
+        awaitFullStrength();
+    }
+
+    @Override
+    public void afterAll(ExtensionContext context) throws IOException {
+        List<String> bugs = bugsInLogs();
+        if (context.getExecutionException().isPresent() || !bugs.isEmpty()) {
+            keepLogs(context.getRequiredTestClass().getSimpleName());
+        }
+        client.close();
+        singleClients.values().forEach(Landfall::close);
+        singleClients.clear();
+        nodes.destroy();
+        Runtime.getRuntime().removeShutdownHook(cleanUp);
+        assertThat(bugs).as("what the nodes threw").isEmpty();
+    }
+
+    /// The cluster would hide a node that a bug has stopped, and so would healing it between tests.
+    private List<String> bugsInLogs() throws IOException {
+        List<String> bugs = new ArrayList<>();
+        for (LocalNode node : nodes.nodes()) {
+            Path log = Path.of(node.log());
+            if (Files.exists(log)) {
+                Files.readAllLines(log, ISO_8859_1).stream()
+                        .filter(BUG.asPredicate())
+                        .forEach(bugs::add);
+            }
+        }
+        return bugs;
+    }
+
+    private void keepLogs(String name) throws IOException {
+        Path kept = Files.createDirectories(Path.of("target", "node-logs", name));
+        for (LocalNode node : nodes.nodes()) {
+            Path log = Path.of(node.log());
+            if (Files.exists(log)) {
+                Files.copy(log, kept.resolve(log.getFileName()), REPLACE_EXISTING);
+            }
+        }
+        Files.writeString(kept.resolve("status.txt"), statuses().toList().toString());
+        System.err.println("The nodes' logs are in " + kept.toAbsolutePath());
+    }
+
+    LocalCluster nodes() {
+        return nodes;
+    }
+
+    /// Knows the founders, and is patient.
+    Landfall client() {
+        return client;
+    }
+
+    /// A client of this node alone.
+    Landfall clientOf(int node) {
+        return singleClients.computeIfAbsent(
+                node, _ -> Landfall.connect(nodes.node(node).api()).withDeadline(Await.LIMIT));
+    }
+
+    Http http(int node) {
+        return new Http(nodes.node(node).api());
+    }
+
+    /// For `--cluster`.
+    String addresses() {
+        return String.join(",", nodes.addresses());
+    }
+
+    /// A name that no other test uses.
+    static String unique(String prefix) {
+        return prefix + "-" + UUID.randomUUID().toString().substring(0, 8);
+    }
+
+    /// For a hold or a timeout.
+    static Duration seconds(int seconds) {
+        return Duration.newBuilder().setSeconds(seconds).build();
+    }
+
+    String newCollection(String prefix) {
+        return client.createCollection(unique(prefix)).getName();
+    }
+
+    List<String> newCollections(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(_ -> client.async().createCollection(unique(prefix)))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .map(collection -> collection.getName())
+                .toList();
+    }
+
+    List<Integer> running() {
+        return nodes.members().stream().filter(nodes::isRunning).toList();
+    }
+
+    /// Starts these nodes at once, and returns when they answer.
+    void start(List<Integer> some) {
+        some.forEach(nodes::launch);
+        some.forEach(nodes::start);
+    }
+
+    /// The IDs of each group's voters in ascending order, by the group's name.
+    Map<String, List<Integer>> voters() {
+        return nodes.health().groups().stream()
+                .collect(Collectors.toMap(
+                        Health.Group::name,
+                        group -> group.voters().stream().sorted().toList()));
+    }
+
+    /// Replaces the faults of every running node.
+    void setFaults(Faults faults) {
+        running().forEach(node -> nodes.setFaults(node, faults));
+    }
+
+    /// @param collection empty for all
+    static Faults stall(String collection, Faults.Stall.Step... steps) {
+        Faults.Builder faults = Faults.newBuilder();
+        for (Faults.Stall.Step step : steps) {
+            faults.addStallsBuilder().setStep(step).setCollection(collection);
+        }
+        return faults.build();
+    }
+
+    /// Cuts every link between these nodes and the others, both ways. Replaces all other faults.
+    void partition(List<Integer> side) {
+        for (int node : running()) {
+            Faults.Builder faults = Faults.newBuilder();
+            nodes.members().stream()
+                    .filter(other -> side.contains(other) != side.contains(node))
+                    .forEach(other -> faults.addLinksBuilder()
+                            .setNode(nodes.node(other).id())
+                            .setCut(true));
+            nodes.setFaults(node, faults.build());
+        }
+    }
+
+    void heal() {
+        setFaults(Faults.getDefaultInstance());
+    }
+
+    NodeStatus status(int node) {
+        return Await.present("node " + node + " answers", () -> nodes.status(node));
+    }
+
+    /// Of the nodes that answer.
+    Stream<NodeStatus> statuses() {
+        return running().stream().flatMap(node -> nodes.status(node).stream());
+    }
+
+    /// Summed over the running nodes, since each one started.
+    long counter(String name) {
+        return statuses()
+                .mapToLong(status -> status.getCountersOrDefault(name, 0))
+                .sum();
+    }
+
+    int leaderOf(String group) {
+        return Await.present(
+                group + " has a leader",
+                () -> statuses()
+                        .flatMap(status -> status.getGroupsList().stream()
+                                .filter(member -> member.getName().equals(group) && member.hasLeader())
+                                .map(GroupStatus::getLeader)
+                                .filter(leader -> leader == status.getSelf().getId()))
+                        .findFirst());
+    }
+
+    /// Waits until every member of every group is running and counts.
+    void awaitFullStrength() {
+        Await.until("any two nodes may fail", () -> nodes.health().failuresTolerated() == 2);
+    }
+
+    /// How many groups each running node leads.
+    List<Integer> leaderships() {
+        return statuses().map(NodeStatus::getGroupsLed).toList();
+    }
+
+    /// After a restart, leaderships move back home. A test that singles out a leader waits for that first.
+    void awaitEvenLeaders() {
+        Await.until("leaders are spread evenly", () -> {
+            List<Integer> led = leaderships();
+            // Collections and ledger shards are each dealt out in turn, and then there is the directory.
+            return nodes.health().isServing() && Collections.max(led) - Collections.min(led) <= 2;
+        });
+    }
+
+    /// The node that coordinates the only open transaction.
+    int onlyCoordinator() {
+        return Await.present("one node has an open transaction", () -> {
+            List<NodeStatus> busy = statuses()
+                    .filter(status -> status.getOpenTransactions() > 0)
+                    .toList();
+            return busy.stream()
+                    .filter(_ -> busy.size() == 1)
+                    .map(status -> status.getSelf().getId())
+                    .findFirst();
+        });
+    }
+
+    /// Waits, without asking for any outcome, until no transaction is open and no key is reserved.
+    void awaitQuiet() {
+        Await.until(
+                "nothing is open",
+                () -> nodes.health().isServing()
+                        && statuses().allMatch(status -> status.getOpenTransactions() + status.getOpenParts() == 0));
+    }
+}

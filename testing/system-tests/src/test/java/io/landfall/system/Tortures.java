@@ -1,0 +1,34 @@
+package io.landfall.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.checker.Report;
+import io.landfall.torture.Scenario;
+import io.landfall.torture.Torture;
+import io.landfall.torture.TorturePlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+final class Tortures {
+    private static final long SEED = 1;
+    private static final Duration LENGTH = Duration.ofSeconds(35);
+
+    private Tortures() {}
+
+    /// Requires every promise to be kept. A failure leaves the history and the nodes' logs in `target/torture/`.
+    static Report survive(Scenario scenario) throws IOException {
+        return survive(scenario, LENGTH);
+    }
+
+    static Report survive(Scenario scenario, Duration length) throws IOException {
+        Path evidence = Path.of("target", "torture", scenario.toString());
+        Report report = new Torture(TorturePlan.of(SEED, length), evidence, false, System.out::println).local(scenario);
+        assertThat(report.passed())
+                .withFailMessage(
+                        "%s%nEvidence: %s%nAgain: ./landfall torture --scenario %s --seed %d --seconds %d",
+                        report, evidence.toAbsolutePath(), scenario, SEED, length.toSeconds())
+                .isTrue();
+        return report;
+    }
+}

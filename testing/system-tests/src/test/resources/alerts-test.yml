@@ -1,0 +1,128 @@
+# Each alert is silent on a healthy cluster, and fires once its trouble has begun.
+rule_files: [../../../../../docs/operating/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="landfall",instance="a"}', values: 1x10 0x20}
+    alert_rule_test:
+      - {alertname: LandfallNodeDown, eval_time: 10m}
+      - alertname: LandfallNodeDown
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: "landfall", instance: "a", severity: "warning"}
+            exp_annotations:
+              summary: A node does not answer. Its groups can take one failure fewer.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_groups_without_leader{job="landfall",instance="a"}', values: 0x10 3x20}
+    alert_rule_test:
+      - {alertname: LandfallGroupsWithoutLeader, eval_time: 10m}
+      - alertname: LandfallGroupsWithoutLeader
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: "landfall", instance: "a", severity: "critical"}
+            exp_annotations:
+              summary: Some groups have no leader, so their bookings wait. See landfall status.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_outcomes_total{job="landfall",instance="a",outcome="partial"}', values: 0x15 1x15}
+    alert_rule_test:
+      - {alertname: LandfallPartialOutcome, eval_time: 10m}
+      - alertname: LandfallPartialOutcome
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: "warning"}
+            exp_annotations:
+              summary: A transaction landed only in part. The console lists it, and says why.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_wait_seconds_bucket{job="landfall",instance="a",phase="submit",le="0.1"}', values: 0+995x10 10900+950x19}
+      - {series: 'landfall_wait_seconds_count{job="landfall",instance="a",phase="submit"}', values: 0+1000x30}
+    alert_rule_test:
+      - {alertname: LandfallSlowOutcomes, eval_time: 10m}
+      - alertname: LandfallSlowOutcomes
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: "warning"}
+            exp_annotations:
+              summary: More than 1% of submits take over 100 ms. The other phases say where.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_overloads_total{job="landfall",instance="a"}', values: 0x10 600+600x19}
+    alert_rule_test:
+      - {alertname: LandfallOverloaded, eval_time: 10m}
+      - alertname: LandfallOverloaded
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: "landfall", instance: "a", severity: "warning"}
+            exp_annotations:
+              summary: A node is refusing calls for overload.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_conflicts_total{job="landfall",instance="a",kind="revoked"}', values: 0x15 1x15}
+    alert_rule_test:
+      - {alertname: LandfallHoldsRunningOut, eval_time: 10m}
+      - alertname: LandfallHoldsRunningOut
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: "warning"}
+            exp_annotations:
+              summary: Rivals took keys whose hold had run out, which is how partials begin.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_staged_parts{job="landfall",instance="a"}', values: 300x10 9000x20}
+    alert_rule_test:
+      - {alertname: LandfallPartsPilingUp, eval_time: 10m}
+      - alertname: LandfallPartsPilingUp
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: "landfall", instance: "a", severity: "warning"}
+            exp_annotations:
+              summary: Parts stay staged. Their coordinators may be cut off.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_leader_losses_total{job="landfall",instance="a"}', values: 0 40x9 45+5x19}
+    alert_rule_test:
+      - {alertname: LandfallLeadersUnstable, eval_time: 10m}
+      - alertname: LandfallLeadersUnstable
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: "landfall", instance: "a", severity: "warning"}
+            exp_annotations:
+              summary: A node keeps losing leaders. Look for a poor link, a slow disk or long pauses.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_replica_lag_entries{job="landfall",instance="a",replica="3"}', values: 2x10 9000x20}
+    alert_rule_test:
+      - {alertname: LandfallReplicaLagging, eval_time: 10m}
+      - alertname: LandfallReplicaLagging
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {replica: "3", severity: "warning"}
+            exp_annotations:
+              summary: A replica is far behind its leaders, so it cannot help to make a majority.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_fsync_seconds_bucket{job="landfall",instance="a",le="0.05"}', values: 0+1000x10 10500+500x19}
+      - {series: 'landfall_fsync_seconds_bucket{job="landfall",instance="a",le="0.1"}', values: 0+1000x30}
+      - {series: 'landfall_fsync_seconds_bucket{job="landfall",instance="a",le="+Inf"}', values: 0+1000x30}
+    alert_rule_test:
+      - {alertname: LandfallSlowDisk, eval_time: 10m}
+      - alertname: LandfallSlowDisk
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: "landfall", instance: "a", severity: "warning"}
+            exp_annotations:
+              summary: A node's slowest fsyncs take over 50 ms.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_certificate_expiry_timestamp_seconds{job="landfall",instance="a"}', values: 2593000x30}
+      - {series: 'landfall_certificate_expiry_timestamp_seconds{job="landfall",instance="unsecured"}', values: 0x30}
+    alert_rule_test:
+      - {alertname: LandfallCertificateExpiring, eval_time: 10m}
+      - alertname: LandfallCertificateExpiring
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: "landfall", instance: "a", severity: "warning"}
+            exp_annotations:
+              summary: A node's certificate expires within 30 days. Renew it, and restart the node.

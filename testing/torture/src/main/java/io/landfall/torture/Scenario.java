@@ -1,0 +1,117 @@
+package io.landfall.torture;
+
+import io.landfall.checker.Conditions;
+import io.landfall.local.LocalCluster;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/// What is done to a local cluster.
+public enum Scenario {
+    /// Every kind of fault, two at a time.
+    MIXED,
+    /// Kills alone, which must make no partial at the default hold.
+    CRASHES,
+    /// Spoiled files, together with the network's faults.
+    DAMAGED_DISKS,
+    /// Nodes that die for good, together with the network's faults.
+    REPLACEMENTS,
+    /// Nodes join, are drained and die unreported, together with the network's faults.
+    RESIZING,
+    /// Nodes that answer and make no progress: mute ones, and ones whose log or store hangs.
+    SICK_NODES,
+    /// An operator runs 5 to 30 nodes by the manual, through every promised fault, until no founder is left.
+    LIFETIME,
+    /// Faults beyond the promised ones on 5 to 30 nodes, where the only right answers are the truth or a refusal.
+    DISASTERS,
+    /// A client uses every route at and past every limit.
+    HOSTILE_CLIENTS,
+    /// The wall clocks of nodes and of applications are stepped. It needs a C compiler.
+    WRONG_CLOCKS,
+    COORDINATOR_CRASH,
+    SUCCESSOR_DIES,
+    COORDINATOR_PAUSED,
+    DISGUISED_SUCCESSES;
+
+    /// As the command line has it.
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    Conditions conditions() {
+        return this == CRASHES ? Conditions.ONLY_CRASHES : Conditions.ANY_FAULTS.withRetention(this == LIFETIME);
+    }
+
+    boolean lastsALifetime() {
+        return this == LIFETIME || this == DISASTERS;
+    }
+
+    /// 0 for the default.
+    int ledgerShards() {
+        return switch (this) {
+            case COORDINATOR_CRASH, SUCCESSOR_DIES, COORDINATOR_PAUSED -> CoordinatorCrash.LEDGER_SHARDS;
+            default -> 0;
+        };
+    }
+
+    String[] nodeOptions() {
+        return this == RESIZING ? new String[] {"--replace-after", "5"} : new String[0];
+    }
+
+    /// Before any node starts.
+    void prepare(LocalCluster cluster) throws IOException {
+        if (this == WRONG_CLOCKS) {
+            var clocks = new WallClocks(cluster.dir());
+            clocks.compile();
+            cluster.launchWithEnvironment(node -> clocks.environmentOf(WallClocks.node(node)));
+        }
+    }
+
+    void play(Run run, Nodes nodes) {
+        Function<RandomGenerator, List<TortureNemesis.Fault>> network =
+                random -> new NetworkFaults(run, nodes, random).all();
+        switch (this) {
+            case MIXED -> deal(run, random -> new ProcessFaults(run, nodes, random).all(), network);
+            case CRASHES -> deal(run, random -> new ProcessFaults(run, nodes, random).crashes());
+            case DAMAGED_DISKS -> deal(run, random -> new DiskDamage(run, nodes, random).all(), network);
+            case REPLACEMENTS -> deal(run, random -> new Replacements(run, nodes, random).all(), network);
+            case RESIZING -> deal(run, random -> new Resizings(run, nodes, random).all(), network);
+            case SICK_NODES -> new SickNodes(run, nodes).play();
+            case LIFETIME -> new Lifetime(run, nodes).playByTheManual();
+            case DISASTERS -> new Lifetime(run, nodes).playDisasters();
+            case HOSTILE_CLIENTS -> new HostileClients(run, nodes).play();
+            case WRONG_CLOCKS -> new ClockSteps(run, nodes).play();
+            case COORDINATOR_CRASH -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.KILLED).play();
+            case SUCCESSOR_DIES -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.SUCCESSOR_DIES).play();
+            case COORDINATOR_PAUSED -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.PAUSED).play();
+            case DISGUISED_SUCCESSES -> new DisguisedSuccesses(run, nodes).play();
+        }
+    }
+
+    /// Does the harm from which a cluster need not recover, once the history holds its whole final state.
+    void playAfterCensus(Run run, Nodes nodes) {
+        if (this == DISASTERS
+                && run.plan().includes(StoreRot.EVERYWHERE)
+                && run.report().passed()) {
+            new StoreRot(run, nodes, run.splitRandom()).rotOneGroupEverywhere();
+        }
+    }
+
+    /// Each deck is dealt on its own, so that its faults overlap with those of the others.
+    @SafeVarargs
+    private static void deal(Run run, Function<RandomGenerator, List<TortureNemesis.Fault>>... decks) {
+        var nemeses = new ArrayList<Runnable>();
+        for (var deck : decks) {
+            RandomGenerator random = run.splitRandom();
+            nemeses.add(() -> TortureNemesis.deal(run, deck.apply(random), random));
+        }
+        try (var _ = Traffic.start(run.plan().rate(), run.splitRandom(), new MixedClients(run))) {
+            Crowd.sleepMillis(2000);
+            Crowd.forEach(nemeses, Runnable::run);
+        }
+    }
+}
