@@ -4,6 +4,8 @@ import io.landfall.core.model.Retention;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
+import io.landfall.core.wire.Numbered;
+import io.landfall.core.wire.Numbering;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -67,14 +69,27 @@ public final class Catalog {
         static final int NO_CELL = -1;
 
         /// Only an active node is given groups.
-        public enum State {
-            ACTIVE,
+        public enum State implements Numbered {
+            ACTIVE(0),
             /// Silent for so long that others take its groups. It is active again if it comes back.
-            ABSENT,
+            ABSENT(1),
             /// Gives up its groups, and is then retired.
-            DRAINING,
+            DRAINING(2),
             /// Gone for good.
-            RETIRED
+            RETIRED(3);
+
+            private static final Numbering<State> ALL = Numbering.of(values());
+
+            private final int number;
+
+            State(int number) {
+                this.number = number;
+            }
+
+            @Override
+            public int number() {
+                return number;
+            }
         }
 
         /// A node that has yet to be placed.
@@ -117,18 +132,12 @@ public final class Catalog {
                     .text(zone)
                     .text(machine)
                     .signed(cell)
-                    .number(state.ordinal());
+                    .choice(state);
         }
 
         public static Node readFields(Decoder in) {
             return new Node(
-                    in.integer(),
-                    in.text(),
-                    in.text(),
-                    in.text(),
-                    in.text(),
-                    (int) in.signed(),
-                    in.choice(List.of(State.values())));
+                    in.integer(), in.text(), in.text(), in.text(), in.text(), (int) in.signed(), in.choice(State.ALL));
         }
     }
 

@@ -13,6 +13,8 @@ import io.landfall.core.runtime.SavedSet;
 import io.landfall.core.runtime.UnsavedRecords;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
+import io.landfall.core.wire.Numbered;
+import io.landfall.core.wire.Numbering;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -21,16 +23,27 @@ import org.jspecify.annotations.Nullable;
 /// A ledger shard as its log leaves it: the open tickets, and a row for every ID that has an outcome.
 public final class LedgerReplica extends Replica {
     /// What a shard's log entries are made of.
-    enum Decision {
-        BEGIN,
-        CLOSE,
-        PUT,
-        OPEN_PARTIAL,
-        CLOSE_PARTIAL,
-        HORIZON,
-        CLOCK;
+    enum Decision implements Numbered {
+        BEGIN(0),
+        CLOSE(1),
+        PUT(2),
+        OPEN_PARTIAL(3),
+        CLOSE_PARTIAL(4),
+        HORIZON(5),
+        CLOCK(6);
 
-        private static final List<Decision> ALL = List.of(values());
+        private static final Numbering<Decision> ALL = Numbering.of(values());
+
+        private final int number;
+
+        Decision(int number) {
+            this.number = number;
+        }
+
+        @Override
+        public int number() {
+            return number;
+        }
     }
 
     /// Starts a leader, which this package does not know.

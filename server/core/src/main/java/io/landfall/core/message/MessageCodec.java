@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.landfall.core.directory.CatalogHistory;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
+import io.landfall.core.wire.Numbered;
+import io.landfall.core.wire.Numbering;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,78 +14,85 @@ import java.util.function.Function;
 
 /// Tags each kind of [Message] on the wire.
 public final class MessageCodec {
-    private record Kind(Class<? extends Message> type, Function<Decoder, Message> reader) {}
+    private record Kind(int number, Class<? extends Message> type, Function<Decoder, Message> reader)
+            implements Numbered {}
 
-    /// A kind's position is its tag, so new ones go at the end.
     private static final List<Kind> KINDS = List.of(
-            new Kind(ToCollection.Pend.class, ToCollection.Pend::read),
-            new Kind(ToCollection.Step.class, ToCollection.Step::read),
-            new Kind(ToLedger.PartReply.class, ToLedger.PartReply::read),
-            new Kind(ToLedger.Submit.class, ToLedger.Submit::read),
-            new Kind(ToGateway.OutcomeReply.class, ToGateway.OutcomeReply::read),
-            new Kind(ToCollection.Read.class, ToCollection.Read::read),
-            new Kind(ToCollection.TakeTurn.class, in -> ToCollection.TakeTurn.read(in)),
-            new Kind(ToCollection.EndTurn.class, in -> ToCollection.EndTurn.read(in)),
-            new Kind(ToGateway.KeyStates.class, ToGateway.KeyStates::read),
-            new Kind(ToCollection.Forget.class, ToCollection.Forget::read),
-            new Kind(ToCollection.Scan.class, ToCollection.Scan::read),
-            new Kind(ToGateway.Page.class, ToGateway.Page::read),
-            new Kind(ToCollection.ListChanges.class, ToCollection.ListChanges::read),
-            new Kind(ToGateway.Changes.class, ToGateway.Changes::read),
-            new Kind(ToLedger.Lookup.class, ToLedger.Lookup::read),
-            new Kind(ToLedger.ListPartials.class, ToLedger.ListPartials::read),
-            new Kind(ToGateway.Partials.class, ToGateway.Partials::read),
-            new Kind(ToLedger.Overdue.class, ToLedger.Overdue::read),
-            new Kind(ToLedger.Wound.class, ToLedger.Wound::read),
-            new Kind(ToDirectory.Fetch.class, ToDirectory.Fetch::read),
-            new Kind(ToGateway.Events.class, ToGateway.Events::read),
-            new Kind(ToDirectory.Create.class, ToDirectory.Create::read),
-            new Kind(ToDirectory.Replace.class, ToDirectory.Replace::read),
-            new Kind(ToGateway.Survey.class, in -> new ToGateway.Survey(in.integers())),
-            new Kind(ToGateway.Surveyed.class, in -> new ToGateway.Surveyed(in.bytes())),
-            new Kind(ToGateway.Declined.class, ToGateway.Declined::read),
-            new Kind(ToGateway.Done.class, _ -> new ToGateway.Done()),
-            new Kind(ToGateway.CatalogChanged.class, _ -> new ToGateway.CatalogChanged()),
-            new Kind(ToGateway.NotLeader.class, ToGateway.NotLeader::read),
-            new Kind(ToCollection.AwaitChanges.class, ToCollection.AwaitChanges::read),
-            new Kind(ToLedger.FeedPartials.class, ToLedger.FeedPartials::read),
-            new Kind(ToGateway.PartialFeed.class, ToGateway.PartialFeed::read),
-            new Kind(ToLedger.Acknowledge.class, ToLedger.Acknowledge::read),
-            new Kind(ToLedger.DeclineName.class, ToLedger.DeclineName::read),
-            new Kind(ToGateway.AskClock.class, _ -> new ToGateway.AskClock()),
-            new Kind(ToGateway.Clock.class, in -> new ToGateway.Clock(in.number())),
-            new Kind(ToDirectory.RecordBirth.class, in -> new ToDirectory.RecordBirth(in.integer())),
-            new Kind(ToGateway.ShareCatalog.class, in -> new ToGateway.ShareCatalog(CatalogHistory.Position.read(in))),
-            new Kind(ToGateway.OtherHistory.class, ToGateway.OtherHistory::read),
-            new Kind(ToDirectory.Share.class, in -> new ToDirectory.Share(CatalogHistory.Position.read(in))),
-            new Kind(ToGateway.SharedCatalog.class, in -> new ToGateway.SharedCatalog(ToGateway.Events.read(in))),
-            new Kind(ToDirectory.Revoke.class, ToDirectory.Revoke::read),
-            new Kind(ToDirectory.Join.class, ToDirectory.Join::read),
-            new Kind(ToDirectory.Drain.class, ToDirectory.Drain::read),
-            new Kind(ToDirectory.Report.class, ToDirectory.Report::read),
-            new Kind(ToDirectory.Retain.class, ToDirectory.Retain::read),
-            new Kind(ToGateway.Pruned.class, in -> new ToGateway.Pruned(in.number())),
-            new Kind(ToGateway.Cancel.class, _ -> new ToGateway.Cancel()),
-            new Kind(ToGateway.Saturated.class, ToGateway.Saturated::read),
-            new Kind(ToLedger.Blocked.class, ToLedger.Blocked::read),
-            new Kind(ToCollection.Last.class, ToCollection.Last::read),
-            new Kind(ToCollection.Recheck.class, ToCollection.Recheck::read),
-            new Kind(ToLedger.AwaitsWatermark.class, in -> new ToLedger.AwaitsWatermark(in.integer())),
-            new Kind(ToGateway.OtherCatalog.class, in -> new ToGateway.OtherCatalog(ToGateway.OtherHistory.read(in))));
+            new Kind(0, ToCollection.Pend.class, ToCollection.Pend::read),
+            new Kind(1, ToCollection.Step.class, ToCollection.Step::read),
+            new Kind(2, ToLedger.PartReply.class, ToLedger.PartReply::read),
+            new Kind(3, ToLedger.Submit.class, ToLedger.Submit::read),
+            new Kind(4, ToGateway.OutcomeReply.class, ToGateway.OutcomeReply::read),
+            new Kind(5, ToCollection.Read.class, ToCollection.Read::read),
+            new Kind(6, ToCollection.TakeTurn.class, in -> ToCollection.TakeTurn.read(in)),
+            new Kind(7, ToCollection.EndTurn.class, in -> ToCollection.EndTurn.read(in)),
+            new Kind(8, ToGateway.KeyStates.class, ToGateway.KeyStates::read),
+            new Kind(9, ToCollection.Forget.class, ToCollection.Forget::read),
+            new Kind(10, ToCollection.Scan.class, ToCollection.Scan::read),
+            new Kind(11, ToGateway.Page.class, ToGateway.Page::read),
+            new Kind(12, ToCollection.ListChanges.class, ToCollection.ListChanges::read),
+            new Kind(13, ToGateway.Changes.class, ToGateway.Changes::read),
+            new Kind(14, ToLedger.Lookup.class, ToLedger.Lookup::read),
+            new Kind(15, ToLedger.ListPartials.class, ToLedger.ListPartials::read),
+            new Kind(16, ToGateway.Partials.class, ToGateway.Partials::read),
+            new Kind(17, ToLedger.Overdue.class, ToLedger.Overdue::read),
+            new Kind(18, ToLedger.Wound.class, ToLedger.Wound::read),
+            new Kind(19, ToDirectory.Fetch.class, ToDirectory.Fetch::read),
+            new Kind(20, ToGateway.Events.class, ToGateway.Events::read),
+            new Kind(21, ToDirectory.Create.class, ToDirectory.Create::read),
+            new Kind(22, ToDirectory.Replace.class, ToDirectory.Replace::read),
+            new Kind(23, ToGateway.Survey.class, in -> new ToGateway.Survey(in.integers())),
+            new Kind(24, ToGateway.Surveyed.class, in -> new ToGateway.Surveyed(in.bytes())),
+            new Kind(25, ToGateway.Declined.class, ToGateway.Declined::read),
+            new Kind(26, ToGateway.Done.class, _ -> new ToGateway.Done()),
+            new Kind(27, ToGateway.CatalogChanged.class, _ -> new ToGateway.CatalogChanged()),
+            new Kind(28, ToGateway.NotLeader.class, ToGateway.NotLeader::read),
+            new Kind(29, ToCollection.AwaitChanges.class, ToCollection.AwaitChanges::read),
+            new Kind(30, ToLedger.FeedPartials.class, ToLedger.FeedPartials::read),
+            new Kind(31, ToGateway.PartialFeed.class, ToGateway.PartialFeed::read),
+            new Kind(32, ToLedger.Acknowledge.class, ToLedger.Acknowledge::read),
+            new Kind(33, ToLedger.DeclineName.class, ToLedger.DeclineName::read),
+            new Kind(34, ToGateway.AskClock.class, _ -> new ToGateway.AskClock()),
+            new Kind(35, ToGateway.Clock.class, in -> new ToGateway.Clock(in.number())),
+            new Kind(36, ToDirectory.RecordBirth.class, in -> new ToDirectory.RecordBirth(in.integer())),
+            new Kind(
+                    37,
+                    ToGateway.ShareCatalog.class,
+                    in -> new ToGateway.ShareCatalog(CatalogHistory.Position.read(in))),
+            new Kind(38, ToGateway.OtherHistory.class, ToGateway.OtherHistory::read),
+            new Kind(39, ToDirectory.Share.class, in -> new ToDirectory.Share(CatalogHistory.Position.read(in))),
+            new Kind(40, ToGateway.SharedCatalog.class, in -> new ToGateway.SharedCatalog(ToGateway.Events.read(in))),
+            new Kind(41, ToDirectory.Revoke.class, ToDirectory.Revoke::read),
+            new Kind(42, ToDirectory.Join.class, ToDirectory.Join::read),
+            new Kind(43, ToDirectory.Drain.class, ToDirectory.Drain::read),
+            new Kind(44, ToDirectory.Report.class, ToDirectory.Report::read),
+            new Kind(45, ToDirectory.Retain.class, ToDirectory.Retain::read),
+            new Kind(46, ToGateway.Pruned.class, in -> new ToGateway.Pruned(in.number())),
+            new Kind(47, ToGateway.Cancel.class, _ -> new ToGateway.Cancel()),
+            new Kind(48, ToGateway.Saturated.class, ToGateway.Saturated::read),
+            new Kind(49, ToLedger.Blocked.class, ToLedger.Blocked::read),
+            new Kind(50, ToCollection.Last.class, ToCollection.Last::read),
+            new Kind(51, ToCollection.Recheck.class, ToCollection.Recheck::read),
+            new Kind(52, ToLedger.AwaitsWatermark.class, in -> new ToLedger.AwaitsWatermark(in.integer())),
+            new Kind(
+                    53,
+                    ToGateway.OtherCatalog.class,
+                    in -> new ToGateway.OtherCatalog(ToGateway.OtherHistory.read(in))));
 
-    private static final Map<Class<?>, Integer> TAGS = new HashMap<>();
+    private static final Numbering<Kind> BY_NUMBER = Numbering.of(KINDS.toArray(Kind[]::new));
+    private static final Map<Class<?>, Kind> BY_TYPE = new HashMap<>();
 
     static {
-        KINDS.forEach(kind -> TAGS.put(kind.type, TAGS.size()));
+        KINDS.forEach(kind -> BY_TYPE.put(kind.type, kind));
     }
 
     private MessageCodec() {}
 
     public static void write(Message message, Encoder out) {
-        message.write(out.number(requireNonNull(TAGS.get(message.getClass()))));
+        message.write(out.choice(requireNonNull(BY_TYPE.get(message.getClass()))));
     }
 
     public static Message read(Decoder in) {
-        return in.choice(KINDS).reader.apply(in);
+        return in.choice(BY_NUMBER).reader.apply(in);
     }
 }

@@ -1,28 +1,40 @@
 package io.landfall.core.model;
 
-import java.util.List;
+import io.landfall.core.wire.Numbered;
+import io.landfall.core.wire.Numbering;
 
 /// Why something did not land. The API's enum of the same name explains each.
-public enum Reason {
-    NONE,
-    STALE,
-    EXISTS,
-    OUT_OF_BOUNDS,
-    NOT_AN_INTEGER,
-    OVERFLOW,
-    BUSY,
-    OVERTAKEN,
-    TIMED_OUT,
-    INTERRUPTED,
-    RESOLVED,
-    OTHER_ATTEMPT,
-    NO_ACTIONS,
-    PARTIAL_CLOSED,
-    DECLINED,
+public enum Reason implements Numbered {
+    NONE(0),
+    STALE(1),
+    EXISTS(2),
+    OUT_OF_BOUNDS(3),
+    NOT_AN_INTEGER(4),
+    OVERFLOW(5),
+    BUSY(6),
+    OVERTAKEN(7),
+    TIMED_OUT(8),
+    INTERRUPTED(9),
+    RESOLVED(10),
+    OTHER_ATTEMPT(11),
+    NO_ACTIONS(12),
+    PARTIAL_CLOSED(13),
+    DECLINED(14),
     /// Only for a part. The API calls it `BUSY`, and marks the part as `saturated`.
-    SATURATED;
+    SATURATED(15);
 
-    static final List<Reason> ALL = List.of(values());
+    static final Numbering<Reason> ALL = Numbering.of(values());
+
+    private final int number;
+
+    Reason(int number) {
+        this.number = number;
+    }
+
+    @Override
+    public int number() {
+        return number;
+    }
 
     /// Whether an add met a value that it cannot apply to. Clients take that for the end of their request.
     public boolean isFailedAdd() {

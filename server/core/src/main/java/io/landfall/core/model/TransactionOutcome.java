@@ -2,6 +2,8 @@ package io.landfall.core.model;
 
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
+import io.landfall.core.wire.Numbered;
+import io.landfall.core.wire.Numbering;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,17 +12,28 @@ import java.util.List;
 /// @param reason why it was lost
 /// @param otherAttempt for [Reason#OTHER_ATTEMPT], the attempt that was open or had landed; else 0
 public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, List<Share> parts, AttemptStamp stamp) {
-    public enum Kind {
-        COMMITTED,
-        LOST,
-        PARTIAL,
-        PENDING
+    public enum Kind implements Numbered {
+        COMMITTED(0),
+        LOST(1),
+        PARTIAL(2),
+        PENDING(3);
+
+        private static final Numbering<Kind> ALL = Numbering.of(values());
+
+        private final int number;
+
+        Kind(int number) {
+            this.number = number;
+        }
+
+        @Override
+        public int number() {
+            return number;
+        }
     }
 
     /// One part, as last heard.
     public record Share(int collection, PartState partState) {}
-
-    private static final List<Kind> KINDS = List.of(Kind.values());
 
     public static TransactionOutcome pending(List<Share> parts) {
         return new TransactionOutcome(Kind.PENDING, Reason.NONE, 0, parts, AttemptStamp.NONE);
@@ -101,7 +114,7 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
     }
 
     public static TransactionOutcome read(Decoder in) {
-        Kind kind = in.choice(KINDS);
+        Kind kind = in.choice(Kind.ALL);
         Reason reason = kind == Kind.LOST ? in.choice(Reason.ALL) : Reason.NONE;
         int otherAttempt = kind == Kind.LOST ? in.integer() : 0;
         return new TransactionOutcome(

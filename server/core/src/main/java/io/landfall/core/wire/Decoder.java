@@ -88,12 +88,13 @@ public final class Decoder {
         return number() != 0;
     }
 
-    public <E> E choice(List<E> values) {
-        int ordinal = integer();
-        if (ordinal >= values.size()) {
-            throw new Malformed("unknown choice " + ordinal);
+    public <E extends Numbered> E choice(Numbering<E> kinds) {
+        int number = integer();
+        E kind = kinds.find(number);
+        if (kind == null) {
+            throw new Malformed("unknown choice " + number);
         }
-        return values.get(ordinal);
+        return kind;
     }
 
     public byte[] array() {

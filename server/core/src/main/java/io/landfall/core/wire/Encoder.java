@@ -63,9 +63,8 @@ public final class Encoder {
         return number(value ? 1 : 0);
     }
 
-    /// By position, so an enum that is stored may grow only at its end.
-    public Encoder choice(Enum<?> value) {
-        return number(value.ordinal());
+    public Encoder choice(Numbered kind) {
+        return number(kind.number());
     }
 
     public Encoder array(byte[] value) {

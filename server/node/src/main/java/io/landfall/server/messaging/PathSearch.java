@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
+import io.landfall.core.wire.Numbered;
+import io.landfall.core.wire.Numbering;
 import io.landfall.replication.loop.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,10 +49,23 @@ final class PathSearch {
         void send(int node, boolean endToEnd, byte[] probe);
     }
 
-    private enum Trip {
-        THERE,
-        BACK,
-        THERE_AGAIN
+    private enum Trip implements Numbered {
+        THERE(0),
+        BACK(1),
+        THERE_AGAIN(2);
+
+        private static final Numbering<Trip> ALL = Numbering.of(values());
+
+        private final int number;
+
+        Trip(int number) {
+            this.number = number;
+        }
+
+        @Override
+        public int number() {
+            return number;
+        }
     }
 
     private record Name(int from, int to, long search, Trip trip) {}
@@ -72,7 +87,7 @@ final class PathSearch {
 
         static Probe decode(byte[] bytes) {
             Decoder in = new Decoder(bytes);
-            Name name = new Name(in.integer(), in.integer(), in.signed(), in.choice(List.of(Trip.values())));
+            Name name = new Name(in.integer(), in.integer(), in.signed(), in.choice(Trip.ALL));
             return new Probe(name, nodes(in), nodes(in), nodes(in));
         }
 

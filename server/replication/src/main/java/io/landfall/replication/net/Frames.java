@@ -37,7 +37,7 @@ final class Frames {
     /// Returns false, and adds nothing, if the message is too large.
     static boolean add(ByteBuf frame, Network.Channel channel, int key, Consumer<ByteBuf> writer) {
         int start = frame.writerIndex();
-        writer.accept(frame.writeByte(channel.ordinal()).writeInt(key).writeInt(0));
+        writer.accept(frame.writeByte(channel.number()).writeInt(key).writeInt(0));
         int length = frame.writerIndex() - start - MESSAGE_HEADER_BYTES;
         if (length > MAX_MESSAGE_BYTES) {
             frame.writerIndex(start).capacity(start); // A waiting frame is charged for its capacity.
@@ -79,13 +79,13 @@ final class Frames {
             if (end - at < MESSAGE_HEADER_BYTES) {
                 throw new CorruptedFrameException("a frame ends inside a message's header");
             }
-            int channel = body.getUnsignedByte(at);
+            Network.Channel channel = ByteKind.find(CHANNELS, body.getUnsignedByte(at));
             int length = body.getInt(at + 5);
             int offset = at + MESSAGE_HEADER_BYTES;
-            if (channel >= CHANNELS.length || length < 0 || length > end - offset) {
+            if (channel == null || length < 0 || length > end - offset) {
                 throw new CorruptedFrameException("a message claims channel " + channel + " and " + length + " bytes");
             }
-            visitor.visit(CHANNELS[channel], body.getInt(at + 1), offset, length);
+            visitor.visit(channel, body.getInt(at + 1), offset, length);
             at = offset + length;
         }
     }

@@ -153,7 +153,7 @@ final class InboundHandler extends ByteToMessageDecoder {
     }
 
     private static ByteBuf encode(ChannelHandlerContext context, Reply reply) {
-        return context.alloc().buffer(1).writeByte(reply.ordinal());
+        return context.alloc().buffer(1).writeByte(reply.number());
     }
 
     @Override

@@ -9,17 +9,28 @@ import java.util.function.IntPredicate;
 /// Messages between the nodes of one cluster. Any of them may be lost, delayed, repeated or reordered, but none is
 /// altered. All that one loop sends to one node in one turn travels together.
 public interface Network {
-    enum Channel {
-        RAFT,
+    enum Channel implements ByteKind {
+        RAFT(0),
         /// State and old entries, for a member that has fallen behind. Must not delay the other channels.
-        CATCH_UP,
-        APPLICATION,
+        CATCH_UP(1),
+        APPLICATION(2),
         /// Application messages on their way through other nodes.
-        RELAYED,
+        RELAYED(3),
         /// Application messages on their way round a broken link, and the probes that look for that way.
-        DETOUR,
+        DETOUR(4),
         /// The entries and acknowledgements of many groups, in the steady state.
-        RAFT_BATCH
+        RAFT_BATCH(5);
+
+        private final int number;
+
+        Channel(int number) {
+            this.number = number;
+        }
+
+        @Override
+        public int number() {
+            return number;
+        }
     }
 
     interface Receiver {

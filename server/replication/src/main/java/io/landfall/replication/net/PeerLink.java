@@ -241,8 +241,8 @@ final class PeerLink implements FrameBatcher.Route {
             }
             // A refusal is the last thing that a peer sends, and may follow signs of life.
             int reply = replies.getUnsignedByte(replies.writerIndex() - 1);
-            peerIsEmpty = reply == Reply.NO_IDENTITY.ordinal();
-            if (reply != Reply.WELCOME.ordinal()) {
+            peerIsEmpty = reply == Reply.NO_IDENTITY.number();
+            if (reply != Reply.WELCOME.number()) {
                 refused(reply);
                 return;
             }
@@ -259,14 +259,15 @@ final class PeerLink implements FrameBatcher.Route {
         }
 
         private void refused(int reply) {
-            boolean isInUse = reply == Reply.ID_IN_USE.ordinal();
+            boolean isInUse = reply == Reply.ID_IN_USE.number();
             // A peer refuses an earlier run of this very process once it has heard from the present one.
             boolean isStale = isInUse && !network.handshakes().isOfThisRun(pairing);
             if (isInUse && !isStale) {
                 network.refused();
             }
-            if (reply != Reply.NO_IDENTITY.ordinal() && !isStale) {
-                String why = reply < Reply.values().length ? Reply.values()[reply].meaning : "it is not a peer port";
+            if (reply != Reply.NO_IDENTITY.number() && !isStale) {
+                Reply known = ByteKind.find(Reply.values(), reply);
+                String why = known != null ? known.meaning : "it is not a peer port";
                 network.complain("Cannot use " + pairing.peerAddress() + " as node " + peer + ": " + why);
             }
             end();
