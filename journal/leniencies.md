@@ -23,7 +23,7 @@ A review of `630ad18` listed every place where a check excused something, or whe
 
 | The leniency | Why it is right |
 | --- | --- |
-| The simulated operator gives `proceed-without`, so no seed fails because a rebooted majority waits for the dead. | That wait [is needed](../README.md#known-issues). The operator acts only if the seed's faults allow the wait and a status names the dead node. Any other wait fails the seed. |
+| The simulated operator gives `proceed-without`, so no seed fails because a rebooted majority waits for the dead. | That wait [is needed](../docs/known-issues.md). The operator acts only if the seed's faults allow the wait and a status names the dead node. Any other wait fails the seed. |
 | It removes a node that only the others show as retired. | Nobody tells a retired node that has lost its disk who it was, and the manual has the operator remove it. After a cancel it fails the seed instead. |
 | `tools/overload.py cold` allows refusals in the first 10 s. | A hot key may refuse its excess, and a cold JVM serves half as much. No document promises otherwise. A wrong answer at any time, or a refusal after that, still fails it. |
 | `ServerSessionTest` no longer bounds its refusals. | A session with no room now refuses and reads on, so that work which has begun gets through. The count is exact: every call that was not admitted. `refusalsCannotPileUpUnread` bounds their memory. |

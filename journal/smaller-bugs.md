@@ -87,7 +87,7 @@ nobody had taken up are marked †.
 | The catalog's history is never compacted | Its harm is [fixed](bugs/catalog-history-too-large.md). Every node still keeps it in memory | `CatalogHistoryPagesTest` |
 | `status` says nothing of a node that stays backlogged | See [stalled stores](bugs/stalled-store.md) | |
 | Losing a zone stops a group that has three of six voters there during a move | By design | [The manual](../docs/operating/resizing.md) says so. Nothing is lost |
-| Three restored disks; retired machines with their data; two disks that draw one number; a retired node that never hears so; a value too large to import; a retired node's certificate | By design, or [a known issue](../README.md#known-issues) | Each takes three bad replicas, or is documented |
+| Three restored disks; retired machines with their data; two disks that draw one number; a retired node that never hears so; a value too large to import; a retired node's certificate | By design, or [a known issue](../docs/known-issues.md) | Each takes three bad replicas, or is documented |
 
 ## Seen once, and never explained
 

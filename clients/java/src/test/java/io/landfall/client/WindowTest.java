@@ -97,7 +97,7 @@ class WindowTest {
         overloadAndRecover(windows);
     }
 
-    /** See "Nodes that are very short of CPU" among the README's known issues. */
+    /** See "Nodes that are very short of CPU" among the known issues. */
     @Test
     void knownIssueNothingIsInTimeIfTheAllowanceTakesLongerThanTheDeadline() {
         int ceiling = 200;

@@ -179,7 +179,7 @@ class BoundedWaitsTest {
         assertThat(rivals.partState(9)).isEqualTo(PartState.absent());
     }
 
-    /// Expected to fail: see "A `transact` function that takes over 10 s" in the README's known issues. The reads of a
+    /// Expected to fail: see "A `transact` function that takes over 10 s" in the known issues. The reads of a
     /// function that gives up are checked by a transaction of another name.
     @Test
     void theReadsOfASlowFunctionThatGivesUpAreConfirmedInItsThirdRun() {

@@ -28,7 +28,7 @@ class FalseAgeTest {
         assertThat(answersWith(2)).isPositive();
     }
 
-    /// See "A caller that lies about its age" among the README's known issues.
+    /// See "A caller that lies about its age" among the known issues.
     @Test
     void knownIssueButNotIfEachOfThoseNamesReadsAnotherKeyFirst() {
         waitForAnAnswer(this::forgeInTwoReads);

@@ -152,7 +152,7 @@ class HotKeyOverloadTest {
         assertThat(reader.tookMillis).isLessThan(3 * millis + 1_500);
     }
 
-    /// Expected to fail: see "A `transact` function that takes over 10 s" in the README's known issues.
+    /// Expected to fail: see "A `transact` function that takes over 10 s" in the known issues.
     @Test
     void aFunctionThatIsSlowerThanTheLongestTurnGetsThroughBesideBlindWriters() {
         for (int writer = 0; writer < 5; writer++) {
@@ -174,7 +174,7 @@ class HotKeyOverloadTest {
         assertThat(Collections.max(readWaits)).isLessThan(2_100 + slowMillis);
     }
 
-    /// Expected to fail: see "A burst of readers" in the README's known issues.
+    /// Expected to fail: see "A burst of readers" in the known issues.
     @Test
     void noReaderOfABurstWaitsMuchOverTwoSeconds() {
         for (int i = 0; i < 100; i++) {

@@ -93,7 +93,7 @@ class LastingOverloadTest {
         assertThat(fewestCommitsInTenSecondsOfTheSurge()).isGreaterThan(40);
     }
 
-    /// The last assertion is expected to fail: see "Overloaded keys that are read together" in the README's known
+    /// The last assertion is expected to fail: see "Overloaded keys that are read together" in the known
     /// issues. It asks for half of what the keys could serve.
     @ParameterizedTest
     @MethodSource("crossings")

@@ -146,7 +146,7 @@ class LateCommitTest {
         assertThat(afterCommitsAreLost(0, 11_600)).isEqualTo(Outcome.Kind.PARTIAL);
     }
 
-    /// See "A rival that only checks a key can make a late commit partial" among the README's known issues.
+    /// See "A rival that only checks a key can make a late commit partial" among the known issues.
     @Test
     void knownIssueARivalThatChecksAKeyAndIsThenLostKeepsALatePartFromLanding() {
         form(5, false);

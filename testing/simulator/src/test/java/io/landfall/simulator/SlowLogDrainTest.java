@@ -113,7 +113,7 @@ class SlowLogDrainTest {
         }
     }
 
-    /// See "Nothing commits at the default timeout" among the README's known issues.
+    /// See "Nothing commits at the default timeout" among the known issues.
     @Test
     void knownIssueAMajorityOfSlowLogsCommitsOnlyWithALongerTimeout() {
         formUnderLoad(5);

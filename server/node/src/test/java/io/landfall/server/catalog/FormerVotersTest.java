@@ -65,7 +65,7 @@ class FormerVotersTest {
         assertThat(whereabouts().dropped()).hasSize(5994).endsWith(new Departure(5998, true, List.of(5999)));
     }
 
-    /// See "The first start after an upgrade" among the README's known issues. Format 5 has no event for a move
+    /// See "The first start after an upgrade" among the known issues. Format 5 has no event for a move
     /// that has settled, so node 5 may have left years ago.
     @Test
     void knownIssueAHistoryOfFormat5StillNamesANodeThatLeftLongAgo() {
