@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
+import { inspect } from "node:util";
 import { status } from "@grpc/grpc-js";
 import { Kind, Landfall, type Options } from "../src/index.js";
 
@@ -53,5 +54,14 @@ for (const [mistake, options] of Object.entries(wrong)) {
   test(`${mistake} is refused, not left pending, and no secret is repeated`, async (t) => {
     const booking = connect(t, options).transact("refused", (tx) => tx.put("orders", "k", 3n));
     await assert.rejects(booking, { code: status.UNAUTHENTICATED, message: /^(?!.*eyJ)/s });
+  });
+}
+
+for (const variable of ["LANDFALL_CA", "LANDFALL_TOKEN_FILE"]) {
+  test(`a token in ${variable} is not repeated`, async (t) => {
+    process.env[variable] = token;
+    t.after(() => delete process.env[variable]);
+    const listing = async () => connect(t, variable === "LANDFALL_CA" ? { token } : { ca }).listCollections();
+    await assert.rejects(listing, (error) => !inspect(error).includes("eyJ"));
   });
 }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.NodeStatus;
 import io.landfall.local.Health;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,18 @@ class SickNodeStatusTest {
         StatusReport report = ifNodeOne(status -> status.putCounters("copies_unmatched", 1));
 
         assertThat(report.text()).contains("Confirmed writes may be lost", "set-aside/");
+    }
+
+    @Test
+    void soIsACertificateThatEndsWithinAMonth() {
+        Instant end = Instant.now().plus(Duration.ofDays(29)).truncatedTo(ChronoUnit.SECONDS);
+        long later = end.plus(Duration.ofDays(2)).getEpochSecond();
+
+        assertThat(ifNodeOne(status -> status.setCertificateExpires(end.getEpochSecond()))
+                        .text())
+                .containsOnlyOnce("chain of certificates ends at " + end);
+        assertThat(ifNodeOne(status -> status.setCertificateExpires(later)).text())
+                .doesNotContain("certificate");
     }
 
     private static StatusReport ifNodeOne(Consumer<NodeStatus.Builder> says) {

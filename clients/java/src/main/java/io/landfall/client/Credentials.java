@@ -1,5 +1,7 @@
 package io.landfall.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.grpc.CallCredentials;
 import io.grpc.ChannelCredentials;
 import io.grpc.CompositeChannelCredentials;
@@ -21,10 +23,14 @@ import java.security.cert.CertificateFactory;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** How a client knows its cluster, and proves who it is. A token is only ever sent over TLS. */
 public final class Credentials {
+    private static final Pattern TOKEN = Pattern.compile("\\uFEFF?\\s*([!-~]+)\\s*");
+    private static final Pattern SECRET = Pattern.compile("eyJ[\\w-]+\\.eyJ|-----BEGIN");
     private static final Credentials NONE = new Credentials(InsecureChannelCredentials.create());
     private static volatile @Nullable Credentials chosen;
 
@@ -97,6 +103,10 @@ public final class Credentials {
 
     /** For calling a node at {@code HOST:PORT} through a generated stub. */
     public NettyChannelBuilder channelTo(String address) {
+        if (SECRET.matcher(address).find()) {
+            // It would be sent to the name server, and logged when that fails.
+            throw new IllegalArgumentException("a token or a key was given in place of a node's address");
+        }
         // The address is the path of a URI, which cannot hold an IPv6 address's brackets as they are.
         String path = address.replace("%", "%25").replace("[", "%5B").replace("]", "%5D");
         NettyChannelBuilder builder =
@@ -138,7 +148,7 @@ public final class Credentials {
             CertificateFactory.getInstance("X.509").generateCertificate(in);
             return TlsChannelCredentials.newBuilder().trustManager(ca.toFile()).build();
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw unreadable(ca, e);
         } catch (CertificateException e) {
             throw new IllegalArgumentException(ca + " is not a certificate: give the cluster's ca.crt", e);
         }
@@ -146,17 +156,37 @@ public final class Credentials {
 
     private static String read(Path tokenFile) {
         try {
-            return Files.readString(tokenFile);
+            return tokenIn(new String(Files.readAllBytes(tokenFile), UTF_8), tokenFile.toString());
         } catch (IOException e) {
-            if (tokenFile.toString().startsWith("eyJ")) {
-                // The cause would repeat it.
-                throw new IllegalArgumentException("a token was given in place of the name of its file");
-            }
-            throw new UncheckedIOException(e);
+            throw unreadable(tokenFile, e);
         }
     }
 
-    private static final class Bearer extends CallCredentials {
+    private static RuntimeException unreadable(Path file, IOException failure) {
+        // The cause would repeat it.
+        return SECRET.matcher(file.toString()).find()
+                ? new IllegalArgumentException("a token, a key or a certificate was given in place of a file's name")
+                : new UncheckedIOException(failure);
+    }
+
+    /** gRPC logs the whole of a header that it cannot send, so nothing but a well-formed token may reach it. */
+    private static String tokenIn(String text, String source) {
+        Matcher token = TOKEN.matcher(text);
+        if (!token.matches()) {
+            throw new NotAToken(source + " must hold a token and nothing else, on one line, in UTF-8");
+        }
+        return token.group(1);
+    }
+
+    private static final class NotAToken extends IllegalArgumentException {
+        private static final long serialVersionUID = 1;
+
+        NotAToken(String message) {
+            super(message);
+        }
+    }
+
+    static final class Bearer extends CallCredentials {
         private static final Metadata.Key<String> HEADER =
                 Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -169,7 +199,12 @@ public final class Credentials {
         @Override
         public void applyRequestMetadata(RequestInfo request, Executor executor, MetadataApplier applier) {
             Metadata headers = new Metadata();
-            headers.put(HEADER, "Bearer " + token.get().strip());
+            try {
+                headers.put(HEADER, "Bearer " + tokenIn(token.get(), "the text that was given as a token"));
+            } catch (NotAToken e) {
+                applier.fail(Status.UNAUTHENTICATED.withDescription(e.getMessage()));
+                return;
+            }
             applier.apply(headers);
         }
     }

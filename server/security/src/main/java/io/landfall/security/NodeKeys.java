@@ -25,6 +25,7 @@ import org.bouncycastle.util.IPAddress;
 public final class NodeKeys {
     private final PrivateKey key;
     private final List<X509Certificate> chain;
+    private final ChainEnd end;
     private final NodeTrust trust;
     private final TokenVerifier tokens;
 
@@ -32,12 +33,15 @@ public final class NodeKeys {
     public NodeKeys(Path folder) throws IOException, GeneralSecurityException {
         key = Pem.privateKey(folder.resolve("node.key"));
         chain = Pem.certificates(folder.resolve("node.crt"));
-        trust = new NodeTrust(Pem.certificates(folder.resolve("ca.crt")));
+        List<X509Certificate> authorities = Pem.certificates(folder.resolve("ca.crt"));
+        trust = new NodeTrust(authorities);
+        end = ChainEnd.of(chain, authorities);
         tokens = new TokenVerifier(Pem.publicKeys(folder.resolve("tokens.pub")));
-        if (expires().isBefore(Instant.now())) {
-            throw new CertificateException("node.crt expired at " + expires());
+        try {
+            trust.checkClientTrusted(chain.toArray(X509Certificate[]::new), key.getAlgorithm());
+        } catch (CertificateException e) {
+            throw end.hasPassed() ? new CertificateException(end.describe()) : e;
         }
-        trust.checkClientTrusted(chain.toArray(X509Certificate[]::new), key.getAlgorithm());
         if (!keyMatchesCertificate()) {
             throw new CertificateException("node.key does not belong to node.crt");
         }
@@ -64,7 +68,11 @@ public final class NodeKeys {
     }
 
     public Instant expires() {
-        return chain.getFirst().getNotAfter().toInstant();
+        return end.at();
+    }
+
+    public ChainEnd end() {
+        return end;
     }
 
     public PrivateKey key() {

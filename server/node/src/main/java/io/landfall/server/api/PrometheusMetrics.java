@@ -133,7 +133,7 @@ final class PrometheusMetrics {
         gauge("ledger_shards", "Ledger shards in the cluster.", status.getLedgerShards());
         gauge(
                 "certificate_expiry_timestamp_seconds",
-                "When its certificate expires, or 0.",
+                "When the first certificate of its chain expires, or 0.",
                 status.getCertificateExpires());
         NodeStatus.Memory memory = status.getMemory();
         gauge("memory_budget_bytes", "The heap that requests and unsaved writes may occupy.", memory.getBudgetBytes());

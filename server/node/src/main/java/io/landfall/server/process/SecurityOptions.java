@@ -2,6 +2,7 @@ package io.landfall.server.process;
 
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
+import io.landfall.security.ChainEnd;
 import io.landfall.security.NodeKeys;
 import io.landfall.server.api.ApiSettings;
 import java.io.IOException;
@@ -10,11 +11,11 @@ import java.net.UnknownHostException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -22,8 +23,6 @@ import picocli.CommandLine.Option;
 
 /// Who may reach a node. Without security, only its own machine.
 final class SecurityOptions {
-    private static final Duration RENEWAL_WARNING = Duration.ofDays(30);
-
     /// Keeps out strangers, and limits each client to its grants. At 30,000 bookings a second it cost a p99 of
     /// 59 and 56 ms against 48 and 52 (docs/performance.md). Off, because it needs certificates, and a node
     /// without it listens only on loopback. Turn it on for any node that other machines reach. See
@@ -84,10 +83,7 @@ final class SecurityOptions {
                     throw new GeneralSecurityException("node.crt does not name " + host);
                 }
             }
-            if (keys.expires().isBefore(Instant.now().plus(RENEWAL_WARNING))) {
-                LoggerFactory.getLogger(SecurityOptions.class)
-                        .warn("This node's certificate expires at {}. Renew it with `landfall certs`.", keys.expires());
-            }
+            warnDaily(keys.end());
             return keys;
         } catch (FileSystemException e) {
             throw new StartupException(
@@ -98,5 +94,14 @@ final class SecurityOptions {
                     "cannot use the keys in %s (%s): make this node's folder again with `landfall certs`",
                     folder, String.valueOf(Throwables.getRootCause(e).getMessage()));
         }
+    }
+
+    /// A node may run for longer than its certificates last.
+    private static void warnDaily(ChainEnd end) {
+        if (ChainEnd.isNear(end.at())) {
+            LoggerFactory.getLogger(SecurityOptions.class)
+                    .warn("Renew this node's certificates: {}. New connections fail after that.", end.describe());
+        }
+        CompletableFuture.delayedExecutor(1, TimeUnit.DAYS).execute(() -> warnDaily(end));
     }
 }
