@@ -62,7 +62,7 @@ public interface NodeService {
     /// As far as this node has heard. Asks nobody.
     boolean isRevoked(String tokenId);
 
-    /// False while its disk may have forgotten a revocation that it had confirmed.
+    /// False while it may have forgotten a revocation, or been down for one.
     boolean knowsItsRevocations();
 
     void proceedWithout(Set<Integer> nodes);

@@ -60,9 +60,7 @@ public final class ApiServer implements AutoCloseable {
                 .http2InitialStreamWindowSize(WINDOW_BYTES);
         NodeKeys keys = apiSettings.keys();
         Authenticator authenticator = new Authenticator(
-                keys == null ? null : keys.tokens(),
-                backend::isRevoked,
-                () -> backend.nodeService().knowsItsRevocations());
+                keys == null ? null : keys.tokens(), backend::isRevoked, backend::knowsItsRevocations);
         UnaryMethods methods = new UnaryMethods(backend, authenticator);
         HealthStatusManager health = new HealthStatusManager();
         setHealth(health, false);

@@ -22,5 +22,8 @@ public interface Backend {
 
     boolean isRevoked(String tokenId);
 
+    /// As [NodeService#knowsItsRevocations]. True of an empty node, which has nothing to keep from a token.
+    boolean knowsItsRevocations();
+
     void setFaults(Faults faults);
 }

@@ -219,6 +219,7 @@ final class RequestFilter implements DecoratingHttpServiceFunction {
         if (!caller.may(level, Token.EVERYWHERE)) {
             throw Authenticator.lacking(level, Token.EVERYWHERE);
         }
+        caller.requireKnownCurrent();
     }
 
     static HttpResponse refuse(Failure failure, ServiceRequestContext context, RequestHeaders request) {

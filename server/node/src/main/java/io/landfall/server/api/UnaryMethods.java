@@ -86,20 +86,14 @@ final class UnaryMethods {
             UnknownFields.refuseAnywhereIn(request);
         }
         return switch (request) {
-            case StatusRequest status ->
-                backend.status(status.getGroups()).thenApply(found -> {
-                    NodeStatus.Builder shown = found.toBuilder();
-                    if (!caller.may(Grant.Level.READ, Token.EVERYWHERE)) {
-                        shown.clearThrottles();
-                    }
-                    return (status.getWithoutNodes() ? shown.clearNodes() : shown).build();
-                });
+            case StatusRequest status -> status(caller, status);
             case OverviewRequest look ->
                 backend.nodeService()
                         .overview()
                         .thenApplyAsync(
                                 all -> OverviewMapper.narrow(all, look, name -> caller.may(Grant.Level.READ, name)));
-            case FormRequest form -> backend.form(form).thenCompose(_ -> backend.status(false));
+            case FormRequest form ->
+                backend.form(form).thenCompose(_ -> status(caller, StatusRequest.getDefaultInstance()));
             case ReplaceRequest replace ->
                 changeDirectory(
                         headers, waitedMillis, () -> backend.nodeService().replace(replace));
@@ -133,6 +127,19 @@ final class UnaryMethods {
                         requester,
                         toCall(method, request).setDeadlineMillis(Math.max(1, deadlineMillis(headers) - waitedMillis)));
         };
+    }
+
+    /// A token that may have been revoked is shown only what an operator needs to see which nodes are missing.
+    private CompletableFuture<NodeStatus> status(Caller caller, StatusRequest request) {
+        return backend.status(request.getGroups()).thenApply(found -> {
+            NodeStatus.Builder shown = found.toBuilder();
+            if (!caller.isKnownCurrent()) {
+                shown.clearGroups().clearCounters().clearThrottles();
+            } else if (!caller.may(Grant.Level.READ, Token.EVERYWHERE)) {
+                shown.clearThrottles();
+            }
+            return (request.getWithoutNodes() ? shown.clearNodes() : shown).build();
+        });
     }
 
     /// The change may still take effect after the caller's deadline, as after any error.

@@ -1,10 +1,12 @@
 package io.landfall.server.auth;
 
 import com.google.protobuf.Message;
+import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.security.Grant;
 import io.landfall.server.CallRunner;
+import io.landfall.server.common.ApiException;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -14,6 +16,11 @@ public interface Caller {
     Caller ANYONE = new Caller() {
         @Override
         public void requireCurrent() {}
+
+        @Override
+        public boolean isKnownCurrent() {
+            return true;
+        }
 
         @Override
         public boolean may(Grant.Level level, String collection) {
@@ -36,6 +43,18 @@ public interface Caller {
 
     /// Its token has neither expired nor been revoked.
     void requireCurrent();
+
+    /// As [#requireCurrent], and false while this node could be unaware of the token's revocation.
+    boolean isKnownCurrent();
+
+    default void requireKnownCurrent() {
+        if (!isKnownCurrent()) {
+            throw new ApiException(
+                    Status.Code.UNAVAILABLE,
+                    "this node has yet to hear which tokens are revoked, from the directory or two other nodes:"
+                            + " send the same call again, or ask another node");
+        }
+    }
 
     boolean may(Grant.Level level, String collection);
 

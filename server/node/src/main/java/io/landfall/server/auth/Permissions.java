@@ -15,7 +15,6 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.Outcome;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.api.OverviewRequest;
-import io.landfall.api.ProceedWithoutRequest;
 import io.landfall.api.StatusRequest;
 import io.landfall.api.Transaction;
 import io.landfall.security.Grant;
@@ -69,29 +68,28 @@ final class Permissions implements Caller {
     public void requireAllowed(Message request) {
         switch (request) {
             case StatusRequest status when status.getGroups() -> require(READ, EVERYWHERE);
+            // An operator needs these two to start a cluster, which may be before any node can catch up.
+            case StatusRequest _ -> {}
+            case FormRequest _ -> require(ADMIN, EVERYWHERE);
             // An overview is narrowed to what the caller may read.
-            case StatusRequest _, OverviewRequest _ -> {}
-            // These are needed to start a cluster, which may be before any node can catch up.
-            case FormRequest _, ProceedWithoutRequest _ -> require(ADMIN, EVERYWHERE);
+            case OverviewRequest _ -> requireKnownCurrent();
             default -> {
                 require(ADMIN, EVERYWHERE);
-                requireKnownNotRevoked();
+                requireKnownCurrent();
             }
         }
     }
 
     /// The node may have caught up since the caller was identified, so the token is checked again.
-    private void requireKnownNotRevoked() {
-        if (!knowsItsRevocations.getAsBoolean()) {
-            throw new ApiException(
-                    Status.Code.UNAVAILABLE,
-                    "this node has yet to hear which tokens are revoked: send the same call again, or ask another node");
-        }
+    @Override
+    public boolean isKnownCurrent() {
+        boolean known = knowsItsRevocations.getAsBoolean();
         requireCurrent();
+        return known;
     }
 
     private void requireAllowed(Call call) {
-        requireKnownNotRevoked();
+        requireKnownCurrent();
         switch (call.getRequestCase()) {
             case SUBMIT -> {
                 // Even a part with checks alone reserves its keys against writers.

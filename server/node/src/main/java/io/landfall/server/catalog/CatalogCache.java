@@ -100,6 +100,7 @@ public final class CatalogCache {
     /// Whether the directory or a peer has answered this process.
     private volatile boolean compared;
 
+    private volatile boolean directoryCompared;
     private final Set<Integer> peersCompared = ConcurrentHashMap.newKeySet();
 
     /// From a reminder until the first fetch after the log has been synced for it.
@@ -167,7 +168,7 @@ public final class CatalogCache {
     /// catalog with another. Nor does any other node, until it has [CatalogFreshness].
     private boolean mayInvite(int node) {
         Catalog known = catalog;
-        if (node < known.nodes().size() && known.nodes().get(node).retired()) {
+        if (isRetired(node)) {
             return false;
         }
         opinions.foundEmpty(node);
@@ -221,10 +222,16 @@ public final class CatalogCache {
         return answeredRun == requireNonNull(groups).run();
     }
 
-    /// Whether this copy has all that every node had saved before this run. If this disk is bad, one of any two peers'
-    /// is not.
+    /// Whether this copy has all that the other nodes had saved when this process started. If this disk is bad, one of
+    /// any two members' is not. Nothing on the disk can show it, since the node may have been down for the news.
     public boolean hasCaughtUp() {
-        return knowsItsGroups() || peersCompared.size() >= ENOUGH_PEERS;
+        return directoryCompared
+                || peersCompared.stream().filter(peer -> !isRetired(peer)).count() >= ENOUGH_PEERS;
+    }
+
+    private boolean isRetired(int node) {
+        List<Catalog.Node> nodes = catalog.nodes();
+        return node < nodes.size() && nodes.get(node).retired();
     }
 
     public Catalog founded() {
@@ -347,6 +354,7 @@ public final class CatalogCache {
 
     private synchronized void noteAnswered(long run, Loop loop) {
         opinions.directoryAgreed();
+        directoryCompared = true;
         if (run != answeredRun && run == requireNonNull(groups).run()) {
             answeredRun = run;
             var _ = platform.store()

@@ -314,6 +314,11 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         return identityResolver.identity().isDone() && nodeService().isRevoked(tokenId);
     }
 
+    @Override
+    public boolean knowsItsRevocations() {
+        return isEmpty() || nodeService().knowsItsRevocations();
+    }
+
     /// A node that is starting answers once it has. It must not look empty, or someone might form a cluster of it.
     @Override
     public CompletableFuture<NodeStatus> status(boolean withGroups) {
@@ -322,7 +327,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
 
     private CompletableFuture<NodeStatus> gatherStatus(boolean withGroups) {
         CompletableFuture<NodeStatus> status = identityResolver.identity().isDone()
-                ? node.thenCompose(nodeService -> nodeService.status(withGroups))
+                ? node.thenCompose(nodeService -> statusOf(nodeService, withGroups))
                 : CompletableFuture.completedFuture(
                         NodeStatus.newBuilder().setState(NodeStatus.State.EMPTY).build());
         NodeKeys keys = options.apiSettings().keys();
@@ -342,6 +347,15 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                 .setCertificateExpires(keys == null ? 0 : keys.expires().getEpochSecond())
                 .putAllCounters(network.counters())
                 .build());
+    }
+
+    /// A secured node does not serve while it refuses every token.
+    private CompletableFuture<NodeStatus> statusOf(NodeService service, boolean withGroups) {
+        boolean refusesTokens = options.apiSettings().keys() != null && !service.knowsItsRevocations();
+        return service.status(withGroups)
+                .thenApply(found -> refusesTokens && found.getState() == NodeStatus.State.SERVING
+                        ? found.toBuilder().setState(NodeStatus.State.WAITING).build()
+                        : found);
     }
 
     private NodeInfo.Builder describeSelf(NodeStatus.State state) {

@@ -3,6 +3,7 @@ package io.landfall.server.api;
 import static io.grpc.Status.Code.OK;
 import static io.grpc.Status.Code.PERMISSION_DENIED;
 import static io.grpc.Status.Code.UNAUTHENTICATED;
+import static io.grpc.Status.Code.UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -136,13 +137,18 @@ class EveryRouteTest {
     }
 
     @Test
-    void aNodeThatMayHaveForgottenARevocationPassesOnNoCall() throws Exception {
+    void aNodeThatMayHaveForgottenARevocationGivesOnlyABareStatus() throws Exception {
         String admin = secured.bearer("", "admin");
         secured.node.knowsItsRevocations = false;
         try {
             for (Door door : doors) {
-                var _ = door.send.apply("https", admin);
+                SecuredNode.Reply reply = door.send.apply("https", admin);
+                assertThat(reply.body()).as(door.pattern).doesNotContain(THEIRS, "parts revoked");
+                if (!Set.of("Status", "Form", "Session", "ServerReflectionInfo").contains(door.method)) {
+                    assertThat(reply.code()).as(door.pattern).isEqualTo(UNAVAILABLE);
+                }
             }
+            assertThat(get("/v1/status", admin)).isEqualTo(OK);
         } finally {
             secured.node.knowsItsRevocations = true;
         }

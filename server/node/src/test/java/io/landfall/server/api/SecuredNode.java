@@ -57,6 +57,7 @@ final class SecuredNode implements AutoCloseable {
             case 200 -> Status.Code.OK;
             case 401 -> Status.Code.UNAUTHENTICATED;
             case 403 -> Status.Code.PERMISSION_DENIED;
+            case 503 -> Status.Code.UNAVAILABLE;
             case 400 -> Status.Code.INVALID_ARGUMENT;
             default -> Status.Code.UNKNOWN;
         };
