@@ -24,3 +24,12 @@ Replaced entries bring a line in the log and no warning in `status`, since most 
 
 **A false alarm, since mended.** Only a member that asks in a probe reports its log, so a harmless order could bring the warning. Each member now notes in its fences the last entry that it applied
 before a leap of the term, and the named node compares with that.
+
+**A second reading of that.** The risk of such a fix is a missed warning. On real processes, a named node was replaced and then started. After a harmless order, with two holders that never rebooted, it kept its copies and warned of nothing.
+After an order beside two restored disks, which lost ten writes, its log and `status` both warned. By reading:
+
+- A note of a leap travels in the fences, which come with the very answer or offer that makes the named node compare. So it cannot be late.
+- A later leap does not excuse an earlier loss, because it begins from a term that has itself leapt.
+- It still says nothing of a confirmed write that the named node's own log does not show as committed. That write is in the copy that it keeps.
+- A group that went on under format 6 has no note. A node that was named then, and starts only now, warns whether or not anything was lost.
+- Two orders, with disks from before the first restored in between, can leap to nearly the same term and hide each other. That takes more than two bad disks.

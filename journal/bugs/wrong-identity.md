@@ -24,3 +24,30 @@ and `proceed-without` could not have helped. A node now also names them if four 
 
 **Three nodes that all missed the change** still agreed with each other, and that could lose a confirmed write (`aWrongIdLosesNoConfirmedWrite`). Without the directory, a node now needs the catalog of each of the directory's
 members that is not empty or named. Three of them hold each change, and at most two are bad. `status` names those that it lacks, in place of the empty node.
+
+## A third reading
+
+By someone who did not write that rule, in the simulator and on real processes.
+
+| Attack | Before | Now |
+| --- | --- | --- |
+| Stable names over changing IP addresses, on real processes | It came back as itself | The same |
+| An order names a dead node. After a second power cut, another node is empty | It stayed `EMPTY`, and the order had to be repeated, against the manual | The closed runs in the directory's log count as named. Real processes served after 9 s |
+| The directory is in mid-move, and the voter that it is leaving is off | It was named without that voter, which may be the only sound holder of the change | Every node that may still vote is awaited (`FormerVoters`) |
+| The address's former owner is itself in the directory | **A confirmed write was denied** | The same. See below |
+
+`anOrderFromBeforeAPowerCut…` and `namingAlsoWaitsForAVoter…` in `NewAddressesTest` failed before. The second costs a wait for one more node, which the cold start would have asked for next.
+
+## What is left
+
+The rule excuses a member that is empty, but it finds that out at the member's last known address. On five real processes, node 4 took node 3's former address while nodes 0 and 1 were down. After a power cut node 2 had an old disk,
+node 4 had none, and node 3 stayed off. `status` asked for node 4. After `proceed-without 4` the empty node became node 3, and a read gave the value from before a confirmed write. Node 0 no longer answered once the true node 3 had started.
+
+The four that run hold and hear exactly what they would if node 3 had lost its disk and node 4 were dead. There the manual promises that one order is enough. So no rule can allow one start and stop the other.
+
+| Option | Why not |
+| --- | --- |
+| Compare `--machine` | By default it is the host of the address, and a replaced machine may rightly have another name |
+| Make the order name the empty node too | It breaks the usual recovery from a dead node and a lost disk. And an operator who is asked for node 3 names it, which loses the same write |
+
+So `status` now says whom each empty node would become, beside its advice to give an order. `knownIssueAnEmptyNodeThatAnOrderNames…` is expected to fail.

@@ -39,6 +39,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// This node's copy of the catalog. Bookings use it as it is, so they go on while the directory has no majority.
@@ -75,6 +76,7 @@ public final class CatalogCache {
     private final boolean wasFormedAsThisProcess;
 
     private volatile Catalog catalog;
+    private volatile List<Integer> directoryVoters;
     private volatile @Nullable Gateway gateway;
     private volatile @Nullable Groups groups;
     private volatile @Nullable AgeSource clock;
@@ -139,6 +141,7 @@ public final class CatalogCache {
         ties.note(founded.groups());
         ties.note(events);
         formerVoters.note(events, founded);
+        directoryVoters = findDirectoryVoters();
         byte[] run = platform.store().readNow(ROWS, rows -> rows.get(Store.Table.STATE, ANSWERED_ROW));
         answeredRun = run == null ? 0 : Longs.fromByteArray(run);
         platform.network().inviteIf(this::mayInvite);
@@ -177,9 +180,17 @@ public final class CatalogCache {
     }
 
     private List<Integer> lackingOpinions() {
-        return opinions.lacking(catalog.groups().get(Catalog.DIRECTORY).members().stream()
+        return opinions.lacking(directoryVoters);
+    }
+
+    /// The other nodes that may vote in the directory. While it moves, that includes those that it is leaving.
+    private List<Integer> findDirectoryVoters() {
+        Groups.Whereabouts directory = formerVoters.whereabouts(Catalog.DIRECTORY, catalog, false);
+        return Stream.concat(
+                        directory.members().stream(),
+                        directory.dropped().stream().map(Groups.Departure::node))
                 .filter(node -> node != self)
-                .toList());
+                .toList();
     }
 
     /// If an empty node is at that one's address, the nodes for want of whose catalogs it is not told who it is.
@@ -436,6 +447,7 @@ public final class CatalogCache {
                     new ToGateway.ShareCatalog(position()));
         }
         if (opinions.hasFoundAnyEmpty()) {
+            var _ = requireNonNull(groups).closedNodes(Catalog.DIRECTORY).thenAccept(opinions::recordedWithout);
             lackingOpinions().forEach(peer -> bus.sendTo(peer, -1, own, new ToGateway.ShareCatalog(position())));
         }
     }
@@ -508,6 +520,7 @@ public final class CatalogCache {
         catalog = next;
         ties.note(news);
         formerVoters.note(news, before);
+        directoryVoters = findDirectoryVoters();
         for (Catalog.Event event : news) {
             switch (event) {
                 case Catalog.Revocation _, Catalog.Run _, Catalog.Retained _, Catalog.DrainOrder _, Catalog.Heap _ -> {}

@@ -32,6 +32,8 @@ final class CatalogFreshness {
     private final Map<Integer, Emptiness> emptyNodes = new HashMap<>();
     /// Until the directory answers.
     private final Set<Integer> named = new HashSet<>();
+    /// Named in earlier orders, which the directory's log has recorded.
+    private Set<Integer> closed = Set.of();
 
     CatalogFreshness(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
@@ -39,11 +41,16 @@ final class CatalogFreshness {
 
     synchronized void directoryAgreed() {
         named.clear();
+        closed = Set.of();
         peerAgreed(DIRECTORY);
     }
 
     synchronized void goOnWithout(Set<Integer> nodes) {
         named.addAll(nodes);
+    }
+
+    synchronized void recordedWithout(Set<Integer> nodes) {
+        closed = nodes;
     }
 
     /// This catalog now has all that the peer's has.
@@ -69,13 +76,14 @@ final class CatalogFreshness {
 
     /// Those whose opinion is still needed.
     ///
-    /// @param others the directory's members, apart from this node
+    /// @param others all that may vote in the directory, apart from this node
     synchronized List<Integer> lacking(List<Integer> others) {
         var _ = forgetTheOld();
         return agreedNanos.containsKey(DIRECTORY)
                 ? List.of()
                 : others.stream()
-                        .filter(node -> !agreedNanos.containsKey(node) && !named.contains(node) && !isEmpty(node))
+                        .filter(node -> !agreedNanos.containsKey(node) && !isEmpty(node))
+                        .filter(node -> !named.contains(node) && !closed.contains(node))
                         .toList();
     }
 

@@ -185,6 +185,13 @@ public final class RaftWorker {
         members.forEach(member -> member.recovery().excuse(nodes));
     }
 
+    public Set<Integer> closedNodes(int group) {
+        RaftMember member = byGroup.get(group);
+        return member == null || member.isRetired()
+                ? Set.of()
+                : member.log().hardState().fences().closedNodes();
+    }
+
     public void stepDown(Runnable done) {
         Countdown handingOver = new Countdown(done);
         for (RaftMember member : members) {
