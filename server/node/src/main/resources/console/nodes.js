@@ -5,6 +5,7 @@ const MOST_ROWS = 7;
 const STATES = {
   SERVING: ['good', 'up'],
   CATCHING_UP: ['warn', 'catching up'],
+  STOPPING: ['warn', 'stopping'],
   NOT_ANSWERING: ['bad', 'no answer'],
   NOT_ASKED: ['unknown', 'not reached'],
 };

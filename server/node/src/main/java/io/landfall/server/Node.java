@@ -62,6 +62,7 @@ public final class Node implements NodeService {
     private final StatusCollector report;
 
     private final MetricsCollector meters;
+    private final NodeSampler sampler;
     private final OverviewCollector overviewCollector;
 
     private Node(NodeIdentity identity, Platform platform, NodeSettings settings, MemoryBudget budget) {
@@ -103,7 +104,7 @@ public final class Node implements NodeService {
                 // Nothing else uses the budget yet.
                 heap.hasShrunk(catalog.get()) ? budget.capacityBytes() : Long.MAX_VALUE);
         meters = new MetricsCollector(loops, groups, platform.log());
-        NodeSampler sampler = new NodeSampler(first, meters, groups, members, catalog);
+        sampler = new NodeSampler(first, meters, groups, members, catalog);
         overviewCollector = new OverviewCollector(
                 identity.cluster(), first, catalog::get, sampler::sample, ForkJoinPool.commonPool());
         QuorumClock clocks = new QuorumClock(first, catalog::get, platform.wallMicros());
@@ -269,6 +270,7 @@ public final class Node implements NodeService {
 
     @Override
     public CompletableFuture<Void> handOver() {
+        sampler.markStopping();
         return groups.stepDown();
     }
 

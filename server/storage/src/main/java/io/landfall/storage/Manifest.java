@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -31,8 +32,18 @@ final class Manifest {
     /// much of the manifest as had been synced before.
     static void check(RocksDB rocks, Path folder) throws RocksDBException {
         RocksDB.LiveFiles live = rocks.getLiveFiles(false);
-        for (String name : live.files) {
-            if (!isSound(folder.resolve(name.substring(1)), live.manifestFileSize)
+        check(rocks, folder, live.files, live.manifestFileSize);
+    }
+
+    /// The same without the manifest's records, which may be many.
+    static void checkNames(RocksDB rocks, Path folder) throws RocksDBException {
+        check(rocks, folder, rocks.getLiveFiles(false).files, 0);
+    }
+
+    private static void check(RocksDB rocks, Path folder, List<String> files, long manifestBytes)
+            throws RocksDBException {
+        for (String name : files) {
+            if (!isSound(folder.resolve(name.substring(1)), manifestBytes)
                     && rocks.getLiveFiles(false).files.contains(name)) {
                 throw new RocksDBException(new Status(
                         Status.Code.Corruption, Status.SubCode.None, name.substring(1) + " is missing or corrupt"));

@@ -8,13 +8,19 @@ import org.rocksdb.RocksIterator;
 
 /// Slowly reads every row, at start and then daily, so that RocksDB checks every checksum. Otherwise rows that nobody
 /// reads could rot on one member after another, until no good copy was left. So could the [Manifest].
+///
+/// Meanwhile it looks every few seconds whether the store's files still have their names. A removed file goes on
+/// reading through its descriptor, so the node would count as sound until its next flush or start.
 final class Scrubber implements Runnable {
     private static final int STEP_BYTES = 1 << 20;
     private static final int BYTES_CHARGED_PER_ROW = 256;
     private static final Duration BETWEEN_STEPS = Duration.ofMillis(125);
     private static final Duration BETWEEN_PASSES = Duration.ofDays(1);
 
+    private static final Duration BETWEEN_NAME_CHECKS = Duration.ofSeconds(5);
+
     private final Database database;
+    private long untilNameCheckNanos = BETWEEN_NAME_CHECKS.toNanos();
 
     Scrubber(Database database) {
         this.database = database;
@@ -26,14 +32,30 @@ final class Scrubber implements Runnable {
             while (true) {
                 for (ColumnFamilyHandle family : database.families().all()) {
                     for (byte[] next = step(family, new byte[0]); next.length > 0; next = step(family, next)) {
-                        Thread.sleep(BETWEEN_STEPS);
+                        rest(BETWEEN_STEPS);
                     }
                 }
-                Thread.sleep(BETWEEN_PASSES);
+                rest(BETWEEN_PASSES);
                 checkManifest();
             }
         } catch (InterruptedException | StoreFailure _) {
             // The store is closing, or has already reported the failure.
+        }
+    }
+
+    private void rest(Duration time) throws InterruptedException {
+        for (long left = time.toNanos(); left > 0; ) {
+            long nanos = Math.min(left, untilNameCheckNanos);
+            Thread.sleep(Duration.ofNanos(nanos));
+            left -= nanos;
+            untilNameCheckNanos -= nanos;
+            if (untilNameCheckNanos == 0) {
+                untilNameCheckNanos = BETWEEN_NAME_CHECKS.toNanos();
+                var _ = database.read(rocks -> {
+                    Manifest.checkNames(rocks, database.folder());
+                    return true;
+                });
+            }
         }
     }
 

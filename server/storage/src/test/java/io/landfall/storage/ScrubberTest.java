@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +44,20 @@ class ScrubberTest {
     void aMissingFileIsDamage(String name) throws IOException {
         Files.delete(file(name));
         assertDamaged();
+    }
+
+    @Test
+    void andIsFoundWithinSecondsThoughNothingIsFlushed() throws Exception {
+        CompletableFuture<StoreFailure> failure = new CompletableFuture<>();
+        database.onFailure(failure::complete);
+        Files.delete(file(".sst"));
+        Thread scrubbing = Thread.ofPlatform().start(new Scrubber(database));
+        try {
+            assertThat(failure.get(30, TimeUnit.SECONDS).kind()).isEqualTo(StoreFailure.Kind.DAMAGED);
+        } finally {
+            scrubbing.interrupt();
+            scrubbing.join();
+        }
     }
 
     @Test

@@ -170,6 +170,20 @@ class SickNodesTest {
     }
 
     @Test
+    void theConsoleCountsANodeThatIsStoppingAsAFailure() {
+        form(1);
+        var handedOver = cluster.host(4).nodeService().handOver();
+        await("it has handed over", TO_NOTICE, handedOver::isDone);
+
+        var overview = cluster.host(0).nodeService().overview();
+        world.runFor(GLANCE);
+
+        assertThat(overview.join().getFailuresTolerated()).isEqualTo(1);
+        assertThat(overview.join().getGroupsNotServing()).isZero();
+        assertThat(overview.join().getNodes(4).getState().name()).isEqualTo("STOPPING");
+    }
+
+    @Test
     void aHandoverThatEndsWithNoLeaderShows() {
         form(1);
         Host leader = cluster.host(0);

@@ -43,6 +43,7 @@ public final class NodeSampler {
     private long latestNanos;
     private @Nullable MetricsSnapshot before;
     private long beforeNanos;
+    private volatile boolean stopping;
 
     public NodeSampler(
             MessageBus bus, MetricsCollector meters, Groups groups, LocalGroups members, CatalogCache catalog) {
@@ -52,6 +53,11 @@ public final class NodeSampler {
         this.groups = groups;
         this.members = members;
         this.catalog = catalog;
+    }
+
+    /// Any thread may call.
+    public void markStopping() {
+        stopping = true;
     }
 
     /// Completes on the first loop.
@@ -118,12 +124,13 @@ public final class NodeSampler {
                 .map(Groups.Status::group)
                 .toList();
         boolean counts = knewItsGroups && held.stream().noneMatch(Groups.Status::catchingUp) && !groups.isFenced();
+        NodeOverview.State state = counts ? NodeOverview.State.SERVING : NodeOverview.State.CATCHING_UP;
         return Survey.Node.newBuilder()
                 .addAllGroupsCounted(counted)
                 .setStalled(held.stream().anyMatch(group -> group.silent().contains(self)))
                 .setOverview(NodeOverview.newBuilder()
                         .setId(self)
-                        .setState(counts ? NodeOverview.State.SERVING : NodeOverview.State.CATCHING_UP)
+                        .setState(stopping ? NodeOverview.State.STOPPING : state)
                         .setGroupsHeld(held.size())
                         .setGroupsLed(led));
     }

@@ -82,9 +82,10 @@ public final class OverviewMapper {
                     .filter(voter -> counts(nodes.get(voter), group.id()))
                     .toList();
             int spare = able.size() - (voters.size() / 2 + 1);
-            int stalled = (int)
-                    able.stream().filter(voter -> isStalled(nodes.get(voter))).count();
-            leastSpare = Math.min(leastSpare, spare - stalled);
+            int unreliable = (int) able.stream()
+                    .filter(voter -> isStalledOrStopping(nodes.get(voter)))
+                    .count();
+            leastSpare = Math.min(leastSpare, spare - unreliable);
             boolean serving = leader != null && spare >= 0;
             overview.setGroupsNotServing(overview.getGroupsNotServing() + (serving ? 0 : 1));
             if (catalog.isCollection(group.id())) {
@@ -97,8 +98,8 @@ public final class OverviewMapper {
         overview.setFailuresTolerated(Math.max(0, leastSpare));
     }
 
-    private static boolean isStalled(Survey.@Nullable Node node) {
-        return node != null && node.getStalled();
+    private static boolean isStalledOrStopping(Survey.@Nullable Node node) {
+        return node != null && (node.getStalled() || node.getOverview().getState() == NodeOverview.State.STOPPING);
     }
 
     private static boolean counts(Survey.@Nullable Node node, int group) {
