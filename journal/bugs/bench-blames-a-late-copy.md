@@ -16,3 +16,22 @@ All open copies are listed. Twins date their refusal from the first of them, and
 **Test.** In `AuditTest`, `whatALateCopyReadIsNotHeldAgainstTheCopyThatLanded`, `aCopyThatWasPendingNeedNotKnowWhyItsTwinDeclined` and their neighbours.
 
 **Cost.** A list for each open booking of a workload that may repeat IDs.
+
+## A second reading
+
+Each change was read for a wrong answer that the old judge caught and the new one passes. None was found.
+
+| Change | Why it hides nothing |
+| --- | --- |
+| A pending copy claims no checks for a landing that was reported | With a twin it claimed none before either. Without one, the landing was reported before this copy began, so it is not the one that landed. The two outcomes must still be equal |
+| A twin may explain a decline | Only for a copy that was pending or replayed, and that did not give up itself. The twin's `rmw` must still have been impossible at some revision since the first copy began |
+| A refusal dates from the first overlapping copy | It is stricter, and cannot be too strict: an earlier copy that was refused has already been judged, and later refusals are then not |
+
+**On real processes.** A scripted scene, which left three copies pending and read the data independently, passed. So did three drawn traces of about 9,000 lines, with 40% resends up to 20 s late, `rmw`, `add` and `check` on 25 hot keys,
+answers withheld for 11 s and all nodes frozen for 11 s. Each had about 1,700 starved copies, 2,400 repeats and 800 refusals, and nothing wrong or unchecked.
+Those traces are a weak attack: the old judge passed the first of them too.
+
+**Left,** by reading alone:
+
+- If the copy that landed was pending and had a twin, nobody's checks are judged. That was so before. It would take a claim that one of several readings held.
+- A pending copy may have given up on a staged value that was then lost, while its twin declined for another `rmw`. That would be a false alarm, and hides nothing.

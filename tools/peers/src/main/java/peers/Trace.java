@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.GZIPInputStream;
 
@@ -83,7 +84,7 @@ record Trace(List<String> collections, Map<Key, byte[]> loads, List<Request> req
     private void add(JsonObject line) {
         if (line.has("load")) {
             loads.put(new Key(line.get("load").getAsString(), line.get("key").getAsString()),
-                    line.has("int") ? encode(line.get("int").getAsLong()) : randomBytes(line.get("bytes").getAsInt()));
+                    line.has("int") ? encode(number(line, "int")) : randomBytes(Math.toIntExact(number(line, "bytes"))));
             return;
         }
         long at = Math.round(line.get("at").getAsDouble() * 1e9);
@@ -110,13 +111,29 @@ record Trace(List<String> collections, Map<Key, byte[]> loads, List<Request> req
     }
 
     private static Action action(String collection, JsonObject json) {
-        return new Action(Op.valueOf(json.get("op").getAsString().toUpperCase(Locale.ROOT)),
-                new Key(collection, json.get("key").getAsString()), (int) number(json, "bytes", 0),
-                number(json, "delta", 0), number(json, "min", Long.MIN_VALUE), number(json, "max", Long.MAX_VALUE));
+        Op op = Op.valueOf(json.get("op").getAsString().toUpperCase(Locale.ROOT));
+        Set<String> fields = switch (op) {
+            case PUT, INSERT -> Set.of("op", "key", "bytes");
+            case ADD, RMW -> Set.of("op", "key", "delta", "min", "max");
+            case DELETE, CHECK -> Set.of("op", "key");
+        };
+        json.entrySet().removeIf(field -> field.getValue().isJsonNull());
+        if (!fields.containsAll(json.keySet())) {
+            throw new IllegalArgumentException(json + " has a field that its operation does not take");
+        }
+        return new Action(op, new Key(collection, json.get("key").getAsString()),
+                fields.contains("bytes") ? Math.toIntExact(number(json, "bytes")) : 0,
+                fields.contains("delta") ? number(json, "delta") : 0,
+                json.has("min") ? number(json, "min") : Long.MIN_VALUE,
+                json.has("max") ? number(json, "max") : Long.MAX_VALUE);
     }
 
-    private static long number(JsonObject json, String field, long fallback) {
-        return json.has(field) ? json.get(field).getAsLong() : fallback;
+    private static long number(JsonObject json, String field) {
+        try {
+            return json.get(field).getAsBigDecimal().longValueExact();
+        } catch (RuntimeException e) {
+            throw new IllegalArgumentException(json + " needs a whole number as \"" + field + "\"", e);
+        }
     }
 
     static byte[] encode(long value) {

@@ -1,5 +1,7 @@
 package io.landfall.bench.traffic;
 
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.bench.traffic.Line.Booking;
 import io.landfall.bench.traffic.TraceParser.Fields;
 import java.io.IOException;
@@ -46,7 +48,7 @@ public final class Trace implements Workload {
     public void forEachLoad(Consumer<Load> loader) {
         Fields line = read();
         for (; line != null && !line.load.isEmpty(); line = read()) {
-            loader.accept(new Load(declared(line.load), line.key, line.isInteger, line.amount));
+            loader.accept(new Load(declared(line.load), requireNonNull(line.key), line.isInteger, line.amount));
         }
         while (line != null) {
             readAhead.add(line);
@@ -100,10 +102,14 @@ public final class Trace implements Workload {
             if (pastLoads) {
                 throw parser.malformed("loads must come before the bookings");
             }
+            if (line.key == null || line.values != 1 || !line.parts.isEmpty() || !line.get.isEmpty()) {
+                throw parser.malformed("a load needs \"key\" and either \"int\" or \"bytes\", on a line of its own");
+            }
             return;
         }
         pastLoads = true;
-        if (Double.isNaN(line.at) || (line.get.isEmpty() && (line.id.isEmpty() || line.parts.isEmpty()))) {
+        boolean books = !line.parts.isEmpty();
+        if (Double.isNaN(line.at) || books != line.get.isEmpty() || (books && line.id.isEmpty())) {
             throw parser.malformed("a line needs \"at\", and either \"get\" or \"id\" and \"parts\"");
         }
         line.parts.forEach(part -> declared(part.collection()));

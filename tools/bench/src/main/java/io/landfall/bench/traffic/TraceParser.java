@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import io.landfall.bench.traffic.Line.Part;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,14 +18,23 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the lines of docs/reference/trace-format.md token by token, without building a tree for each.
+///
+/// A field that it does not know is a note, and is skipped, except in an operation: only there are fields optional, so
+/// that a misspelt one would change the meaning.
 final class TraceParser implements Closeable {
     /// Whichever fields a line has.
     static final class Fields {
-        int version;
+        long version;
         String name = "trace";
         List<String> collections = List.of();
         String load = "";
-        String key = "";
+
+        @Nullable
+        String key;
+
+        /// How many of "int" and "bytes" it has.
+        int values;
+
         boolean isInteger;
         long amount;
         double at = Double.NaN;
@@ -41,6 +51,7 @@ final class TraceParser implements Closeable {
         // Collections are field names, and there may be too many of them to intern.
         this.json = JsonFactory.builder()
                 .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                 .build()
                 .createParser(in);
     }
@@ -59,18 +70,19 @@ final class TraceParser implements Closeable {
         Fields line = new Fields();
         expect(JsonToken.START_OBJECT);
         for (String field; (field = nextField()) != null; ) {
-            switch (field) {
-                case "trace" -> line.version = json.getIntValue();
-                case "name" -> line.name = json.getText();
+            switch (json.currentToken() == JsonToken.VALUE_NULL ? "" : field) {
+                case "trace" -> line.version = integer(field);
+                case "name" -> line.name = text(field);
                 case "collections" -> line.collections = strings();
-                case "load" -> line.load = json.getText();
-                case "key" -> line.key = json.getText();
+                case "load" -> line.load = text(field);
+                case "key" -> line.key = text(field);
                 case "int", "bytes" -> {
                     line.isInteger = field.equals("int");
-                    line.amount = json.getLongValue();
+                    line.amount = line.isInteger ? integer(field) : size();
+                    line.values++;
                 }
-                case "at" -> line.at = json.getDoubleValue();
-                case "id" -> line.id = json.getText();
+                case "at" -> line.at = seconds();
+                case "id" -> line.id = text(field);
                 case "parts" -> line.parts = parts();
                 case "get" -> line.get = keys();
                 default -> json.skipChildren();
@@ -111,25 +123,78 @@ final class TraceParser implements Closeable {
         expect(JsonToken.START_OBJECT);
         Op.Kind kind = null;
         String key = null;
-        int bytes = 0;
+        int bytes = -1;
+        boolean hasDelta = false;
         long delta = 0;
         long min = Long.MIN_VALUE;
         long max = Long.MAX_VALUE;
         for (String field; (field = nextField()) != null; ) {
-            switch (json.currentToken() == JsonToken.VALUE_NULL ? "" : field) {
-                case "op" -> kind = kind(json.getText());
-                case "key" -> key = json.getText();
-                case "bytes" -> bytes = json.getIntValue();
-                case "delta" -> delta = json.getLongValue();
-                case "min" -> min = json.getLongValue();
-                case "max" -> max = json.getLongValue();
-                default -> json.skipChildren();
+            if (json.currentToken() == JsonToken.VALUE_NULL) {
+                continue;
+            }
+            switch (field) {
+                case "op" -> kind = kind(text(field));
+                case "key" -> key = text(field);
+                case "bytes" -> bytes = size();
+                case "delta" -> {
+                    delta = integer(field);
+                    hasDelta = true;
+                }
+                case "min" -> min = integer(field);
+                case "max" -> max = integer(field);
+                default -> throw malformed("an operation has no field \"" + field + "\"");
             }
         }
         if (kind == null || key == null) {
             throw malformed("an operation needs \"op\" and \"key\"");
         }
-        return new Op(kind, key, bytes, delta, min, max);
+        Op op = new Op(kind, key, Math.max(0, bytes), delta, min, max);
+        boolean counts = kind == Op.Kind.ADD || kind == Op.Kind.RMW;
+        if (hasDelta != counts || (op.isBounded() && !counts)) {
+            throw malformed("add and rmw need \"delta\", and only they take that, \"min\" or \"max\"");
+        }
+        if ((bytes >= 0) != (kind == Op.Kind.PUT || kind == Op.Kind.INSERT)) {
+            throw malformed("put and insert need \"bytes\", and only they take it");
+        }
+        return op;
+    }
+
+    /// Takes 2.0 and 1e3 too, as tools that hold every number as a float write them.
+    private long integer(String field) throws IOException {
+        try {
+            if (json.currentToken().isNumeric()) {
+                return json.currentToken() == JsonToken.VALUE_NUMBER_INT
+                        ? json.getLongValue()
+                        : json.getDecimalValue().longValueExact();
+            }
+        } catch (ArithmeticException _) {
+            // It is refused below.
+        }
+        throw malformed("\"" + field + "\" must be a whole number of 64 bits, and is " + json.getText());
+    }
+
+    private int size() throws IOException {
+        long bytes = integer("bytes");
+        if (bytes < 0 || bytes > Integer.MAX_VALUE) {
+            throw malformed("a value cannot have " + bytes + " bytes");
+        }
+        return (int) bytes;
+    }
+
+    private double seconds() throws IOException {
+        double at = json.currentToken().isNumeric() ? json.getDoubleValue() : -1;
+        if (at < 0 || !Double.isFinite(at)) {
+            throw malformed("\"at\" must be the seconds from the start, and is " + json.getText());
+        }
+        return at;
+    }
+
+    /// A whole number stands for its digits.
+    private String text(String field) throws IOException {
+        if (json.currentToken() != JsonToken.VALUE_STRING && json.currentToken() != JsonToken.VALUE_NUMBER_INT) {
+            throw malformed("\"" + field + "\" must be a string, and is " + json.getText());
+        }
+        return json.getText();
     }
 
     private Op.Kind kind(String name) {

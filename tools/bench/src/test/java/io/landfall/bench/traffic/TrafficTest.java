@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TrafficTest {
     @Test
@@ -98,6 +100,65 @@ class TrafficTest {
             assertThatIllegalArgumentException()
                     .isThrownBy(() -> trace.forEachLoad(_ -> {}))
                     .withMessageContainingAll("line 2", "swap");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        "op": "add", "key": "k", "delta": -2.9                    | whole number
+        "op": "add", "key": "k", "delta": 1, "max": 9.5           | whole number
+        "op": "add", "key": "k", "delta": 1e30                    | whole number
+        "op": "add", "key": "k", "delta": -20, "Min": 0           | no field "Min"
+        "op": "add", "key": "k", "amount": -2                     | no field "amount"
+        "op": "rmw", "key": "k", "delta": null                    | need "delta"
+        "op": "add", "key": "k", "delta": 1, "delta": 2           | Duplicate
+        "op": "put", "key": "k", "bytes": 8, "min": 0             | only they take
+        "op": "put", "key": "k"                                   | need "bytes"
+        "op": "put", "key": "k", "bytes": -1                      | -1 bytes
+        "op": "put", "key": "k", "bytes": 1.5                     | whole number
+        "op": "check", "key": "k", "bytes": 1                     | only they take
+        "op": "delete", "key": true                               | must be a string
+        """)
+    void anOperationIsNeverReplayedAsSomethingElse(String operation, String why, @TempDir Path dir) throws IOException {
+        assertRefused("{\"at\": 0, \"id\": \"b\", \"parts\": {\"c\": [{" + operation + "}]}}", why, dir);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        {"load": "c", "key": "k", "int": 2.5}                                                      | whole number
+        {"load": "c", "key": "k", "Int": 2}                                                        | a load needs
+        {"load": "c", "key": "k", "int": 2, "bytes": 2}                                            | a load needs
+        {"load": "c", "Key": "k", "int": 2}                                                        | a load needs
+        {"load": "c", "key": "k", "bytes": 4294967297}                                             | cannot have
+        {"at": -1, "get": {"c": ["k"]}}                                                            | seconds
+        {"at": 1e999, "get": {"c": ["k"]}}                                                         | seconds
+        {"at": 0, "get": {"c": ["k"], "c": ["l"]}}                                                 | Duplicate
+        {"at": 0, "id": null, "parts": {"c": [{"op": "check", "key": "k"}]}}                       | a line needs
+        {"at": 0, "id": "b", "parts": {"c": [{"op": "check", "key": "k"}]}, "get": {"c": ["k"]}}   | a line needs
+        """)
+    void norIsALine(String line, String why, @TempDir Path dir) throws IOException {
+        assertRefused(line, why, dir);
+    }
+
+    @Test
+    void aTraceMayBeSavedByAnEditorOrATable(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("t.jsonl"), "\uFEFF" + """
+            {"trace": 1, "collections": ["c"]}
+
+            {"at": 0, "id": 7, "get": null, "parts": {"c": [{"op": "add", "key": "k", "delta": -2.0, "min": 0e0, "max": null, "bytes": null}]}}
+            """.replace("\n", "\r\n"));
+        try (Trace trace = new Trace(file)) {
+            Part part = new Part("c", List.of(Op.take(Op.Kind.ADD, "k", 2)));
+            assertThat(trace.next()).isEqualTo(new Booking(0, "7", List.of(part), false));
+        }
+    }
+
+    private static void assertRefused(String line, String why, Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("t.jsonl"), "{\"trace\": 1, \"collections\": [\"c\"]}\n" + line);
+        try (Trace trace = new Trace(file)) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> trace.forEachLoad(_ -> {}))
+                    .withMessageContainingAll("line 2", why);
         }
     }
 
