@@ -96,6 +96,23 @@ class NamesTest {
     }
 
     @Test
+    void followingTheAdviceAboutAFailedAddWorks() {
+        landfall.transact(unique("stock"), tx -> {
+            tx.put(orders, "lane", 1);
+            tx.put(orders, "text", "none");
+            tx.put(orders, "huge", Long.MAX_VALUE);
+        });
+
+        for (String key : List.of("lane", "text", "huge")) {
+            Outcome refused = landfall.transact(name + key, tx -> tx.add(orders, key, key.equals("huge") ? 2 : -2, 0));
+            Consumer<Tx> less = tx -> tx.add(orders, "lane", 0, 0);
+            assertThat(refused.message()).contains("under a new name");
+            assertThat(landfall.transact(name + key, less)).isEqualTo(refused);
+            assertThat(landfall.transact(unique("new"), less)).isInstanceOf(Outcome.Committed.class);
+        }
+    }
+
+    @Test
     void theAdviceAboutANameGoesByItsLastAttemptThatRan() {
         Http http = cluster.http(1);
         Consumer<Tx> take = tx -> tx.add(orders, "lane", -1, 0);

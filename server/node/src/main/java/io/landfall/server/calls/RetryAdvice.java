@@ -39,7 +39,7 @@ public final class RetryAdvice {
                             + "' (" + cause(latest) + ")")
                     .orElse(cause);
             String next = fate.getNextId().isEmpty() ? "a lower attempt that is unused" : "'" + fate.getNextId() + "'";
-            loss.setMessage(story + "; " + remedy(latest, next));
+            loss.setMessage(story + "; " + remedy(latest, next, loss.getId().contains("~repair")));
         } else {
             loss.setMessage("this attempt was lost (" + cause + "), but " + heldBy(fate));
         }
@@ -100,13 +100,16 @@ public final class RetryAdvice {
         };
     }
 
-    private static String remedy(Reason reason, String next) {
+    /// `transact` takes a second call under a name for a second delivery, and repeats a loss that is not retryable. So
+    /// a changed request needs a new name. Only a repair keeps its name, since its partial still needs one.
+    private static String remedy(Reason reason, String next, boolean isRepair) {
+        String again = isRepair ? "repair again, as " + next : "send it under a new name";
         return switch (reason) {
             case STALE, OVERTAKEN -> "read again and retry as " + next;
             case EXISTS -> "read it, and if need be retry as " + next;
-            case OUT_OF_BOUNDS -> "ask for less, or give up";
-            case NOT_AN_INTEGER -> "put an int there first";
-            case OVERFLOW -> "use a smaller delta, or put a new value";
+            case OUT_OF_BOUNDS -> "give up, or ask for less (or wait for more) and " + again;
+            case NOT_AN_INTEGER -> "put an int there first, and " + again;
+            case OVERFLOW -> "use a smaller delta or put a new value, and " + again;
             case TIMED_OUT -> "check `landfall status`, and retry as " + next;
             case OTHER_ATTEMPT -> "that one has since been lost too, so look it up";
             case PARTIAL_CLOSED -> "look that up to see how";
