@@ -26,6 +26,7 @@ import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.clock.MedianClock;
 import io.landfall.server.clock.QuorumClock;
 import io.landfall.server.common.ApiException;
+import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.NodeIdentity;
 import io.landfall.server.common.NodeInfos;
 import io.landfall.server.common.NodeSettings;
@@ -120,7 +121,8 @@ public final class Node implements NodeService {
         calls = new CallRouter(
                 gateways,
                 catalog,
-                new RequestMapper(settings, clusterClock, platform.random().nextInt()));
+                new RequestMapper(settings, clusterClock, platform.random().nextInt()),
+                ClusterIdentity.of(identity));
         report = new StatusCollector(identity, catalog, groups, members, meters);
         reporter.start();
         retentions = new RetentionUpdater(catalog, members, clocks);

@@ -18,6 +18,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -120,6 +121,36 @@ class StreamsTest {
         assertThat(cluster.http(0).get("/v1/partials/feed?cursor=AQH_fw").refused(400))
                 .contains("not from this cluster");
         assertThatThrownBy(() -> grpcPartials(0, "nonsense").findFirst()).hasMessageContaining("INVALID_ARGUMENT");
+    }
+
+    @Test
+    void aRevisionThatTheCollectionHasNotReachedIsRefusedByEveryInterface() {
+        write(1);
+        String why = "is only at revision 1";
+        String changes = "/v1/collections/" + invoices + "/changes";
+
+        for (String rest : List.of("?after=2", "?after=2&wait=10s", "/follow?after=2")) {
+            assertThat(cluster.http(0).get(changes + rest).refused(400)).contains(why);
+        }
+        assertThatThrownBy(() -> grpcChanges(0, 2).findFirst()).hasMessageContainingAll("INVALID_ARGUMENT", why);
+        assertThatThrownBy(() -> landfall.changes(invoices, 2).findFirst()).hasMessageContaining(why);
+        assertThatThrownBy(() -> landfall.followChanges(invoices, 2).findFirst())
+                .hasMessageContaining(why);
+        assertThat(landfall.changes(invoices, 1)).isEmpty();
+        cluster.http(0).get(changes + "?after=2&local=true").ok();
+    }
+
+    @Test
+    void aCursorOfAnotherClusterIsRefusedThoughThisOneHasAsManyPartials() {
+        String given =
+                cluster.http(0).get("/v1/partials/feed").ok().path("cursor").asText();
+        byte[] foreign = Base64.getUrlDecoder().decode(given);
+        foreign[Math.min(1, foreign.length - 1)] ^= 1;
+
+        cluster.http(1).get("/v1/partials/feed?cursor=" + given).ok();
+        String cursor = Base64.getUrlEncoder().withoutPadding().encodeToString(foreign);
+        assertThat(cluster.http(1).get("/v1/partials/feed?cursor=" + cursor).refused(400))
+                .contains("from another cluster");
     }
 
     private void write(int count) {

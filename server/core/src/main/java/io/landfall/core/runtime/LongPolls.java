@@ -23,9 +23,11 @@ public final class LongPolls {
         this.position = position;
     }
 
-    /// Runs `answer` once the position is past `after`, or the wait is over.
+    /// Runs `answer` once the position is past `after`, or the wait is over. A reader who is ahead of the position does
+    /// not
+    /// wait: it must be told so before the position overtakes it, or it would miss what lies between.
     public void await(long after, int waitMillis, Runnable answer) {
-        if (waitMillis == 0 || position.getAsLong() > after) {
+        if (waitMillis == 0 || position.getAsLong() != after) {
             answer.run();
         } else {
             long waitNanos = MILLISECONDS.toNanos(Math.min(waitMillis, LONGEST_WAIT_MILLIS));

@@ -19,6 +19,7 @@ import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
+import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.RequestLimits;
 import io.landfall.server.gateway.CongestionMeter;
 import io.landfall.server.gateway.Gateway;
@@ -48,14 +49,16 @@ public final class CallRouter {
     private final RequestMapper requests;
     private final LedgerCalls ledger;
     private final int shards;
+    private final int clusterHash;
     private volatile @Nullable Listing listing;
 
-    public CallRouter(List<Gateway> gateways, CatalogCache catalog, RequestMapper requests) {
+    public CallRouter(List<Gateway> gateways, CatalogCache catalog, RequestMapper requests, ClusterIdentity cluster) {
         this.gateways = gateways;
         this.catalog = catalog;
         this.requests = requests;
         ledger = new LedgerCalls(catalog);
         shards = catalog.get().ledgerShards();
+        clusterHash = cluster.peerName().hashCode();
     }
 
     public void run(Requester requester, List<Call> calls, Consumer<Answer> answers) {
@@ -176,7 +179,7 @@ public final class CallRouter {
             case RESOLVE -> ledger.lookUp(call.getResolve(), true);
             case DECLINE -> ledger.decline(requests.decline(call.getDecline()));
             case PARTIALS -> ledger.partials(call.getPartials());
-            case PARTIAL_FEED -> FeedPage.plan(call.getPartialFeed(), shards, ledger);
+            case PARTIAL_FEED -> FeedPage.plan(call.getPartialFeed(), clusterHash, shards, ledger);
             case ACKNOWLEDGE -> ledger.acknowledge(call.getAcknowledge());
             case READ -> read(call, known);
             case SCAN ->
@@ -236,12 +239,20 @@ public final class CallRouter {
         int millis = wait.nextMillis();
         Message request = millis == 0 ? list : new ToCollection.AwaitChanges(list, millis);
         exchange.ask(group, request, ToGateway.Changes.class, changes -> {
-            if (changes.changes().isEmpty() && wait.nextMillis() > 0) {
+            if (changes.revision() < list.after() && !list.local()) {
+                exchange.fail(Status.Code.INVALID_ARGUMENT, notReached(list.after(), changes.revision()));
+            } else if (changes.changes().isEmpty() && wait.nextMillis() > 0) {
                 awaitChanges(exchange, group, list, wait);
             } else {
                 exchange.answer(Answer.newBuilder().setChanges(ResponseMapper.changes(changes)));
             }
         });
+    }
+
+    /// A leader's answer is up to date, so no collection of this cluster has given out that revision.
+    private static String notReached(long after, long revision) {
+        return "the collection is only at revision " + revision + ", so " + after + " is from another collection or"
+                + " cluster, or from before an import; scan it, and go on from the revision of the scan's first page";
     }
 
     /// The directory creates the group, the group answers a read, and then the directory records its birth.

@@ -8,17 +8,31 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /// A reader's place in the feed of partials: how far it has read in each ledger shard that has had any.
+///
+/// It names its cluster, because every cluster counts its partials from 1, and another's place would skip some.
 final class FeedCursor {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
+    /// Readers have saved these, which name no cluster.
+    private static final int FIRST_VERSION = 1;
+
+    private final int clusterHash;
     private final Map<Integer, Long> positions = new TreeMap<>();
 
-    static FeedCursor parse(String text, int shards) {
-        FeedCursor cursor = new FeedCursor();
+    private FeedCursor(int clusterHash) {
+        this.clusterHash = clusterHash;
+    }
+
+    static FeedCursor parse(String text, int clusterHash, int shards) {
+        FeedCursor cursor = new FeedCursor(clusterHash);
         try {
             Decoder in = new Decoder(Base64.getUrlDecoder().decode(text));
-            if (in.hasMore() && in.number() != VERSION) {
+            long version = in.hasMore() ? in.number() : FIRST_VERSION;
+            if (version != VERSION && version != FIRST_VERSION) {
                 throw unknown();
+            }
+            if (version == VERSION && in.fixedInt() != clusterHash) {
+                throw ApiException.invalid("the cursor is from another cluster; start again without it");
             }
             while (in.hasMore()) {
                 int shard = in.integer();
@@ -46,7 +60,7 @@ final class FeedCursor {
 
     @Override
     public String toString() {
-        Encoder out = new Encoder().number(VERSION);
+        Encoder out = new Encoder().number(VERSION).fixedInt(clusterHash);
         positions.forEach((shard, position) -> out.number(shard).number(position));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toArray());
     }

@@ -63,9 +63,9 @@ final class FeedPage {
         asker = exchange.requester.forPart();
     }
 
-    static CallRouter.Plan plan(PartialFeedRequest request, int shards, LedgerCalls ledger) {
+    static CallRouter.Plan plan(PartialFeedRequest request, int clusterHash, int shards, LedgerCalls ledger) {
         Query query = new Query(
-                FeedCursor.parse(request.getCursor(), shards),
+                FeedCursor.parse(request.getCursor(), clusterHash, shards),
                 RequestMapper.limit(
                         request.getLimit(), RequestLimits.DEFAULT_PARTIALS_PAGE, RequestLimits.PARTIALS_PAGE),
                 RequestMapper.millis("wait", request.getWait(), Duration.ZERO, RequestLimits.DEADLINE),

@@ -53,7 +53,7 @@ public final class RequestChecks {
                 NameRules.id(ResponseMapper.wrap(
                         NameRules.fromToken(call.getPartials().getPageToken())));
             case PARTIAL_FEED ->
-                FeedCursor.parse(call.getPartialFeed().getCursor(), 3).toString();
+                FeedCursor.parse(call.getPartialFeed().getCursor(), 0, 3).toString();
             case ACKNOWLEDGE -> NameRules.id(call.getAcknowledge().getIdBytes());
             case DECLINE -> REQUESTS.decline(call.getDecline());
             case LIST_COLLECTIONS, REQUEST_NOT_SET -> call;

@@ -158,10 +158,8 @@ final class GrpcAbuses {
         Call.Builder call = Call.newBuilder().setDeadlineMillis(300_000);
         return n % 10 == 0
                 ? call.setPartialFeed(PartialFeedRequest.newBuilder().setWait(MINUTE))
-                : call.setChanges(ChangesRequest.newBuilder()
-                        .setCollection(target.contended)
-                        .setAfter(1L << 60)
-                        .setWait(MINUTE));
+                : call.setChanges(
+                        ChangesRequest.newBuilder().setCollection(target.idle).setWait(MINUTE));
     }
 
     /// Readers in line, writers that exclude each other, and adds that each want most of a counter.

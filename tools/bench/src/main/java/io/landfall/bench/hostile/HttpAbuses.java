@@ -45,7 +45,7 @@ final class HttpAbuses {
 
     /// Makes the collections, and gives them something to read.
     void setUp() throws IOException {
-        for (String collection : List.of(target.large, target.imported, target.contended)) {
+        for (String collection : List.of(target.large, target.imported, target.contended, target.idle)) {
             try (Abuse.Held held = new Abuse.Held()) {
                 ask(held, "PUT /v1/collections/" + collection, NOTHING);
             }

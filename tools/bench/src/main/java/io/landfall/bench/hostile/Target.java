@@ -24,6 +24,9 @@ final class Target {
     final String imported;
     final String contended;
 
+    /// Never written, so that a long poll of it waits.
+    final String idle;
+
     /// Another loopback address than other clients', where there is one, so that nodes see it as another machine.
     final InetSocketAddress source = sourceAddress();
 
@@ -37,6 +40,7 @@ final class Target {
         large = prefix + "-large";
         imported = prefix + "-imported";
         contended = prefix + "-contended";
+        idle = prefix + "-idle";
         nodes = addresses.stream().map(Target::parse).toList();
     }
 
