@@ -36,6 +36,10 @@
         <version>3.10.3</version>
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
+          <!-- With the comments, for /openapi.json. -->
+          <outputDescriptorFile>${project.build.outputDirectory}/landfall.binpb</outputDescriptorFile>
+          <outputDescriptorIncludeSourceInfo>true</outputDescriptorIncludeSourceInfo>
+          <outputDescriptorAttached>false</outputDescriptorAttached>
           <binaryMavenPlugins>
             <binaryMavenPlugin>
               <groupId>io.grpc</groupId>

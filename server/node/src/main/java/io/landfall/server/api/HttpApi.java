@@ -3,8 +3,7 @@ package io.landfall.server.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.api.AnnotationsProto;
-import com.google.api.HttpRule;
+import com.google.protobuf.Descriptors;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.ContentTooLargeException;
@@ -27,7 +26,9 @@ import io.grpc.Status;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import io.landfall.api.AdminGrpc;
 import io.landfall.api.Failure;
+import io.landfall.api.HttpRoute;
 import io.landfall.api.LandfallGrpc;
+import io.landfall.api.LandfallProto;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.common.ApiException;
 import java.net.URLDecoder;
@@ -42,7 +43,15 @@ import org.jspecify.annotations.Nullable;
 
 /// The two services as HTTP/JSON, at the routes that the `.proto` files give. An error's body is its [Failure].
 final class HttpApi implements ServerErrorHandler {
-    record Route(String method, HttpMethod verb, String path, Message prototype, boolean streams) {
+    record Route(Descriptors.MethodDescriptor descriptor, HttpMethod verb, String path, Message prototype) {
+        String method() {
+            return descriptor.getName();
+        }
+
+        boolean streams() {
+            return descriptor.isServerStreaming();
+        }
+
         /// Fields come from the body, the path and the query. One that is given twice must agree.
         Message parse(byte[] body, Iterable<Map.Entry<String, String>> parameters) {
 
@@ -73,6 +82,7 @@ final class HttpApi implements ServerErrorHandler {
 
     void addTo(ServerBuilder server) {
         server.errorHandler(this);
+        OpenApi.addTo(server);
         for (Route route : ROUTES) {
             server.route()
                     .methods(route.verb())
@@ -223,14 +233,13 @@ final class HttpApi implements ServerErrorHandler {
                 if (method.getSchemaDescriptor() instanceof ProtoMethodDescriptorSupplier schema
                         && method.getRequestMarshaller() instanceof MethodDescriptor.PrototypeMarshaller<?> marshaller
                         && marshaller.getMessagePrototype() instanceof Message prototype) {
-                    String name = schema.getMethodDescriptor().getName();
-                    HttpRule rule = schema.getMethodDescriptor().getOptions().getExtension(AnnotationsProto.http);
-                    boolean streams = method.getType() == MethodDescriptor.MethodType.SERVER_STREAMING;
-                    switch (rule.getPatternCase()) {
-                        case GET -> routes.add(new Route(name, HttpMethod.GET, rule.getGet(), prototype, streams));
-                        case PUT -> routes.add(new Route(name, HttpMethod.PUT, rule.getPut(), prototype, streams));
-                        case POST -> routes.add(new Route(name, HttpMethod.POST, rule.getPost(), prototype, streams));
-                        default -> {}
+                    Descriptors.MethodDescriptor rpc = schema.getMethodDescriptor();
+                    HttpRoute rule = rpc.getOptions().getExtension(LandfallProto.http);
+                    switch (rule.getVerbCase()) {
+                        case GET -> routes.add(new Route(rpc, HttpMethod.GET, rule.getGet(), prototype));
+                        case PUT -> routes.add(new Route(rpc, HttpMethod.PUT, rule.getPut(), prototype));
+                        case POST -> routes.add(new Route(rpc, HttpMethod.POST, rule.getPost(), prototype));
+                        case VERB_NOT_SET -> {}
                     }
                 }
             }

@@ -82,6 +82,7 @@ final class RequestFilter implements DecoratingHttpServiceFunction {
 
     static {
         NEEDS.put("/healthz", Need.NOTHING);
+        NEEDS.put(OpenApi.PATH, Need.NOTHING);
         NEEDS.put(HealthGrpc.SERVICE_NAME, Need.NOTHING);
         NEEDS.put("/metrics", Need.READ_EVERYWHERE);
         NEEDS.put(ServerReflectionGrpc.SERVICE_NAME, Need.A_TOKEN);

@@ -203,7 +203,9 @@ class GrpcApiTest {
         assertThat(files)
                 .as("all that a tool needs to make a call")
                 .contains(
-                        "landfall/v1/landfall.proto", "google/api/annotations.proto", "google/protobuf/duration.proto");
+                        "landfall/v1/landfall.proto",
+                        "google/protobuf/descriptor.proto",
+                        "google/protobuf/duration.proto");
     }
 
     private BlockingClientCall<Calls, Answers> session() {
