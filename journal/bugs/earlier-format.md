@@ -13,3 +13,10 @@ The ledger's rows and entries are in the folder, but no command reads them from 
 **The cost.** Folders of format 4 are refused. Their data moves by the old build's `export`, and `import`.
 
 **A second reading.** By reading: the format is checked before the log or the store is opened. Nothing was found.
+
+**Two layouts share the number 4.** Refusing all of it also refused the folders of `630ad18`, whose rows and entries format 5 only extends: every later field is read only if it is there.
+The layouts differ in their column families. `32026fb3` divided `keys` into `keys-0` to `keys-3`, just after `f39f4078` had made the last change to the rows, and RocksDB lists the families without opening the store.
+So a folder of format 4 that has `keys-0` is taken on. One whose families cannot be read is refused as before, and left as it is.
+
+**Whole clusters are recorded too,** by `630ad18`, `db99b57e`, `5ce98472` and `a215f06b`, which pins the ledger. Each has staged parts and open partials both in its rows and in its log, and a booking that has landed by half.
+`RecordedClustersTest` failed on the first until it was taken on. The recordings keep their ports: a folder names its peers, and nodes can move only one at a time.

@@ -36,9 +36,13 @@ final class ColumnFamilies {
         all.add(new ColumnFamilyDescriptor("state".getBytes(UTF_8), tuning.small()));
         all.add(new ColumnFamilyDescriptor("history".getBytes(UTF_8), tuning.history()));
         for (int i = 0; i < OF_KEYS; i++) {
-            all.add(new ColumnFamilyDescriptor(("keys-" + i).getBytes(UTF_8), tuning.keys()));
+            all.add(new ColumnFamilyDescriptor(nameOfKeys(i).getBytes(UTF_8), tuning.keys()));
         }
         return all;
+    }
+
+    static String nameOfKeys(int index) {
+        return "keys-" + index;
     }
 
     ColumnFamilyHandle of(Table table, int group) {

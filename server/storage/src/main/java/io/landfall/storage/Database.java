@@ -1,5 +1,7 @@
 package io.landfall.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.landfall.storage.Store.Table;
 import java.io.File;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.KeyMayExist;
 import org.rocksdb.KeyMayExist.KeyMayExistEnum;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -89,6 +92,17 @@ final class Database implements AutoCloseable {
         }
         families = new ColumnFamilies(handles);
         reclaimer = new SpaceReclaimer(this, folder, tuning.own(new CompactRangeOptions()));
+    }
+
+    /// The names of the column families of a store that is not open. Empty if they cannot be read.
+    static List<String> familiesIn(Path folder) {
+        try (Options options = new Options()) {
+            return RocksDB.listColumnFamilies(options, folder.toString()).stream()
+                    .map(name -> new String(name, UTF_8))
+                    .toList();
+        } catch (RocksDBException _) {
+            return List.of();
+        }
     }
 
     Path folder() {

@@ -90,6 +90,12 @@ public final class RocksStore implements Store {
         }
     }
 
+    /// Whether the keys of the store in the folder are divided among column families, which came with the last change
+    /// to the rows of format 4. False if that cannot be read. Changes nothing.
+    public static boolean hasDividedKeys(Path folder) {
+        return Database.familiesIn(folder).contains(ColumnFamilies.nameOfKeys(0));
+    }
+
     private static void checkFormat(Database database, Path folder) {
         database.run(rocks -> {
             byte[] found = rocks.get(FORMAT_KEY);

@@ -71,8 +71,8 @@ class FormatsTest {
         }
     }
 
-    /// Each archive is a real node's folder, made by `formats/record`. This build must read it, or refuse it by its
-    /// number. So once a format is recorded, a change that cannot read it fails here until the number is raised.
+    /// Each archive is one real node's folder. This build must read it, or refuse it by its number. That of format 4
+    /// has the earlier layout of the rows. `RecordedClustersTest` has the later one.
     @ParameterizedTest
     @MethodSource("recordedFolders")
     void aFolderThatAnEarlierBuildWroteIsReadOrRefusedByItsNumber(Path archive, @TempDir Path data) throws IOException {

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.landfall.replication.log.PageCache;
 import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.NodeIdentity;
+import io.landfall.storage.RocksStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,8 +38,8 @@ import org.slf4j.LoggerFactory;
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
     static final int FORMAT = 7;
-    /// Later formats have only added kinds of event, record and decision.
-    private static final int OLDEST_FORMAT = 5;
+    /// The rows and entries changed while this was the number. Only the later layout is read, see [#isRead].
+    private static final int OLDEST_FORMAT = 4;
 
     private static final int HEADER_BYTES = 8;
     private static final int CHECKSUM_BYTES = 4;
@@ -138,13 +139,19 @@ public final class DataFolder implements AutoCloseable {
             return Optional.empty();
         }
         int format = content.getInt();
-        if (format < OLDEST_FORMAT || format > FORMAT) {
+        if (!isRead(format)) {
             throw new StartupException(
                     "%s has format %d, and this version reads format %d: run the version that wrote it",
                     root, format, FORMAT);
         }
         return Optional.of(ClusterIdentity.decode(Arrays.copyOfRange(content.array(), HEADER_BYTES, end))
                 .forNode(content.getInt()));
+    }
+
+    private boolean isRead(int format) {
+        return format == OLDEST_FORMAT
+                ? RocksStore.hasDividedKeys(fullestState())
+                : format > OLDEST_FORMAT && format <= FORMAT;
     }
 
     /// Whatever the folder held without an identity could be any node's, so it is set aside first.
