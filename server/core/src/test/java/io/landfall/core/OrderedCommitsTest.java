@@ -8,6 +8,7 @@ import static io.landfall.core.Rivals.ticket;
 import static io.landfall.core.Rivals.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.KeyState;
@@ -17,6 +18,8 @@ import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Blind writes that are staged behind a holder whose transaction has its place in the serial order.
 class OrderedCommitsTest {
@@ -135,6 +138,39 @@ class OrderedCommitsTest {
         assertThat(List.of(2, 3))
                 .map(rivals::partState)
                 .containsExactly(new PartState.Committed(1), new PartState.Committed(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFreezeTakesBackACommitThatWaits(boolean underALaterLeader) {
+        stageThree();
+        rivals.step(Verb.COMMIT, 2);
+        rig.receive(new ToCollection.Step(Verb.FREEZE, ticket(2), 3));
+        if (underALaterLeader) {
+            rig.reload();
+        }
+        rivals.step(Verb.COMMIT, 1);
+        rivals.step(Verb.COMMIT, 2);
+        assertThat(rivals.read(KEY).value()).isEqualTo(new Value.Int(1));
+
+        rig.receive(new ToCollection.Step(Verb.COMMIT, ticket(2), 4));
+        assertThat(rivals.partState(2)).isEqualTo(new PartState.Committed(2));
+    }
+
+    /// That COMMIT came in time, and its coordinator will repeat it if another part has landed.
+    @Test
+    void aPartWhoseWaitingCommitIsTakenBackGetsANewHold() {
+        rivals.pendLast(1, put(KEY, 1));
+        rivals.pend(2, put(KEY, 2), put(OTHER, 2));
+        rivals.step(Verb.COMMIT, 2);
+        rivals.pend(3, check(OTHER, 0));
+        rig.pass(HOLD_MILLIS);
+        rivals.step(Verb.RESTAGE, 1);
+        rig.pass(HOLD_MILLIS);
+        rig.receive(new ToCollection.Step(Verb.FREEZE, ticket(2), 3));
+        rig.pass(HOLD_MILLIS / 2);
+
+        assertThat(rivals.partState(3)).isEqualTo(PartState.absent());
     }
 
     @Test

@@ -212,12 +212,17 @@ final class PartTable {
     }
 
     /// It also takes back a COMMIT or a RESTAGE that waits. Another part has been dropped, so they could only make a
-    /// partial.
+    /// partial. Such a COMMIT was what protected the part, so its hold starts again, in case the COMMIT is
+    /// repeated.
     void freeze(LivePart part, long question) {
         CollectionReplica.Decision.FREEZE.of(part.ticket, proposals).number(question);
         part.frozenBelow = question;
+        if (part.committing) {
+            part.restartHold(context.nanoTime());
+        }
         part.committing = false;
         part.waiting = false;
+        context.mark(Metric.FROZEN);
     }
 
     /// The part must be staged, with a rival ahead of it.

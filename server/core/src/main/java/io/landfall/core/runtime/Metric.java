@@ -64,6 +64,8 @@ public enum Metric {
     WOUNDED,
     RENEWED,
     TAKEN_OVER,
+    /// A part has shut out the COMMITs of earlier coordinators, for a successor that is about to cancel it.
+    FROZEN,
     CANCELLED_BY_SUCCESSOR,
     ORPHAN_LOST,
     OVERDUE_DISCARDED,

@@ -37,6 +37,7 @@ final class CommittedLogs {
         long revokedNanos = NEVER;
         long revision = NEVER;
         boolean isOpen = true;
+        boolean isOvertaken;
 
         private Share(TransactionHeader header, Part part, long stagedOrder) {
             this.header = header;
@@ -83,6 +84,7 @@ final class CommittedLogs {
                 ofTicket.put(collection, new Share(staged.header(), staged.part(), ++stagings));
             }
             case LoggedDecision.Revoked _ -> requireNonNull(share).revokedNanos = decidedNanos;
+            case LoggedDecision.Overtaken _ -> requireNonNull(share).isOvertaken = true;
             case LoggedDecision.Restaged _ -> requireNonNull(share).revokedNanos = NEVER;
             case LoggedDecision.Committed committed -> commit(collection, requireNonNull(share), committed.revision());
             case LoggedDecision.Barred _ -> {

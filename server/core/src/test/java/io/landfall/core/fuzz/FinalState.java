@@ -107,6 +107,10 @@ final class FinalState {
                         told);
             }
         }
+        require(
+                shares.values().stream().allMatch(share -> share.landed() || share.isOvertaken),
+                "a partial lacks a part that no rival overtook",
+                attempt.id);
         if (!isWhole && header.holdMillis() >= SHORTEST_PROMISED_HOLD_MILLIS) {
             long holdEndsNanos = requireNonNull(scene.commitSentNanos.get(ticket)) + header.holdNanos();
             require(

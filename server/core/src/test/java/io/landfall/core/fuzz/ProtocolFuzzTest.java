@@ -38,6 +38,7 @@ class ProtocolFuzzTest {
             Metric.COMMIT_WAITED,
             Metric.COMMITTED_AFTER_REVOCATION,
             Metric.DROPPED_AS_OVERTAKEN,
+            Metric.FROZEN,
             Metric.CANCELLED_BY_SUCCESSOR,
             Metric.ORPHAN_LOST,
             Metric.READ_STAGED,
