@@ -35,6 +35,8 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- JVMs for one module's tests. They are not threads, since Halt has static state. -->
+    <test.forks>1</test.forks>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- gRPC, protobuf and Netty are the versions that Armeria was built with. -->
     <armeria.version>1.35.0</armeria.version>
@@ -148,6 +150,7 @@
           <version>3.5.4</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <forkCount>${test.forks}</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

@@ -10,6 +10,10 @@
   <artifactId>landfall-server</artifactId>
   <description>A node: runs the protocol on replication and storage, and serves the API.</description>
 
+  <properties>
+    <test.forks>0.1C</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.landfall</groupId>

@@ -47,7 +47,7 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 export -f search
 export models scratch
-[[ $# -gt 0 ]] || set -- old-disks.pml $(ls ./*.pml | grep -v old-disks)   # the slowest goes first
+[[ $# -gt 0 ]] || set -- former-members.pml old-disks.pml $(ls ./*.pml | grep -vE 'former-members|old-disks')   # the slowest go first
 for model in "$@"; do searches "$(basename "$model" .pml)"; done |
   xargs -P "${JOBS:-$(getconf _NPROCESSORS_ONLN)}" -L1 bash -c 'search "$@"' search
 echo "Every search ended as it should."

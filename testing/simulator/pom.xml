@@ -10,6 +10,10 @@
   <artifactId>landfall-simulator</artifactId>
   <description>Whole nodes on a simulated clock, network and disk.</description>
 
+  <properties>
+    <test.forks>0.2C</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.landfall</groupId>

@@ -42,8 +42,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- A class runs a cluster of its own, so one class at a time for every eight cores. -->
-          <forkCount>0.125C</forkCount>
+          <!-- A class runs a cluster of its own, so one class at a time for every three cores. -->
+          <forkCount>0.34C</forkCount>
           <properties>
             <configurationParameters>junit.jupiter.execution.timeout.default = 10 m</configurationParameters>
           </properties>

@@ -10,6 +10,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
+    private static final int THREADS = Math.min(24, Runtime.getRuntime().availableProcessors());
+
     private static final List<String> RARE_PATHS = List.of(
             "partial",
             "acknowledged",
@@ -67,7 +69,7 @@ class SimulationTest {
     @Test
     void everyPromiseIsKeptThroughEveryFault() {
         Campaign campaign = new Campaign(System.err);
-        campaign.run(0, 300, Math.min(8, Runtime.getRuntime().availableProcessors()));
+        campaign.run(0, 300, THREADS);
 
         assertThat(campaign.failedSeeds())
                 .as("replay with ./landfall simulate --verbose --seed")
@@ -84,7 +86,7 @@ class SimulationTest {
     @Test
     void everyPromiseIsKeptWhenMessagesAreRelayed() {
         Campaign campaign = new Campaign(System.err);
-        campaign.run(-40, 40, Math.min(8, Runtime.getRuntime().availableProcessors()));
+        campaign.run(-40, 40, THREADS);
 
         assertThat(campaign.failedSeeds()).isEmpty();
     }
@@ -92,10 +94,7 @@ class SimulationTest {
     @Test
     void everyPromiseIsKeptWhenFormerMembersStartInAnyOrder() {
         Campaign campaign = new Campaign(System.err);
-        campaign.run(
-                Simulation.FIRST_WITH_FORMER_MEMBERS,
-                40,
-                Math.min(8, Runtime.getRuntime().availableProcessors()));
+        campaign.run(Simulation.FIRST_WITH_FORMER_MEMBERS, 40, THREADS);
 
         assertThat(campaign.failedSeeds()).isEmpty();
         List.of("former_members_returned", "former_member_spoiled", "present_member_spoiled")
@@ -105,7 +104,7 @@ class SimulationTest {
     @Test
     void nothingOutgrowsASmallMessage() {
         Campaign campaign = new Campaign(System.err);
-        try (ExecutorService pool = Executors.newFixedThreadPool(4)) {
+        try (ExecutorService pool = Executors.newFixedThreadPool(THREADS)) {
             LongStream.range(250, 274).forEach(n -> pool.execute(() -> campaign.add(Simulation.run(4 * n, null))));
         }
 
@@ -115,14 +114,14 @@ class SimulationTest {
 
     @Test
     void aSeedRunsTheSameWayEachTime() {
-        for (long seed = 0; seed < 12; seed++) {
+        LongStream.range(0, 12).parallel().forEach(seed -> {
             Simulation.Result first = Simulation.run(seed, null);
             Simulation.Result second = Simulation.run(seed, null);
             assertThat(second.trace()).as("seed %d", seed).isEqualTo(first.trace());
             assertThat(second.history()).isEqualTo(first.history());
             assertThat(first.trace())
                     .isNotEqualTo(Simulation.run(seed + 100, null).trace());
-        }
+        });
     }
 
     private static void assertReached(Campaign campaign, String path) {
