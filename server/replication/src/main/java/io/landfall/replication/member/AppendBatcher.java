@@ -42,22 +42,54 @@ final class AppendBatcher {
         long committed;
         long check;
 
-        /// Null in a heartbeat.
-        byte @Nullable [] entry;
+        /// Of the entry, or -1 in a heartbeat.
+        int length;
 
-        boolean read(ByteBuf in) {
+        /// The batch, and where in it the entry is.
+        private ByteBuf source = Unpooled.EMPTY_BUFFER;
+
+        private int offset;
+
+        /// Starts on a batch, which must stay valid while its rows are in use.
+        Append in(ByteBuf rows) {
+            source = rows;
+            return this;
+        }
+
+        /// Moves to the next row, or returns false if that is malformed.
+        boolean read() {
+            ByteBuf in = source;
             try {
                 group = ValueCodec.readInt(in);
                 term = ValueCodec.readInt(in);
                 previous = ValueCodec.readLong(in);
                 committed = previous - ValueCodec.readLong(in);
-                int size = ValueCodec.readInt(in) - 1;
-                check = size < 0 ? ValueCodec.readLong(in) : 0;
-                entry = size < 0 ? null : ValueCodec.readBytes(in, size);
+                length = Math.toIntExact(ValueCodec.readLong(in)) - 1;
+                check = isHeartbeat() ? ValueCodec.readLong(in) : 0;
+                offset = in.readerIndex();
+                in.skipBytes(Math.max(0, length));
                 return committed >= 0;
-            } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
+            } catch (IllegalArgumentException | ArithmeticException | IndexOutOfBoundsException malformed) {
                 return false;
             }
+        }
+
+        boolean isHeartbeat() {
+            return length < 0;
+        }
+
+        /// Where the log ends once it has this row.
+        long last() {
+            return isHeartbeat() ? previous : previous + 1;
+        }
+
+        void copyEntry(byte[] into, int at) {
+            source.getBytes(offset, into, at, length);
+        }
+
+        /// A copy, or null in a heartbeat.
+        byte @Nullable [] entry() {
+            return isHeartbeat() ? null : ByteBufUtil.getBytes(source, offset, length);
         }
     }
 
@@ -187,28 +219,34 @@ final class AppendBatcher {
     /// Takes the rows of this loop's groups, and returns the loops that the other rows are for.
     private BitSet takeBatch(int from, Fencing.Header header, ByteBuf rows, int loops) {
         BitSet otherLoops = new BitSet(0);
-        Append row = received;
+        Append row = received.in(rows);
         int acknowledgedGroup = 0;
         boolean isDurable = true;
         acknowledgements.clear();
         while (rows.isReadable()) {
-            if (!row.read(rows)) {
+            if (!row.read()) {
                 worker.count(RaftEvent.MALFORMED_MESSAGES);
                 break;
             }
             int loop = Math.floorMod(row.group, loops);
-            RaftMember member = worker.member(row.group);
             if (loop != worker.loop().index()) {
                 otherLoops.set(loop);
-            } else if (member != null && member.receive(from, header, row)) {
-                acknowledgedGroup = row.group;
-                isDurable &= member.log().isDurable();
-                ValueCodec.writeInt(acknowledgements, row.group);
-                ValueCodec.writeEnd(acknowledgements, row.term, row.previous + (row.entry == null ? 0 : 1));
-                ValueCodec.writeLong(acknowledgements, row.check);
+                continue;
             }
+            LogTail tail = worker.tail(row.group);
+            if (tail != null && tail.offer(from, header.run(), worker.now(), row)) {
+                isDurable = false;
+            } else if (worker.member(row.group) instanceof RaftMember member && member.receive(from, header, row)) {
+                isDurable &= member.log().isDurable();
+            } else {
+                continue;
+            }
+            acknowledgedGroup = row.group;
+            ValueCodec.writeInt(acknowledgements, row.group);
+            ValueCodec.writeEnd(acknowledgements, row.term, row.last());
+            ValueCodec.writeLong(acknowledgements, row.check);
         }
-        row.entry = null;
+        var _ = row.in(Unpooled.EMPTY_BUFFER);
         if (acknowledgements.isReadable()) {
             Runnable acknowledge = acknowledgement(from, acknowledgedGroup, ByteBufUtil.getBytes(acknowledgements));
             // Answers about logs that are already durable do not wait, or they would pile up behind a disk that hangs.

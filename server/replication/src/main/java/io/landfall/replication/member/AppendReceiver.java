@@ -6,81 +6,93 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 
 /// The follower's half of the fast path. It takes a request from [AppendBatcher] only if MicroRaft would do nothing
-/// with it but append it: the request is from the known leader of this term, and continues the log exactly. It
-/// updates MicroRaft's own log, so MicroRaft can take the next request as if it had taken this one.
+/// with it but append it: the request is from the known leader of this term, and continues the log exactly.
 ///
-/// Committed entries are applied several at a time, because most of the cost of one small entry is in bringing the
-/// group's state into the processor's cache. To Raft that is only news of a commit that arrives late.
+/// Such entries gather in the [LogTail], and the committed ones are applied many at a time. To Raft that is only news
+/// of a commit that arrives late. MicroRaft never sees those, and is only told that its log now starts after them.
+/// Invariant: MicroRaft's log followed by the tail is the member's log, and the tail is empty whenever MicroRaft runs.
 final class AppendReceiver {
-    /// Entries are applied once they weigh this much together, which is about 20 small ones.
-    private static final int APPLY_AT_BYTES = 8 << 10;
-
-    private static final int ENTRY_WEIGHT_BYTES = 256;
-
     private final RaftWorker worker;
     private final MemberLog log;
+    private final LogTail tail;
     private final StateMachineHandle machine;
     private final RaftNodeImpl node;
     private final RaftState state;
     private final RaftStorage storage;
-
-    /// The leader has said that this member's log is committed up to here, so those entries are never replaced.
-    private long leaderCommitted;
-
-    private long unappliedBytes;
+    private final LogTail.EntryVisitor apply;
 
     AppendReceiver(RaftMember member, RaftNodeImpl node, RaftStorage storage) {
         this.node = node;
         this.storage = storage;
         worker = member.worker();
         log = member.log();
+        tail = log.tail();
         machine = member.machine();
         state = node.state();
+        apply = (index, _, entry) -> member.apply(index, entry);
     }
 
     /// Returns false, having done nothing, if the request is MicroRaft's to handle.
-    boolean accept(int from, AppendBatcher.Append request) {
-        byte[] entry = request.entry;
+    boolean accept(int from, long run, AppendBatcher.Append request) {
         boolean continuesTheLog = state.term() == request.term
                 && state.role() == RaftRole.FOLLOWER
                 && Peer.nodeOf(state.leader()) == from
                 && node.getStatus() == RaftNodeStatus.ACTIVE
                 && log.index().endsAt(request.term, request.previous);
         // A state that is ahead of the log has to be compared with the leader's entries, which the other path does.
-        if (!continuesTheLog || machine.appliedIndex() != log.committed() || (entry != null && !hasRoom())) {
+        if (!continuesTheLog || machine.appliedIndex() != log.committed() || (!request.isHeartbeat() && !hasRoom())) {
             return false;
         }
         node.leaderHeartbeatReceived();
-        leaderCommitted = Math.max(leaderCommitted, request.committed);
-        if (entry != null) {
-            storage.leaderCommitted(leaderCommitted);
-            state.log().appendEntry(ValueCodec.entry(request.previous + 1, request.term, entry));
-            storage.leaderCommitted(0);
-            unappliedBytes += ENTRY_WEIGHT_BYTES + entry.length;
+        tail.follow(request, log.committed());
+        if (!request.isHeartbeat()) {
+            tail.open(from, run, worker.now(), state.log().availableCapacity(), worker.tailBytes());
         }
         return true;
     }
 
+    private boolean hasRoom() {
+        return state.log().checkAvailableCapacity(tail.count() + 1)
+                && !machine.isBacklogged()
+                && !worker.writer().isBacklogged();
+    }
+
     boolean isApplyDue() {
-        return unappliedBytes >= APPLY_AT_BYTES;
+        return tail.sizeBytes() >= worker.tailBytes()
+                || 2 * tail.count() >= state.log().availableCapacity();
     }
 
     boolean hasUnapplied() {
-        return leaderCommitted > state.commitIndex();
+        return tail.committed() > state.commitIndex();
     }
 
-    /// Call before MicroRaft is given anything that could change this member's role.
+    /// Call from a task of the consensus.
     void applyCommitted() {
-        if (hasUnapplied()) {
-            unappliedBytes = 0;
-            state.commitIndex(leaderCommitted);
+        long committed = tail.committed();
+        long inMicroRaft = Math.min(committed, state.log().lastLogOrSnapshotIndex());
+        if (inMicroRaft > state.commitIndex()) {
+            state.commitIndex(inMicroRaft);
             node.applyLogEntries();
         }
+        if (committed > inMicroRaft) {
+            SnapshotMetadata point = log.index().pointAt(committed);
+            tail.removeThrough(committed, apply);
+            state.log().setSnapshot(point.asSnapshot());
+            state.commitIndex(committed);
+            state.lastApplied(committed);
+        }
+        // What was applied may have left the state machine with no room.
+        tail.close();
     }
 
-    private boolean hasRoom() {
-        return state.log().checkAvailableCapacity(1)
-                && !machine.isBacklogged()
-                && !worker.writer().isBacklogged();
+    /// Moves the tail into MicroRaft's log. If this member is about to lead, it then has the last entries at hand.
+    void handBack() {
+        tail.close();
+        if (tail.count() > 0) {
+            log.indexTail();
+            storage.withoutWriting(() -> tail.removeThrough(
+                    Long.MAX_VALUE,
+                    (index, term, entry) -> state.log().appendEntry(ValueCodec.entry(index, term, entry))));
+        }
     }
 }

@@ -53,6 +53,15 @@ final class LogIndex {
     /// Replaces any entries from this one's index on.
     void add(LogEntry entry, LogBlock block, int offset, int size) {
         long index = entry.getIndex();
+        add(index, entry.getTerm(), block, offset, size);
+        if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
+            latestMembers = Configuration.of(index, change);
+            membersFrom.put(index, latestMembers);
+        }
+    }
+
+    /// The same, for an entry that changes no members.
+    void add(long index, int term, LogBlock block, int offset, int size) {
         if (index <= origin || index > last() + 1) {
             throw new IllegalStateException("Entry " + index + " does not follow " + origin + " to " + last());
         }
@@ -65,14 +74,10 @@ final class LogIndex {
             latestMembers = membersAt(index - 1);
         }
         locations.add(block, offset, size);
-        if (entry.getTerm() != lastTerm) {
-            lastTerm = entry.getTerm();
+        if (term != lastTerm) {
+            lastTerm = term;
             lastTermFrom = index;
             termsFrom.put(index, lastTerm);
-        }
-        if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
-            latestMembers = Configuration.of(index, change);
-            membersFrom.put(index, latestMembers);
         }
     }
 

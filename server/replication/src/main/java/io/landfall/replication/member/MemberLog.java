@@ -12,6 +12,8 @@ final class MemberLog {
     private final int group;
     private final LogWriter writer;
     private final LogIndex index;
+    private final LogTail tail;
+    private final LogTail.LocationVisitor indexEntry = this::indexEntry;
     private HardState hardState;
     private SnapshotMetadata base;
     private long committed;
@@ -39,6 +41,7 @@ final class MemberLog {
         this.writer = writer;
         this.hardState = hardState;
         this.index = index;
+        tail = new LogTail(group, writer);
         this.base = base;
         this.committed = committed;
         recorded = index.covers(committed) && index.last() > 0 ? index.membersAt(committed) : base.members();
@@ -49,8 +52,28 @@ final class MemberLog {
         return hardState;
     }
 
+    /// With the tail's entries.
     LogIndex index() {
+        indexTail();
         return index;
+    }
+
+    LogTail tail() {
+        return tail;
+    }
+
+    /// Accounts for the entries that the tail has written since the last call. Every answer that they bear on calls it.
+    void indexTail() {
+        if (tail.hasUnindexed()) {
+            boolean wasBelowFloor = index.end().isBelow(hardState.floor());
+            tail.index(indexEntry);
+            noteAppended(wasBelowFloor, tail.committed());
+        }
+    }
+
+    private void indexEntry(long entry, int term, LogBlock block, int offset, int size) {
+        index.add(entry, term, block, offset, size);
+        lastWrite = block;
     }
 
     SnapshotMetadata base() {
@@ -68,18 +91,19 @@ final class MemberLog {
     }
 
     Configuration committedMembers() {
-        Configuration logged = index.membersAt(committed);
+        Configuration logged = index().membersAt(committed);
         HardState.Removal removal = hardState.removal();
         return removal != null && removal.by().index() > logged.index() ? removal.by() : logged;
     }
 
     Configuration latestMembers() {
-        return index.latestMembers();
+        return index().latestMembers();
     }
 
     /// Whether the disk shows that the latest configuration is committed.
     boolean hasRecordedMembers() {
-        return recorded.index() >= latestMembers().index();
+        long latest = latestMembers().index();
+        return recorded.index() >= latest;
     }
 
     /// The latest voters, and any other members that are leaving but that a cold start would still wait for.
@@ -92,7 +116,7 @@ final class MemberLog {
     }
 
     boolean isBelowFloor() {
-        return index.end().isBelow(hardState.floor());
+        return index().end().isBelow(hardState.floor());
     }
 
     /// Whether a crash could still leave the member unconfirmed, or its log below its floor. Until then, a member that
@@ -104,12 +128,12 @@ final class MemberLog {
     /// Whether the log leads to this committed point.
     boolean reaches(SnapshotMetadata point) {
         return point.index() <= committed
-                || (index.covers(point.index()) && index.termAt(point.index()) == point.term());
+                || (index().covers(point.index()) && index().termAt(point.index()) == point.term());
     }
 
     /// Whether this member has a committed entry at that index, from another term.
     boolean contradicts(long entry, int term) {
-        return entry <= committed && index.covers(entry) && index.termAt(entry) != term;
+        return entry <= committed && index().covers(entry) && index().termAt(entry) != term;
     }
 
     void commit(long entry) {
@@ -117,17 +141,19 @@ final class MemberLog {
     }
 
     boolean isDurable() {
+        indexTail();
         return lastWrite.isDurable();
     }
 
     /// Runs the task once all that this member has written so far is durable, which may be at once.
     void whenDurable(Runnable task) {
+        indexTail();
         lastWrite.whenDurable(task);
     }
 
     void write(HardState next) {
         if (!next.equals(hardState)) {
-            lastWrite = writer.begin();
+            beginWrite();
             if (isBelowFloor() || next.confirmedIn() != hardState.confirmedIn()) {
                 lastCatchingUp = lastWrite;
             }
@@ -144,15 +170,11 @@ final class MemberLog {
                 write(hardState.withFences(hardState.fences().merge(fences)));
             }
         }
-        lastWrite = writer.begin();
-        if (isBelowFloor()) {
-            lastCatchingUp = lastWrite;
-        }
+        beginWrite();
+        boolean wasBelowFloor = isBelowFloor();
         Configuration before = latestMembers();
-        ByteBuf out = writer.bytes();
         for (LogEntry entry : entries) {
-            ValueCodec.writeLong(RecordKind.ENTRY.begin(out, group), entry.getIndex());
-            ValueCodec.writeLong(out, Math.max(0, entry.getIndex() - knownCommitted));
+            ByteBuf out = RecordKind.beginEntry(writer.bytes(), group, entry.getIndex(), knownCommitted);
             int offset = out.writerIndex();
             ValueCodec.writeEntry(out, entry);
             index.add(entry, lastWrite, offset, out.writerIndex() - offset);
@@ -160,10 +182,24 @@ final class MemberLog {
         if (!latestMembers().equals(before)) {
             writer.noteChangeOfMembers();
         }
-        recordedAt = Math.min(recordedAt, index.last());
-        if (!hasRecordedMembers() && knownCommitted >= index.origin()) {
-            Configuration known = index.membersAt(Math.min(knownCommitted, index.last()));
-            long at = index.last();
+        noteAppended(wasBelowFloor, knownCommitted);
+    }
+
+    /// Any other write may change what the tail was opened on: the term, the fences or the log's end.
+    private void beginWrite() {
+        tail.close();
+        indexTail();
+        lastWrite = writer.begin();
+    }
+
+    private void noteAppended(boolean wasBelowFloor, long knownCommitted) {
+        if (wasBelowFloor) {
+            lastCatchingUp = lastWrite;
+        }
+        recordedAt = Math.min(recordedAt, index().last());
+        if (!hasRecordedMembers() && knownCommitted >= index().origin()) {
+            Configuration known = index().membersAt(Math.min(knownCommitted, index().last()));
+            long at = index().last();
             whenDurable(() -> record(known, at));
         }
     }
@@ -171,7 +207,7 @@ final class MemberLog {
     private void record(Configuration members, long at) {
         if (members.index() != recorded.index()) {
             recordedBefore = recorded;
-            recordedAt = Math.min(at, index.last());
+            recordedAt = Math.min(at, index().last());
         }
         recorded = members;
     }
@@ -180,7 +216,7 @@ final class MemberLog {
     void reset(HardState next, SnapshotMetadata point) {
         hardState = next;
         boolean wasBelowFloor = isBelowFloor();
-        index.reset(point);
+        index().reset(point);
         committed = point.index();
         recordedAt = Math.min(recordedAt, committed);
         resets++;
@@ -199,16 +235,16 @@ final class MemberLog {
 
     private void writeBase(RecordKind kind, SnapshotMetadata point) {
         base = point;
-        lastWrite = writer.begin();
+        beginWrite();
         hardState.write(RecordKind.HARD_STATE.begin(writer.bytes(), group));
         ValueCodec.writePoint(kind.begin(writer.bytes(), group), point);
     }
 
     /// Stops tracking entries that were trimmed from the shared log.
     void forgetBelow(long position) {
-        long gone = Math.min(index.lastBelow(position), base.index());
-        if (gone > index.origin()) {
-            index.moveOrigin(index.pointAt(gone));
+        long gone = Math.min(index().lastBelow(position), base.index());
+        if (gone > index().origin()) {
+            index().moveOrigin(index().pointAt(gone));
         }
     }
 }

@@ -107,6 +107,8 @@ final class MicroRaftAdapter
 
     void stop() {
         stopped = true;
+        log.indexTail();
+        log.tail().clear();
         endLeadership();
         member.machine().leaderChanged(Peer.NOBODY);
     }
@@ -133,15 +135,18 @@ final class MicroRaftAdapter
     }
 
     /// Takes a row of a batch, and says whether the batch's acknowledgement is to include it.
-    boolean deliver(int from, AppendBatcher.Append request) {
-        if (worker.forcesHandBack() || !receiver.accept(from, request)) {
+    boolean deliver(int from, long run, AppendBatcher.Append request) {
+        if (worker.forcesHandBack() || !receiver.accept(from, run, request)) {
             worker.count(RaftEvent.APPENDS_HANDED_BACK);
             deliver(RaftMessageCodec.asRequest(new Peer(from), request), 0);
             return false;
         }
         elections.heardFromLeader();
         // A heartbeat of the fast path is sent only when a group is quiet, so no later entry may come soon.
-        if (receiver.isApplyDue() || (request.entry == null && request.check == 0)) {
+        if (request.isHeartbeat() && request.check == 0) {
+            applyCommitted();
+            log.tail().shrink();
+        } else if (receiver.isApplyDue()) {
             applyCommitted();
         }
         return true;
@@ -165,12 +170,18 @@ final class MicroRaftAdapter
     /// Applies the committed entries that the fast path has left for later.
     void applyCommitted() {
         if (receiver.hasUnapplied()) {
-            run(receiver::applyCommitted);
+            runBesideTheTail(receiver::applyCommitted);
         }
     }
 
-    void deliver(RaftMessage received, long candidacy) {
+    /// Leaves MicroRaft as if it had taken every request itself. Call before it is given anything.
+    private void catchUpWithTheTail() {
+        receiver.handBack();
         applyCommitted();
+    }
+
+    void deliver(RaftMessage received, long candidacy) {
+        catchUpWithTheTail();
         RaftMessage message = withoutEntriesIfBacklogged(received);
         if (!elections.admits(message, candidacy)) {
             return;
@@ -281,12 +292,20 @@ final class MicroRaftAdapter
     }
 
     List<LogEntry> uncommitted() {
+        receiver.handBack();
         long last = state.log().lastLogOrSnapshotIndex();
         return last == log.committed() ? List.of() : state.log().getLogEntriesBetween(log.committed() + 1, last);
     }
 
     /// Runs a task that calls MicroRaft, and then tells the state machine what came of it.
     void run(Runnable task) {
+        if (!stopped && leader == null) {
+            catchUpWithTheTail();
+        }
+        runBesideTheTail(task);
+    }
+
+    private void runBesideTheTail(Runnable task) {
         if (!stopped) {
             tasks.add(task);
             if (!busy) {

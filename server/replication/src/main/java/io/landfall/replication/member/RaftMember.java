@@ -213,7 +213,7 @@ final class RaftMember {
 
     /// Takes a row of a batch, and says whether the batch's acknowledgement is to include it.
     boolean receive(int from, Fencing.Header header, AppendBatcher.Append request) {
-        return consensus != null && fencing.admits(from, header) && consensus.deliver(from, request);
+        return consensus != null && fencing.admits(from, header) && consensus.deliver(from, header.run(), request);
     }
 
     void receiveAcknowledgement(int from, Fencing.Header header, int term, long index, long check) {

@@ -163,7 +163,7 @@ final class RaftMessageCodec {
 
     /// A row of a batch, as the request that it stands for.
     static AppendEntriesRequest asRequest(Peer sender, AppendBatcher.Append row) {
-        byte[] entry = row.entry;
+        byte[] entry = row.entry();
         return MODELS.createAppendEntriesRequestBuilder()
                 .setGroupId(row.group)
                 .setSender(sender)

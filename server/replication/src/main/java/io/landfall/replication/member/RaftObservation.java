@@ -91,14 +91,14 @@ public sealed interface RaftObservation {
     private static void inBatch(ByteBuf in, Consumer<RaftObservation> observer) {
         boolean isAcknowledgement = in.readByte() == AppendBatcher.ACKNOWLEDGEMENT;
         long run = Fencing.Header.read(in).run();
-        AppendBatcher.Append row = new AppendBatcher.Append();
+        AppendBatcher.Append row = new AppendBatcher.Append().in(in);
         while (in.isReadable()) {
             if (isAcknowledgement) {
                 observer.accept(new Acknowledgement(
                         ValueCodec.readInt(in), run, ValueCodec.readInt(in), ValueCodec.readLong(in)));
                 var _ = ValueCodec.readLong(in);
-            } else if (row.read(in)) {
-                List<Integer> terms = row.entry == null ? List.of(row.term) : List.of(row.term, row.term);
+            } else if (row.read()) {
+                List<Integer> terms = row.isHeartbeat() ? List.of(row.term) : List.of(row.term, row.term);
                 observer.accept(new Request(row.group, run, row.term, row.previous, terms, row.committed));
             } else {
                 throw new IllegalArgumentException("A row of a batch is malformed");

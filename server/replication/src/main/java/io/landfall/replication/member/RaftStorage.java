@@ -17,6 +17,7 @@ import java.util.List;
 final class RaftStorage implements RaftStore {
     private final MemberLog log;
     private long leaderCommitted;
+    private boolean isWriting = true;
 
     RaftStorage(MemberLog log) {
         this.log = log;
@@ -27,6 +28,13 @@ final class RaftStorage implements RaftStore {
         leaderCommitted = index;
     }
 
+    /// Runs a task that gives MicroRaft entries which are in the shared log already.
+    void withoutWriting(Runnable task) {
+        isWriting = false;
+        task.run();
+        isWriting = true;
+    }
+
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
         log.write(log.hardState().withVote(state.getTerm(), Peer.nodeOf(state.getVotedFor())));
@@ -34,7 +42,9 @@ final class RaftStorage implements RaftStore {
 
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
-        log.append(entries, Math.max(log.committed(), leaderCommitted));
+        if (isWriting) {
+            log.append(entries, Math.max(log.committed(), leaderCommitted));
+        }
     }
 
     @Override

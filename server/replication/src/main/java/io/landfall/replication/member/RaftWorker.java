@@ -29,6 +29,10 @@ public final class RaftWorker {
     /// whenever the loop has applied this part of its share of the heap since the last.
     private static final int HEAP_MARKS = 3;
 
+    private static final int LEAST_TAIL_BYTES = 2 << 10;
+    /// Applying this much takes about a tenth of a millisecond, which a takeover and the loop's other work wait for.
+    private static final int MOST_TAIL_BYTES = 32 << 10;
+
     private static final int MAX_HANDOVERS_AT_ONCE = 8;
     /// Of the rate for copies.
     private static final double LEAST_FEED_SHARE = 0.1;
@@ -40,6 +44,7 @@ public final class RaftWorker {
     private final AppendBatcher batches = new AppendBatcher(this);
     private final long bytesPerHeapMark;
     private final IntObjectMap<RaftMember> byGroup = new IntObjectHashMap<>();
+    private final IntObjectMap<LogTail> tails = new IntObjectHashMap<>();
     private final List<RaftMember> members = new ArrayList<>();
 
     /// The newest of every group, also of one that has no member here: a peer's question may yet start one.
@@ -177,6 +182,7 @@ public final class RaftWorker {
     private RaftMember add(int group, MemberLog log, Groups.@Nullable Placement placement) {
         RaftMember member = new RaftMember(group, this, log, placement);
         byGroup.put(group, member);
+        tails.put(group, log.tail());
         members.add(member);
         return member;
     }
@@ -280,7 +286,11 @@ public final class RaftWorker {
         }
         run = incarnation().current();
         handovers = Math.min(handovers + 2, MAX_HANDOVERS_AT_ONCE);
-        members.forEach(RaftMember::tick);
+        for (RaftMember member : members) {
+            member.log().indexTail();
+            member.tick();
+        }
+        writer.forgetNumbers();
         if (now % TimeoutTicks.HEARTBEAT == 0) {
             catchUpThrottle.review(heartbeatNanos());
             writer.review();
@@ -414,6 +424,17 @@ public final class RaftWorker {
     @Nullable
     RaftMember member(int group) {
         return byGroup.get(group);
+    }
+
+    /// The same as its member's, without touching the member.
+    @Nullable
+    LogTail tail(int group) {
+        return tails.get(group);
+    }
+
+    /// How large a follower's [LogTail] grows before it is applied.
+    int tailBytes() {
+        return Math.clamp(bytesPerHeapMark / members.size(), LEAST_TAIL_BYTES, MOST_TAIL_BYTES);
     }
 
     AppendBatcher batches() {

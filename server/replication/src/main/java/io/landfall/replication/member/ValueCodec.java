@@ -127,13 +127,23 @@ final class ValueCodec {
 
     /// Leaves out the index, which the reader knows from where the entry is.
     static void writeEntry(ByteBuf out, LogEntry entry) {
-        writeInt(out, entry.getTerm());
-        switch (entry.getOperation()) {
-            case byte[] bytes -> writeBytes(out.writeByte(0), bytes);
-            case UpdateRaftGroupMembersOp change ->
-                writeMembers(out.writeByte(1), Configuration.of(entry.getIndex(), change));
-            default -> ((Fences) entry.getOperation()).write(out.writeByte(2));
+        if (entry.getOperation() instanceof byte[] bytes) {
+            writeEntry(out, entry.getTerm(), bytes, 0, bytes.length);
+            return;
         }
+        writeInt(out, entry.getTerm());
+        if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
+            writeMembers(out.writeByte(1), Configuration.of(entry.getIndex(), change));
+        } else {
+            ((Fences) entry.getOperation()).write(out.writeByte(2));
+        }
+    }
+
+    /// An entry of the state machine.
+    static void writeEntry(ByteBuf out, int term, byte[] bytes, int offset, int length) {
+        writeInt(out, term);
+        writeInt(out.writeByte(0), length);
+        out.writeBytes(bytes, offset, length);
     }
 
     static LogEntry readEntry(ByteBuf in, long index) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.landfall.replication.member.ScriptedGroup.Acknowledgement;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +73,12 @@ class FastPathFollowerTest {
         assertThat(acknowledgedIndexes()).isEmpty();
         assertThat(group.lastSent(AppendEntriesFailureResponse.class).getExpectedNextIndex())
                 .isEqualTo(2);
+    }
+
+    @Test
+    void aHeartbeatAfterAGapIsNotAcknowledged() {
+        check(2, 1);
+        assertThat(acknowledgedIndexes()).isEmpty();
     }
 
     @Test
@@ -167,6 +174,56 @@ class FastPathFollowerTest {
         assertThat(group.status().appliedIndex()).isEqualTo(2);
     }
 
+    // In the following, entry 2 opens the tail, and no tick passes before the next row.
+
+    @Test
+    void aCandidateWithoutTheEntriesOfTheTailGetsNoVote() {
+        append(2);
+        append(3);
+        assertThat(askForVote(2, new LogEnd(FOLLOWED_TERM, 2))).isFalse();
+    }
+
+    @Test
+    void anOpenTailTakesNoRowOnceTheMemberHasVoted() {
+        append(2);
+        group.tell(2, voteRequest(2, new LogEnd(FOLLOWED_TERM, 2)), 7);
+        append(3);
+        assertThat(acknowledgedIndexes()).containsExactly(2L);
+    }
+
+    @Test
+    void anOpenTailTakesNoRowOnceItsLeadersRunIsFenced() {
+        append(2);
+        group.tell(2, OTHERS_RUN, new ControlMessage.FenceExchange(false), Fences.NONE.withRun(1, LATER_RUN));
+        append(3);
+        assertThat(acknowledgedIndexes()).containsExactly(2L);
+    }
+
+    @Test
+    void anOpenTailTakesNoRowOfAnOlderRun() {
+        group.tellRow(1, LATER_RUN, GROUP, new LogEnd(FOLLOWED_TERM, 1), 1, ENTRY, 0);
+        append(3);
+        assertThat(acknowledgedIndexes()).containsExactly(2L);
+    }
+
+    @Test
+    void anOpenTailTakesNoRowAfterAGap() {
+        append(2);
+        append(4);
+        assertThat(acknowledgedIndexes()).containsExactly(2L);
+    }
+
+    @Test
+    void aRestartFindsTheEntriesOfTheTail() {
+        for (long index = 2; index <= 40; index++) {
+            group.tellRow(1, OTHERS_RUN, GROUP, new LogEnd(FOLLOWED_TERM, index - 1), index - 1, ENTRY, 0);
+        }
+        assertThat(acknowledgedIndexes()).endsWith(40L).hasSize(39);
+        group.restart();
+        assertThat(group.status().appliedIndex()).isEqualTo(39);
+        assertThat(askForVote(2, new LogEnd(FOLLOWED_TERM, 39))).isFalse();
+    }
+
     private void leaveEntryTwoUnapplied() {
         append(2);
         group.tellRow(1, OTHERS_RUN, GROUP, new LogEnd(FOLLOWED_TERM, 2), 2, ENTRY, 0);
@@ -183,16 +240,24 @@ class FastPathFollowerTest {
     }
 
     private void voteFor(int candidate, LogEnd log) {
-        var request = RaftMessageCodec.MODELS
+        assertThat(askForVote(candidate, log)).isTrue();
+    }
+
+    private boolean askForVote(int candidate, LogEnd log) {
+        group.tell(candidate, voteRequest(candidate, log), 7);
+        return group.lastSent(VoteResponse.class).isGranted();
+    }
+
+    private static VoteRequest voteRequest(int candidate, LogEnd log) {
+        return RaftMessageCodec.MODELS
                 .createVoteRequestBuilder()
                 .setGroupId(GROUP)
                 .setSender(new Peer(candidate))
                 .setTerm(FOLLOWED_TERM + 1)
                 .setLastLogTerm(log.term())
                 .setLastLogIndex(log.index())
-                .setSticky(false);
-        group.tell(candidate, request.build(), 7);
-        assertThat(group.lastSent(VoteResponse.class).isGranted()).isTrue();
+                .setSticky(false)
+                .build();
     }
 
     private void append(long index) {
