@@ -17,6 +17,31 @@ public interface Disk {
     /// Creates the file if there is none.
     File open(String name) throws IOException;
 
+    /// Creates the file if there is none. The offset is at most its size.
+    default Appender appendTo(String name, long offset) throws IOException {
+        File file = open(name);
+        return new Appender() {
+            private long end = offset;
+
+            @Override
+            public void append(ByteBuffer bytes) throws IOException {
+                int count = bytes.remaining();
+                file.write(end, bytes);
+                end += count;
+            }
+
+            @Override
+            public void sync() throws IOException {
+                file.sync();
+            }
+
+            @Override
+            public void close() throws IOException {
+                file.close();
+            }
+        };
+    }
+
     /// An open file stays usable under its new name.
     void rename(String from, String to) throws IOException;
 
@@ -35,6 +60,18 @@ public interface Disk {
 
     /// Leaves a hint of which segment is the newest, for an export. Call once its name is durable.
     default void noteNewest(String name) {}
+
+    /// Writes a file from some offset on. Up to a block of what follows the last write may become zeros, also beyond
+    /// the file's end. One thread calls at a time.
+    interface Appender extends AutoCloseable {
+        void append(ByteBuffer bytes) throws IOException;
+
+        /// Makes the content and the size durable.
+        void sync() throws IOException;
+
+        @Override
+        void close() throws IOException;
+    }
 
     interface File extends AutoCloseable {
         long size() throws IOException;

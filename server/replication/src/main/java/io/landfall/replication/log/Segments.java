@@ -39,6 +39,7 @@ final class Segments {
     private final Queue<String> spares = new ConcurrentLinkedQueue<>();
 
     private int sparesMade;
+    private long zerosWritten;
     private ByteBuffer zeros = ByteBuffer.allocate(0);
 
     Segments(Disk disk) {
@@ -179,6 +180,11 @@ final class Segments {
         return segment;
     }
 
+    /// For the blocks of a segment that has just been added.
+    Disk.Appender appendTo(Segment segment) throws IOException {
+        return disk.appendTo(name(segment.base()), Segment.HEADER_BYTES);
+    }
+
     /// Adds a piece to a spare of zeros if there is no spare, so that a young log's syncs are as cheap as an old one's.
     /// It grows with the log, because written all at once it would hold up the log's own syncs.
     synchronized void growSpare(int pieceBytes, int segmentBytes) throws IOException {
@@ -186,14 +192,16 @@ final class Segments {
             return;
         }
         String name = "zeros-" + sparesMade + SPARE;
-        try (Disk.File file = disk.open(name)) {
+        try (Disk.Appender file = disk.appendTo(name, zerosWritten)) {
             zeros = zeros.capacity() == pieceBytes ? zeros.clear() : ByteBuffer.allocate(pieceBytes);
-            file.write(file.size(), zeros);
+            file.append(zeros);
             file.sync();
-            if (file.size() >= segmentBytes) {
-                sparesMade++;
-                spares.add(name);
-            }
+        }
+        zerosWritten += pieceBytes;
+        if (zerosWritten >= segmentBytes) {
+            zerosWritten = 0;
+            sparesMade++;
+            spares.add(name);
         }
     }
 

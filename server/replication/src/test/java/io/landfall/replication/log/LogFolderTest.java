@@ -106,8 +106,10 @@ class LogFolderTest {
         Disk real = new RealDisk(used);
         Disk failing = (Disk) Proxy.newProxyInstance(
                 Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
-                    for (Object name : arguments == null ? new Object[0] : arguments) {
-                        requireInode(used.resolve((String) name));
+                    for (Object argument : arguments == null ? new Object[0] : arguments) {
+                        if (argument instanceof String name) {
+                            requireInode(used.resolve(name));
+                        }
                     }
                     return method.invoke(real, arguments);
                 });

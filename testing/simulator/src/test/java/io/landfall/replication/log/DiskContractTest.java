@@ -51,6 +51,28 @@ class DiskContractTest {
         assertThat(content("a")).isEqualTo("aXcd\0\0Y");
     }
 
+    /// The sizes end before, at and after the end of a block, and of the real disk's buffer.
+    @Test
+    void appendsFollowWhatWasThereAndAreSeenByAReaderOfTheSameBlock() throws IOException {
+        StringBuilder expected = new StringBuilder("head");
+        create("a", expected.toString());
+        try (Disk.File reader = disk.open("a");
+                Disk.Appender appender = disk.appendTo("a", expected.length())) {
+            for (int size : new int[] {1, 4090, 1, 4096, 1, 3 << 20, 5000, (1 << 20) - 905, 7}) {
+                String more = new SplittableRandom(expected.length())
+                        .ints(size, 1, 256)
+                        .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                        .toString();
+                appender.append(bytes(more));
+                appender.sync();
+                ByteBuffer read = ByteBuffer.allocate(expected.append(more).length());
+                reader.read(0, read);
+                assertThat(read.flip().mismatch(bytes(expected.toString()))).isEqualTo(-1);
+            }
+        }
+        assertThat(content("a").substring(expected.length())).matches("\0{0,4095}");
+    }
+
     @Test
     void aReadPastTheEndFails() throws IOException {
         create("a", "abcd");

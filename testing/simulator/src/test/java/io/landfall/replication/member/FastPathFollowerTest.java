@@ -10,9 +10,13 @@ import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// What a follower does with the rows of a batch. Node 1 leads, and entry 1 is committed.
 class FastPathFollowerTest {
@@ -174,40 +178,49 @@ class FastPathFollowerTest {
         assertThat(group.status().appliedIndex()).isEqualTo(2);
     }
 
-    // In the following, entry 2 opens the tail, and no tick passes before the next row.
+    /// Entry 2 opens the tail. The next tick closes it, and so would hide a mistake.
+    @Retention(RetentionPolicy.RUNTIME)
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 20, 30, 40})
+    private @interface AtEachPointOfATick {}
 
-    @Test
-    void aCandidateWithoutTheEntriesOfTheTailGetsNoVote() {
+    @AtEachPointOfATick
+    void aCandidateWithoutTheEntriesOfTheTailGetsNoVote(int millis) {
+        group.runFor(Duration.ofMillis(millis));
         append(2);
         append(3);
         assertThat(askForVote(2, new LogEnd(FOLLOWED_TERM, 2))).isFalse();
     }
 
-    @Test
-    void anOpenTailTakesNoRowOnceTheMemberHasVoted() {
+    @AtEachPointOfATick
+    void anOpenTailTakesNoRowOnceTheMemberHasVoted(int millis) {
+        group.runFor(Duration.ofMillis(millis));
         append(2);
         group.tell(2, voteRequest(2, new LogEnd(FOLLOWED_TERM, 2)), 7);
         append(3);
         assertThat(acknowledgedIndexes()).containsExactly(2L);
     }
 
-    @Test
-    void anOpenTailTakesNoRowOnceItsLeadersRunIsFenced() {
+    @AtEachPointOfATick
+    void anOpenTailTakesNoRowOnceItsLeadersRunIsFenced(int millis) {
+        group.runFor(Duration.ofMillis(millis));
         append(2);
         group.tell(2, OTHERS_RUN, new ControlMessage.FenceExchange(false), Fences.NONE.withRun(1, LATER_RUN));
         append(3);
         assertThat(acknowledgedIndexes()).containsExactly(2L);
     }
 
-    @Test
-    void anOpenTailTakesNoRowOfAnOlderRun() {
+    @AtEachPointOfATick
+    void anOpenTailTakesNoRowOfAnOlderRun(int millis) {
+        group.runFor(Duration.ofMillis(millis));
         group.tellRow(1, LATER_RUN, GROUP, new LogEnd(FOLLOWED_TERM, 1), 1, ENTRY, 0);
         append(3);
         assertThat(acknowledgedIndexes()).containsExactly(2L);
     }
 
-    @Test
-    void anOpenTailTakesNoRowAfterAGap() {
+    @AtEachPointOfATick
+    void anOpenTailTakesNoRowAfterAGap(int millis) {
+        group.runFor(Duration.ofMillis(millis));
         append(2);
         append(4);
         assertThat(acknowledgedIndexes()).containsExactly(2L);
