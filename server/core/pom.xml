@@ -10,4 +10,8 @@
   <artifactId>landfall-core</artifactId>
   <description>The protocol: collections, the ledger, coordinators and the directory. No socket, thread, disk or clock.</description>
 
+
+  <properties>
+    <test.forks>0.5C</test.forks>
+  </properties>
 </project>

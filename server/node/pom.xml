@@ -11,7 +11,7 @@
   <description>A node: runs the protocol on replication and storage, and serves the API.</description>
 
   <properties>
-    <test.forks>0.1C</test.forks>
+    <test.forks>0.34C</test.forks>
   </properties>
 
   <dependencies>
