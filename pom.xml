@@ -16,6 +16,7 @@
   <modules>
     <module>api</module>
     <module>clients/java</module>
+    <module>clients/junit</module>
     <module>server/core</module>
     <module>server/guarded-raft</module>
     <module>server/replication</module>

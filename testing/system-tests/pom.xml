@@ -13,6 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>io.landfall</groupId>
+      <artifactId>landfall-junit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.landfall</groupId>
       <artifactId>landfall-cli</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -18,6 +18,7 @@ import io.landfall.core.message.ToDirectory;
 import io.landfall.replication.Groups;
 import io.landfall.replication.RaftGroups;
 import io.landfall.replication.net.Network;
+import io.landfall.replication.solo.SoloGroups;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.calls.CallRouter;
@@ -55,6 +56,7 @@ public final class Node implements NodeService {
     private static final long LEARN_NANOS = SECONDS.toNanos(5);
 
     private final CatalogCache catalog;
+    private final boolean isAlone;
     private final Groups groups;
     private final InjectedStalls stalls;
     private final List<Gateway> gateways;
@@ -92,18 +94,26 @@ public final class Node implements NodeService {
         gateways = loops.stream()
                 .map(services -> new Gateway(services, platform.random().nextLong(Long.MAX_VALUE / 2)))
                 .toList();
-        groups = RaftGroups.start(
-                identity.node(),
-                platform.drawnRun(),
-                platform.loops(),
-                platform.network(),
-                platform.log(),
-                new StateStoreAdapter(platform.store()),
-                members,
-                settings.raft(),
-                platform.random(),
-                // Nothing else uses the budget yet.
-                heap.hasShrunk(catalog.get()) ? budget.capacityBytes() : Long.MAX_VALUE);
+        isAlone = identity.isAlone();
+        groups = isAlone
+                ? SoloGroups.start(
+                        first.loop(),
+                        platform.log(),
+                        new StateStoreAdapter(platform.store()),
+                        members,
+                        settings.raft().checkpointBytes())
+                : RaftGroups.start(
+                        identity.node(),
+                        platform.drawnRun(),
+                        platform.loops(),
+                        platform.network(),
+                        platform.log(),
+                        new StateStoreAdapter(platform.store()),
+                        members,
+                        settings.raft(),
+                        platform.random(),
+                        // Nothing else uses the budget yet.
+                        heap.hasShrunk(catalog.get()) ? budget.capacityBytes() : Long.MAX_VALUE);
         meters = new MetricsCollector(loops, groups, platform.log());
         sampler = new NodeSampler(first, meters, groups, members, catalog);
         overviewCollector = new OverviewCollector(
@@ -201,6 +211,10 @@ public final class Node implements NodeService {
     }
 
     private CompletableFuture<Void> changeNodes(Supplier<ToDirectory> checked) {
+        if (isAlone) {
+            return CompletableFuture.failedFuture(new ApiException(
+                    Status.Code.FAILED_PRECONDITION, "`landfall dev` is always one node: use `landfall cluster up`"));
+        }
         return order(() -> calls.changeDirectory(checked.get()));
     }
 

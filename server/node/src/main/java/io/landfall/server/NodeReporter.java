@@ -72,7 +72,7 @@ final class NodeReporter {
     /// Call, on any thread, for each answer about the clock and each reminder from the directory. The first come every
     /// second. If the peers that give them are dead, the directory reminds this node once it has fallen silent.
     void heardFrom(int node) {
-        if (node != bus.self()) {
+        if (node != bus.self() || catalog.get().nodes().size() == 1) {
             heardAPeer.set(true);
         }
     }

@@ -37,6 +37,7 @@ class ArchitectureTest {
             entry("security", List.of()),
             entry("server", List.of("api", "core", "replication", "security", "storage")),
             entry("client", List.of("api")),
+            entry("junit", List.of("api", "client")),
             entry("local", List.of("api", "client")),
             entry("bench", List.of("api", "client")),
             entry("ycsb", List.of("api", "client")),

@@ -111,7 +111,7 @@ final class CollectionCreator {
         return founders.stream()
                         .filter(node -> livenessProbe.hasAnsweredSince(node, request.mark))
                         .count()
-                > FailureDomains.MEMBERS / 2;
+                >= scheduler.majority();
     }
 
     private Optional<ToGateway> answerWithoutCreating(String name, Predicate<Integer> isPresent) {

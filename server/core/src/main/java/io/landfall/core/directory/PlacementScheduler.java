@@ -74,6 +74,11 @@ final class PlacementScheduler {
         return catalog;
     }
 
+    /// Of a new group's founders. Only `landfall dev` has fewer than five nodes.
+    int majority() {
+        return catalog.nodes().size() == 1 ? 1 : FailureDomains.MEMBERS / 2 + 1;
+    }
+
     /// That event is logged before the next change, if there is one.
     void beginWith(Event first) {
         opening = List.of(first);
@@ -154,7 +159,7 @@ final class PlacementScheduler {
     /// @param hasKnownRun whether the catalog's run of that node is its present one
     Optional<Group> plan(String name, Predicate<Integer> hasKnownRun) {
         Group group = place(name, hasKnownRun);
-        boolean canBeBorn = group.members().stream().filter(hasKnownRun).count() > FailureDomains.MEMBERS / 2
+        boolean canBeBorn = group.members().stream().filter(hasKnownRun).count() >= majority()
                 && group.members().stream().map(catalog.nodes()::get).noneMatch(isFullForNewGroups());
         return canBeBorn ? Optional.of(group) : Optional.empty();
     }

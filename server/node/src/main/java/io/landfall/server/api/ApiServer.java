@@ -100,6 +100,10 @@ public final class ApiServer implements AutoCloseable {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
+    public int port() {
+        return server.activeLocalPort();
+    }
+
     /// The pattern of every route, gRPC's too.
     List<Route> routes() {
         return server.serviceConfigs().stream().map(ServiceConfig::route).toList();

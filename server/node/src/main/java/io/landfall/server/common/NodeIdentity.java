@@ -6,4 +6,9 @@ import java.util.List;
 /// Which node of which cluster a data folder belongs to. None of it ever changes.
 ///
 /// @param founders the nodes that formed the cluster, numbered from 0
-public record NodeIdentity(String cluster, int node, List<NodeInfo> founders, int ledgerShards) {}
+public record NodeIdentity(String cluster, int node, List<NodeInfo> founders, int ledgerShards) {
+    /// Whether this is `landfall dev`. No cluster can be formed of one node.
+    public boolean isAlone() {
+        return founders.size() == 1;
+    }
+}

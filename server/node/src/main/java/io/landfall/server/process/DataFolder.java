@@ -65,6 +65,9 @@ public final class DataFolder implements AutoCloseable {
             throw new StartupException("%s is not a folder: choose another --data", root);
         }
         Files.createDirectories(root, OwnerOnly.FOLDER);
+        if (Files.exists(root.resolve(DevFolder.MARK))) {
+            throw new StartupException("%s belongs to `landfall dev`: give --data an empty folder", root);
+        }
         Path lockFile = root.resolve("lock");
         if (!Files.exists(lockFile)
                 && !Files.exists(root.resolve("identity"))

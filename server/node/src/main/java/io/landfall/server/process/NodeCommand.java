@@ -75,11 +75,9 @@ public class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        configureLibraries();
+        Libraries.configure(security.folder != null);
         NodeProcess.Options options = options();
-        Thread.setDefaultUncaughtExceptionHandler((thread, thrown) -> {
-            throw Halt.because("its thread " + thread.getName() + " failed. This is a bug; restart the node", thrown);
-        });
+        Halt.onUncaughtFailures();
         NodeProcess process = NodeProcess.start(options);
         if (!shareCores) {
             ThreadPinning.start(loops);
@@ -153,22 +151,5 @@ public class NodeCommand implements Callable<Integer> {
                     text, option, address.getHost());
         }
         return address;
-    }
-
-    /// Read when the libraries load. An operator's own `-D` wins.
-    private void configureLibraries() {
-        var properties = System.getProperties();
-        properties.putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
-        properties.putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
-        properties.putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
-        properties.putIfAbsent("org.slf4j.simpleLogger.showThreadName", "false");
-        // Any client could make it log a line for each frame.
-        properties.putIfAbsent("org.slf4j.simpleLogger.log.io.netty.handler.codec.http2", "warn");
-        properties.putIfAbsent("org.slf4j.simpleLogger.log.com.linecorp.armeria", "error");
-        properties.putIfAbsent("com.linecorp.armeria.numCommonWorkers", "1");
-        if (security.folder == null) {
-            // Skips unpacking a native TLS library.
-            properties.putIfAbsent("com.linecorp.armeria.tlsEngineType", "JDK");
-        }
     }
 }

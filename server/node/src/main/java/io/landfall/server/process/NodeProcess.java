@@ -7,7 +7,6 @@ import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
-import io.landfall.api.ProcessMeters;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.log.UnknownFormat;
@@ -331,19 +330,13 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                 : CompletableFuture.completedFuture(
                         NodeStatus.newBuilder().setState(NodeStatus.State.EMPTY).build());
         NodeKeys keys = options.apiSettings().keys();
-        NodeStatus used = ProcessMeters.read();
+        NodeStatus used = ProcessStatus.read(budget);
         return status.thenApply(found -> found.toBuilder()
                 .setSelf(describeSelf(found.getState())
                         .setId(found.getSelf().getId())
                         .setRetired(found.getSelf().getRetired()))
                 .setState(stopping && node.isDone() ? NodeStatus.State.STOPPING : found.getState())
                 .mergeFrom(used)
-                .setMemory(NodeStatus.Memory.newBuilder()
-                        .setBudgetBytes(budget.capacityBytes())
-                        .setRequestBytes(budget.requestBytes())
-                        .setUnsavedBytes(budget.unsavedBytes())
-                        .setRefusals(budget.refusals()))
-                .addAllThrottles(budget.throttles().current())
                 .setCertificateExpires(keys == null ? 0 : keys.expires().getEpochSecond())
                 .putAllCounters(network.counters())
                 .build());

@@ -1,0 +1,121 @@
+package io.landfall.junit;
+
+import io.landfall.client.Credentials;
+import io.landfall.client.Draft;
+import io.landfall.client.Landfall;
+import io.landfall.client.Outcome;
+import io.landfall.client.Settings;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * Runs {@code landfall dev} on a free port, with no data. In a static field it serves all tests of the class, and
+ * otherwise each test gets its own.
+ *
+ * <pre>{@code
+ * @RegisterExtension
+ * final LandfallDev dev = LandfallDev.withCollections("orders", "capacity");
+ * }</pre>
+ *
+ * It runs the {@code landfall} on the PATH, or the one that {@code LANDFALL_COMMAND} names.
+ */
+public final class LandfallDev implements BeforeAllCallback, AfterAllCallback, BeforeEachCallback, AfterEachCallback {
+    private static final Duration SHORT_HOLD = Duration.ofMillis(200);
+
+    private record Running(ExtensionContext owner, DevProcess process, Landfall client) {}
+
+    private final String command;
+    private final List<String> collections;
+    private volatile @Nullable Running running;
+
+    private LandfallDev(String command, List<String> collections) {
+        this.command = command;
+        this.collections = collections;
+    }
+
+    public static LandfallDev withCollections(String... names) {
+        return new LandfallDev(System.getenv().getOrDefault("LANDFALL_COMMAND", "landfall"), List.of(names));
+    }
+
+    /** The same, run by this {@code landfall} command. */
+    public LandfallDev withCommand(String path) {
+        return new LandfallDev(path, collections);
+    }
+
+    /** As {@code HOST:PORT}, for an application that makes its own client. */
+    public String address() {
+        return running().process.address();
+    }
+
+    /** A client that is closed with the node. Its hold is short, so that {@link #makePartial} is quick. */
+    public Landfall client() {
+        return running().client;
+    }
+
+    /**
+     * Runs a booking so that it ends partial: all of it lands but its part in one collection. Its commit is kept from
+     * that collection until its hold is over, and the rival commits there instead. So this takes about the booking's
+     * hold and a second more. Run no other transaction on that collection meanwhile.
+     *
+     * @param booking runs on another thread, and must wait for its transaction
+     * @param rival must conflict with the booking in that collection
+     * @throws IllegalStateException if no partial came of it, and says why
+     */
+    public Outcome.Partial makePartial(String collection, Runnable booking, Draft rival) {
+        try (Overtaking overtaking = new Overtaking(address(), client(), collection)) {
+            return overtaking.run(booking, rival);
+        }
+    }
+
+    private Running running() {
+        Running now = running;
+        if (now == null) {
+            throw new IllegalStateException("landfall dev is not running: mark the field with @RegisterExtension.");
+        }
+        return now;
+    }
+
+    private synchronized void start(ExtensionContext owner) {
+        if (running == null) {
+            DevProcess process = new DevProcess(command, collections);
+            Settings settings =
+                    Settings.defaults().withCredentials(Credentials.none()).withHold(SHORT_HOLD);
+            running = new Running(owner, process, Landfall.connect(process.address(), settings));
+        }
+    }
+
+    private synchronized void stop(ExtensionContext owner) {
+        Running now = running;
+        if (now != null && now.owner.equals(owner)) {
+            running = null;
+            now.client.close();
+            now.process.close();
+        }
+    }
+
+    @Override
+    public void beforeAll(ExtensionContext context) {
+        start(context);
+    }
+
+    @Override
+    public void beforeEach(ExtensionContext context) {
+        start(context);
+    }
+
+    @Override
+    public void afterEach(ExtensionContext context) {
+        stop(context);
+    }
+
+    @Override
+    public void afterAll(ExtensionContext context) {
+        stop(context);
+    }
+}

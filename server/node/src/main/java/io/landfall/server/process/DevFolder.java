@@ -1,0 +1,73 @@
+package io.landfall.server.process;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/// All that `landfall dev` keeps. Its log is not Raft's, so neither kind of node uses the other's folder.
+///
+/// ```
+/// development   the format of the rows. It is locked while the node runs
+/// log/, state/  as in a [DataFolder]
+/// ```
+record DevFolder(Path root, FileChannel lock) {
+    static final String MARK = "development";
+
+    static DevFolder lock(Path path) throws IOException {
+        Path root = path.toAbsolutePath().normalize();
+        if (Files.exists(root) && !Files.isDirectory(root)) {
+            throw new StartupException("%s is not a folder: choose another --data", root);
+        }
+        if (!Files.isRegularFile(root.resolve(MARK))
+                && Stream.of(MARK, "identity", "lock", "log", "state")
+                        .map(root::resolve)
+                        .anyMatch(Files::exists)) {
+            throw new StartupException(
+                    "%s holds a real node's data, or other files: give --data an empty folder", root);
+        }
+        Files.createDirectories(root, OwnerOnly.FOLDER);
+        FileChannel mark = FileChannel.open(root.resolve(MARK), Set.of(CREATE, READ, WRITE), OwnerOnly.FILE);
+        if (mark.tryLock() == null) {
+            throw new StartupException(
+                    "the data folder %s is in use: stop the other node, or choose another --data", root);
+        }
+        DevFolder folder = new DevFolder(root, mark);
+        folder.raiseFormat();
+        FileTree files = new FileTree.Local();
+        files.makeFolder(folder.log());
+        files.makeFolder(folder.state());
+        files.sync(root);
+        return folder;
+    }
+
+    private void raiseFormat() throws IOException {
+        ByteBuffer stored = ByteBuffer.allocate(Integer.BYTES);
+        lock.read(stored, 0);
+        int format = stored.getInt(0);
+        if (format > DataFolder.FORMAT) {
+            throw new StartupException(
+                    "%s has format %d, and this version reads format %d: run the version that wrote it",
+                    root, format, DataFolder.FORMAT);
+        }
+        if (format < DataFolder.FORMAT) {
+            lock.write(stored.clear().putInt(0, DataFolder.FORMAT), 0);
+            lock.force(true);
+        }
+    }
+
+    Path log() {
+        return root.resolve("log");
+    }
+
+    Path state() {
+        return root.resolve("state");
+    }
+}

@@ -1,0 +1,22 @@
+package io.landfall.server.process;
+
+/// Settings that libraries read when they load. An operator's own `-D` wins.
+final class Libraries {
+    private Libraries() {}
+
+    static void configure(boolean usesTls) {
+        var properties = System.getProperties();
+        properties.putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
+        properties.putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+        properties.putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
+        properties.putIfAbsent("org.slf4j.simpleLogger.showThreadName", "false");
+        // Any client could make it log a line for each frame.
+        properties.putIfAbsent("org.slf4j.simpleLogger.log.io.netty.handler.codec.http2", "warn");
+        properties.putIfAbsent("org.slf4j.simpleLogger.log.com.linecorp.armeria", "error");
+        properties.putIfAbsent("com.linecorp.armeria.numCommonWorkers", "1");
+        if (!usesTls) {
+            // Skips unpacking a native TLS library.
+            properties.putIfAbsent("com.linecorp.armeria.tlsEngineType", "JDK");
+        }
+    }
+}

@@ -1,0 +1,205 @@
+package io.landfall.replication.solo;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.landfall.replication.Groups;
+import io.landfall.replication.StateMachine;
+import io.landfall.replication.StateStore;
+import io.landfall.replication.log.SharedLog;
+import io.landfall.replication.loop.Halt;
+import io.landfall.replication.loop.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/// Groups whose only member is this node, on one loop, with no Raft. Nothing is replicated: what was committed survives
+/// a crash, but not the disk.
+///
+/// MicroRaft would let a lone voter commit before the fsync. See journal/development-mode.md.
+public final class SoloGroups implements Groups {
+    /// With no peer to compare it with, every process counts as the same run.
+    public static final long RUN = 1;
+
+    static final int SELF = 0;
+
+    private static final long CHECK_NANOS = SECONDS.toNanos(1);
+
+    private final Loop loop;
+    private final SharedLog blocks;
+    private final SoloLog log;
+    private final StateStore store;
+    private final StateMachine.Factory machines;
+    private final long checkpointBytes;
+    private final Map<Integer, SoloMember> members = new TreeMap<>();
+    private long checkpointed;
+
+    private SoloGroups(
+            Loop loop, SharedLog blocks, StateStore store, StateMachine.Factory machines, long checkpointBytes) {
+        this.loop = loop;
+        this.blocks = blocks;
+        this.store = store;
+        this.machines = machines;
+        this.checkpointBytes = checkpointBytes;
+        log = new SoloLog(blocks, loop);
+    }
+
+    /// Reads the log on the caller's thread, and applies it on the loop.
+    ///
+    /// @param checkpointBytes how much the log grows before the state is flushed and the log trimmed
+    public static SoloGroups start(
+            Loop loop, SharedLog blocks, StateStore store, StateMachine.Factory machines, long checkpointBytes) {
+        List<SoloLog.Entry> entries = new ArrayList<>();
+        if (blocks.replay((_, block) -> entries.add(SoloLog.Entry.read(block))) == SharedLog.Condition.DAMAGED) {
+            throw damaged("its log is damaged");
+        }
+        SoloGroups groups = new SoloGroups(loop, blocks, store, machines, checkpointBytes);
+        loop.execute(() -> groups.resume(entries));
+        return groups;
+    }
+
+    private void resume(List<SoloLog.Entry> entries) {
+        for (SoloLog.Entry entry : entries) {
+            if (!members.computeIfAbsent(entry.group(), this::open).replay(entry)) {
+                throw damaged("its state is older than its log");
+            }
+        }
+        members.values().forEach(SoloMember::beginTerm);
+        checkpointed = blocks.start();
+        checkpointIfDue();
+    }
+
+    private static Error damaged(String what) {
+        return Halt.because(what + ", and there is no other copy. Give --data an empty folder", null);
+    }
+
+    private SoloMember open(int group) {
+        return new SoloMember(group, log, machines.open(group));
+    }
+
+    private void checkpointIfDue() {
+        long applied = log.finishedPosition();
+        if (applied - checkpointed < checkpointBytes) {
+            loop.schedule(CHECK_NANOS, this::checkpointIfDue);
+            return;
+        }
+        List<CompletableFuture<Void>> saves = new ArrayList<>();
+        for (SoloMember member : members.values()) {
+            CompletableFuture<Void> saved = new CompletableFuture<>();
+            saves.add(saved);
+            member.save(() -> saved.complete(null));
+        }
+        var _ = CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> store.flush())
+                .whenComplete((_, failure) -> loop.execute(() -> trim(applied, failure == null)));
+    }
+
+    private void trim(long applied, boolean isFlushed) {
+        if (isFlushed) {
+            blocks.trim(applied);
+            checkpointed = applied;
+        }
+        loop.schedule(CHECK_NANOS, this::checkpointIfDue);
+    }
+
+    @Override
+    public Loop loopOf(int group) {
+        return loop;
+    }
+
+    @Override
+    public void place(int group, Placement placement) {
+        loop.execute(() -> {
+            if (!members.containsKey(group)) {
+                SoloMember member = open(group);
+                members.put(group, member);
+                member.beginTerm();
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<Status>> status() {
+        return CompletableFuture.supplyAsync(
+                () -> members.values().stream().map(SoloMember::status).toList(), loop);
+    }
+
+    @Override
+    public void stepDownAbruptly() {
+        loop.execute(() -> members.values().forEach(SoloMember::beginTerm));
+    }
+
+    @Override
+    public void probeLog(Runnable durable) {
+        loop.execute(() -> log.afterAppends(durable));
+    }
+
+    @Override
+    public long run() {
+        return RUN;
+    }
+
+    @Override
+    public boolean hasRecorded(long run) {
+        return run == RUN;
+    }
+
+    // The rest concerns other members, and there are none.
+
+    @Override
+    public CompletableFuture<Void> stepDown() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Void> whenMembersAreDurable() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, Long>> lags() {
+        return CompletableFuture.completedFuture(Map.of());
+    }
+
+    @Override
+    public CompletableFuture<Set<Integer>> closedNodes(int group) {
+        return CompletableFuture.completedFuture(Set.of());
+    }
+
+    @Override
+    public void logLease(long since) {}
+
+    @Override
+    public OptionalLong loggedLease() {
+        return OptionalLong.empty();
+    }
+
+    @Override
+    public boolean isFenced() {
+        return false;
+    }
+
+    @Override
+    public boolean isStalled() {
+        return false;
+    }
+
+    @Override
+    public boolean hasSlowLog() {
+        return false;
+    }
+
+    @Override
+    public void proceedWithout(Set<Integer> nodes) {}
+
+    @Override
+    public void consult(Directory directory) {}
+
+    @Override
+    public Map<String, Long> counters() {
+        return Map.of();
+    }
+}

@@ -1,0 +1,101 @@
+package io.landfall.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.landfall.api.PartOutcome;
+import io.landfall.client.Draft;
+import io.landfall.client.Landfall;
+import io.landfall.client.Outcome;
+import io.landfall.junit.LandfallDev;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/// As an application's tests use it.
+class JunitExtensionTest {
+    @RegisterExtension
+    static final LandfallDev dev =
+            LandfallDev.withCollections("invoices", "capacity").withCommand(Command.LANDFALL);
+
+    @Test
+    void aBookingCanBeMadePartialAndThenRepaired() {
+        Landfall landfall = dev.client();
+        landfall.transact("stock", tx -> tx.put("capacity", "lane", 2));
+        AtomicReference<Outcome> told = new AtomicReference<>();
+
+        Outcome.Partial partial = dev.makePartial(
+                "capacity", () -> told.set(book("first", "lane")), new Draft().add("capacity", "lane", -2, 0));
+
+        assertThat(told.get()).isInstanceOf(Outcome.Partial.class);
+        assertThat(partial.notLanded()).extracting(PartOutcome::getCollection).containsExactly("capacity");
+        assertThat(landfall.read("invoices", "first").getInt()).isEqualTo(950);
+        assertThat(landfall.partials().map(Outcome::id)).contains("first");
+        assertThat(landfall.repair(partial, tx -> partial.notLanded().forEach(tx::redo)))
+                .isInstanceOf(Outcome.Lost.class);
+        landfall.transact("restock", tx -> tx.add("capacity", "lane", 5));
+        assertThat(landfall.repair(partial, tx -> partial.notLanded().forEach(tx::redo)))
+                .isInstanceOf(Outcome.Committed.class);
+        assertThat(landfall.read("capacity", "lane").getInt()).isEqualTo(3);
+    }
+
+    @Test
+    void aRivalThatOverwritesMakesOneToo() {
+        dev.client().transact("stock-wide", tx -> tx.put("capacity", "wide", 9));
+
+        Outcome.Partial partial =
+                dev.makePartial("capacity", () -> book("second", "wide"), new Draft().put("capacity", "wide", 0));
+
+        assertThat(partial.landed()).extracting(PartOutcome::getCollection).containsExactly("invoices");
+    }
+
+    @Test
+    void whatCannotEndPartialIsExplainedAndLeavesNoFault() {
+        dev.client().transact("stock-roomy", tx -> tx.put("capacity", "roomy", 9));
+        Draft harmless = new Draft().put("capacity", "other", 1);
+
+        assertThatThrownBy(() -> dev.makePartial("capacity", () -> book("third", "roomy"), harmless))
+                .hasMessageContaining("The rival must write a key of the booking");
+        assertThatThrownBy(() -> dev.makePartial("capacity", () -> book("fourth", "empty"), harmless))
+                .hasMessageContaining("not be lost");
+        assertThat(book("fifth", "roomy")).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aNodeThatDoesNotStartSaysWhy() {
+        LandfallDev wrong = LandfallDev.withCollections("no spaces");
+
+        assertThatThrownBy(() -> start(wrong.withCommand(Command.LANDFALL))).hasMessageContaining("landfall: ");
+        assertThatThrownBy(() -> start(wrong.withCommand("./no-such-command")))
+                .hasMessageContaining("LANDFALL_COMMAND");
+    }
+
+    @SuppressWarnings("NullAway")
+    private static void start(LandfallDev extension) {
+        extension.beforeEach(null);
+    }
+
+    private static Outcome book(String name, String lane) {
+        return dev.client().transact(name, tx -> {
+            tx.insert("invoices", name, 950);
+            tx.add("capacity", lane, -2, 0);
+        });
+    }
+
+    @Nested
+    class InAnInstanceField {
+        @RegisterExtension
+        final LandfallDev own = LandfallDev.withCollections("orders").withCommand(Command.LANDFALL);
+
+        @RepeatedTest(2)
+        void eachTestHasItsOwnNode() {
+            Outcome outcome = own.client().transact("same", tx -> tx.insert("orders", "k", 1));
+
+            assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+            assertThat(outcome.replay()).isFalse();
+            assertThat(own.address()).isNotEqualTo(dev.address());
+        }
+    }
+}
