@@ -41,4 +41,6 @@ The usual invariants and the checker judge them, and the cluster must become who
 | With no search for a later configuration (`RecoveryProbe.rulesOutASuccessor`) | 60 | 8, of which 7 are among the first 40 |
 | With no witnesses (`Mover.mayLeave`) | 60 | 0. Six scripted scenes of `FormerClusterTest` fail |
 
+Where nodes are not replaced by themselves, six seeds in ten play [the retired node's scene](bugs/retired-node-starts-a-former-cluster.md) instead of steps 1 to 3. The table is from before that.
+
 The witnesses matter only if the right five disks are spoiled within one lease, which few seeds draw. These seeds have no other faults, and no wrong clocks.

@@ -17,7 +17,7 @@ first, the fifth from a backup. The two still seem to have leases, so the five d
 - A lease is dated by a time that a majority of one group's clocks had reached, by readings from the last 10 s (`ClusterClock.span`). Without those it is not renewed. The date is taken when the question is sent, so no pause can make it later.
 - Only the directory's answer gives a lease. A founder stays `UNCONFIRMED` until it has saved one, so `init` waits for that (`foundersHaveTheirLeasesOnceTheySayThatTheyServe`).
 
-So the date is never too late, and the present never too early, unless three of five clocks are wrong at one time. [That has no fix](../former-cluster-limits.md).
+So the date is never too late, and the present never too early, unless three of five clocks are wrong at one time. [Later, one right clock became enough](three-slow-clocks.md).
 
 **Cost.** A probe's answer has 24 bytes in place of a flag, within version 7 of the wire. Nothing stored has changed. `init` takes up to about a second longer, and a power cut that costs a disk before it has returned can need an order.
 A node fetches the catalog once more when it starts. It renews no lease while most of its first group is down, or while too few of the clocks that it can read are right, and then counts as bad in a cold start ten minutes later.

@@ -2,7 +2,7 @@
  * again if all that hold the change which ended them have bad disks, and at most two of the five are empty or have
  * outlived their leases. With at most two restored disks, that takes a node which missed the change and has a lease.
  * It must be impossible as long as at most two bad disks are those of present voters, and no retired node starts with
- * its data. With two such nodes it must be impossible even if they are retired.
+ * its data. With two such nodes it must be impossible even if they are retired. short-lease.pml has the case of one.
  *
  * Deep: -DSWAPS=3
  */

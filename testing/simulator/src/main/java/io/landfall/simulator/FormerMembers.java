@@ -36,7 +36,7 @@ final class FormerMembers {
     private final Operator operator;
     private final FaultBudget budget;
     private final Diary diary;
-    private final Duration lease;
+    private final Duration shortLease;
     private final boolean replacesByItself;
     private final Set<String> groups;
 
@@ -60,14 +60,61 @@ final class FormerMembers {
         this.operator = operator;
         this.budget = budget;
         this.diary = diary;
-        lease = BalancingSettings.lease(plan.settings().balancing().replaceAfter());
-        replacesByItself = lease.compareTo(TO_LEAVE) < 0;
+        Duration replaceAfter = plan.settings().balancing().replaceAfter();
+        shortLease = BalancingSettings.shortLease(replaceAfter);
+        replacesByItself = BalancingSettings.lease(replaceAfter).compareTo(TO_LEAVE) < 0;
         groups = cluster.voters().keySet();
     }
 
     /// Call on a cluster that is whole and quiet. Returns once every member has been started again.
     void play() {
         workload.resume();
+        if (!replacesByItself && world.chance(0.6)) {
+            spoilFourBesideARetiredNode();
+        } else {
+            moveAwayAndSpoil();
+        }
+        workload.stop();
+    }
+
+    /// One founder dies and is retired with its data. Two more are drained as quickly as the cluster allows. Then all
+    /// four that saw the first leave are emptied or restored, and the founders start before any other node.
+    private void spoilFourBesideARetiredNode() {
+        backUp();
+        List<Host> founders = new ArrayList<>(cluster.running());
+        Collections.shuffle(founders, world.random());
+        List<Host> leaving = founders.subList(1, 3);
+        // The operator may take a drain back, and the node may then get its votes again.
+        if (moveAwayFrom(founders.subList(0, 1), false)
+                && leaving.stream().allMatch(this::drainAlive)
+                && leaving.stream().allMatch(host -> hasNoVote(host, groupsLed()))) {
+            diary.count("two_left_after_a_retired_node");
+            List<Host> hosts = cutPower();
+            List<Host> aware = new ArrayList<>(founders.subList(1, 5));
+            if (world.chance(0.5)) {
+                Collections.shuffle(aware, world.random());
+            }
+            aware.subList(0, 2).forEach(host -> host.machine.wipeDisk());
+            aware.subList(2, 4)
+                    .forEach(host -> host.machine.restoreDisk(
+                            requireNonNull(backups.get(host)).getFirst()));
+            aware.forEach(host -> budget.distrust(host, Trust.BAD));
+            startInTwoLots(hosts, 5);
+        } else {
+            startInSomeOrder(cutPower());
+        }
+    }
+
+    /// Returns whether it has lost its votes.
+    private boolean drainAlive(Host host) {
+        int members = cluster.members().size();
+        return operator.join()
+                && world.runUntilSeen(() -> cluster.members().size() > members, TO_LEAVE)
+                && operator.drain(host)
+                && world.runUntilSeen(() -> hasNoVote(host, groupsLed()), TO_LEAVE.plus(shortLease));
+    }
+
+    private void moveAwayAndSpoil() {
         boolean hasMoved = true;
         for (int round = world.pick(List.of(2, 2, 3)); round > 0 && hasMoved; round--) {
             backUp();
@@ -81,7 +128,6 @@ final class FormerMembers {
         List<Host> hosts = cutPower();
         spoilDisks(hosts);
         startInSomeOrder(hosts);
-        workload.stop();
     }
 
     private void backUp() {
@@ -142,12 +188,13 @@ final class FormerMembers {
     /// A node that is off can gain no vote.
     private void noteWhoHasLeft() {
         Map<String, GroupStatus> led = groupsLed();
-        if (led.keySet().containsAll(groups)) {
-            off.stream()
-                    .filter(host -> led.values().stream()
-                            .noneMatch(group -> group.getVotersList().contains(host.id())))
-                    .forEach(left::add);
-        }
+        off.stream().filter(host -> hasNoVote(host, led)).forEach(left::add);
+    }
+
+    private boolean hasNoVote(Host host, Map<String, GroupStatus> led) {
+        return led.keySet().containsAll(groups)
+                && led.values().stream()
+                        .noneMatch(group -> group.getVotersList().contains(host.id()));
     }
 
     private Map<String, GroupStatus> groupsLed() {
@@ -169,7 +216,7 @@ final class FormerMembers {
 
     /// Returns every machine that may be started again, by ID.
     private List<Host> cutPower() {
-        diary.note("a power cut, after " + left.size() + " nodes have left");
+        diary.note("a power cut, after " + left.size() + " nodes have left, with\n" + cluster);
         List<Host> hosts = cluster.everyHost();
         hosts.forEach(this::switchOff);
         operator.awaitsEveryNode = true;
@@ -197,8 +244,7 @@ final class FormerMembers {
             if (!world.chance(isAimed ? 0.9 : 0.5) || (!hasLeft && ++present > FaultBudget.MAX_BAD_DISKS)) {
                 continue;
             }
-            // Two restored disks and two empty ones are safe only once the lease has run out.
-            boolean mayRestore = backups.containsKey(host) && restored < (replacesByItself ? MOST_RESTORED : 1);
+            boolean mayRestore = backups.containsKey(host) && restored < MOST_RESTORED;
             if (mayRestore && world.chance(hasLeft ? 0.2 : 0.8)) {
                 List<Machine.Image> images = requireNonNull(backups.get(host));
                 host.machine.restoreDisk(isAimed ? images.getFirst() : world.pick(images));
@@ -211,7 +257,7 @@ final class FormerMembers {
             budget.distrust(host, Trust.BAD);
             diary.count(hasLeft ? "former_member_spoiled" : "present_member_spoiled");
         }
-        world.runFor(restored > 1 ? lease.multipliedBy(2) : upTo(Duration.ofSeconds(3)));
+        world.runFor(upTo(Duration.ofSeconds(3)));
     }
 
     private void startInSomeOrder(List<Host> hosts) {
@@ -220,7 +266,10 @@ final class FormerMembers {
         if (!oldestFirst) {
             Collections.shuffle(order, world.random());
         }
-        int early = oldestFirst ? 5 : world.random().nextInt(1, order.size());
+        startInTwoLots(order, oldestFirst ? 5 : world.random().nextInt(1, order.size()));
+    }
+
+    private void startInTwoLots(List<Host> order, int early) {
         start(order.subList(0, early));
         world.runFor(Duration.ofSeconds(world.random().nextInt(4, 14)));
         start(order.subList(early, order.size()));

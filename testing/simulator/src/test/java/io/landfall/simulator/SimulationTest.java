@@ -97,7 +97,11 @@ class SimulationTest {
         campaign.run(Simulation.FIRST_WITH_FORMER_MEMBERS, 40, THREADS);
 
         assertThat(campaign.failedSeeds()).isEmpty();
-        List.of("former_members_returned", "former_member_spoiled", "present_member_spoiled")
+        List.of(
+                        "former_members_returned",
+                        "former_member_spoiled",
+                        "present_member_spoiled",
+                        "two_left_after_a_retired_node")
                 .forEach(path -> assertReached(campaign, path));
     }
 
