@@ -42,7 +42,7 @@ the audit ended during the pause. Two `sleep` processes, one of them stopped, sh
 
 **The check before the last** was at `d15b91a`, by someone who had written neither the code nor the audit. All four runs passed, each
 made once on machines of 8 cores. So did three scenarios of the torture, and 10,000 new seeds.
-[Verification](../docs/verification.md) has the figures. Peak was slower than before, and its benchmark had 15 partials at the default hold.
+[Another entry](earlier-checks.md#the-runs) has the figures. Peak was slower than before, and its benchmark had 15 partials at the default hold.
 It also committed at most 1,607 bookings a second for 33 s, while an old and an empty disk caught up.
 
 **The last check** was at `203f08f`, after the fix for that, again by someone who had written none of it. All four runs passed,

@@ -1,7 +1,7 @@
 # The checker and the torture
 
 **Problem.** Tests written beside the code share its misreadings. So these two were written from the documents and the
-`.proto` files alone. [docs/verification.md](../docs/verification.md) lists what they check.
+`.proto` files alone. [The list of promises](../docs/promises.md) says what they check.
 
 ## Choices
 

@@ -14,7 +14,7 @@ whether a disk or a member could be trusted, and they shared three causes:
 - **The unit of distrust was the node.** One left-behind member, or one bad byte, wiped every group on it, and a second
   wipe deleted the first copy.
 
-[The design](../docs/design.md#old-and-empty-disks) has the rules that replaced them. This page has the choices. Most
+[The design](../docs/recovery.md) has the rules that replaced them. This page has the choices. Most
 were settled by a counter-example and not by a measurement.
 
 ## How a member knows that it is trusted

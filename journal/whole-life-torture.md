@@ -12,7 +12,7 @@ of them in 4.5 million operations. The checker was not at fault: it reports all 
 | stayed within two bad disks | a group that is founded again |
 | asked about an ID only in its first seconds | a ledger shard that has forgotten its past |
 
-[The verification page](../docs/verification.md#what-is-promised-about-failures-and-which-verdict-checks-it) lists the promises
+[The verification page](earlier-checks.md#what-is-promised-about-failures-and-which-verdict-checks-it) lists the promises
 about failures, and the verdict for each. Writing that list showed five without any: `needs-a-majority`, `retired-stay-out`,
 `honest-status`, `set-aside` and `last-copy` are new. `closed-once` existed but never had a case, so clients now close partials.
 

@@ -1,0 +1,87 @@
+# What the first six checks found of each promise
+
+The rows are those of [the list of promises](../docs/promises.md). [The runs](promise-check.md) are named A to Y and Z1 to Z10. Of the 49 bugs of `630ad18` the checks under load found only three,
+and reviews of the code found the rest. So where a row was broken, a run under load says little about the fix. **Mended** lists what was found after `630ad18` had been judged.
+
+| | At `630ad18` | At `5ce98472` |
+| --- | --- | --- |
+| P1 | Kept | **Broken:** restored disks can start a former cluster, which denies later outcomes (a known issue). Kept in H to N and Q. **Mended:** [a stalled node let one restored disk start a former cluster](bugs/stalled-node-keeps-its-lease.md) |
+| P2 | Kept | **Broken:** restored disks can start a former cluster, which lacks later commits (a known issue). Kept in H to N and Q |
+| P3 | Kept | Kept in M, N and Q |
+| P4 | **Broken:** a false sold-out | Kept in H to N and Q. Its bugs' cases passed [later](promise-check.md#the-third-check). **Mended:** [a failed check was called overtaken](bugs/failed-check-is-redone.md); [a stale check was called `EXISTS`](bugs/stale-called-exists.md) |
+| P5 | Kept | **Broken:** a rival that only checks a key, and is then lost, [can make a partial](bugs/lost-rival-makes-a-partial.md) (a known issue). Kept in H to N and Q |
+| P6 | Kept: no partial in over 2 million bookings whose faults were crashes, pauses, lost disks and broken links | Kept in M, N and Q |
+| P7 | Kept | Kept in H to N and Q |
+| P8 | **Broken:** absent founders start the old cluster again | **Broken:** restored disks can start a former cluster, which denies later outcomes (a known issue). Kept in H to N and Q. **Mended:** [a stalled node let one restored disk start a former cluster](bugs/stalled-node-keeps-its-lease.md) |
+| P9 | Kept | Kept in H to N and Q |
+| P10 | Kept | Kept in H to N and Q |
+| P11 | Kept | Kept in H to N and Q. **Mended:** [the 404 of an acknowledgement had no fate](bugs/acknowledge-has-no-fate.md) |
+| P12 | Kept | Kept in H to N and Q. **Mended:** [a decline that got 403 took effect](bugs/refused-decline.md) |
+| P13 | Kept | Kept in H to N and Q. **Mended:** [`partials repair` ignored a refused fingerprint](bugs/repair-command-never-ends.md) |
+| P14 | **Broken:** absent founders start the old cluster again | **Broken:** restored disks can start a former cluster, which lacks later commits (a known issue). Kept in H to N and Q |
+| P15 | Kept | Kept in H to N and Q, and by its test |
+| P16 | Kept | Kept in H to N and Q |
+| P17 | **Broken:** a returning member forks its group | **Broken:** restored disks can start a former cluster, so two histories can meet (a known issue). Kept in H to N and Q |
+| P18 | Kept | Kept in H to N and Q |
+| P19 | Kept | Kept in H to N and Q |
+| P20 | Kept | Kept in H to N and Q. **Mended:** [an uncommitted delete was shown unmarked](bugs/tentative-read-shows-a-delete.md) |
+| P21 | **Broken:** two hot keys commit nothing under overload; blind writers starve a reader; a caller's wrong clock starves the others | **Broken:** a slow `transact` function can starve, and overloaded keys that are read together serve far less than they could (known issues). No half-landing in M or Q. On crossing keys all 60 rivals committed with no fault. Amid the faults of M most were refused or timed out, which was not judged. **Mended:** [functions of over 200 ms starved](bugs/slow-function-starves.md); [an idle name held a key](bugs/idle-name-holds-a-key.md) |
+| P22 | Kept | Kept in C, M, Q and Z3 |
+| P23 | **Broken:** a burst of commits deadlocks every group; a successor renews a transaction for ever | Kept in C, Z2 and Z10, and with a dying successor in P. Its bugs' cases passed [later](promise-check.md#the-third-check) |
+| P24 | Kept on one 32-core machine, in six runs of 28 s. In three zones the rate is carried, but p99 misses 100 ms | Not checked in these runs. [Carried](../docs/performance.md#what-the-last-fixes-cost) at `2879086` on one machine, in three runs of 28 s |
+| P25 | Kept | Kept in H to N and Q |
+| P26 | Kept | Kept in H, I, L, M, N and Q |
+| P27 | Kept | Kept in M, N and Q |
+| P28 | Kept. The delay was not checked | Kept in H to N and Q, and by its test |
+| P29 | Kept. At a node that was cut off, the stream of partials ended after 30 s, where the page says 15 | Kept in R, S, Y and Z1, with a long cut and with SIGTERM. **Mended:** in Q a stream of partials [outlasted its majority](bugs/feed-outlasts-its-majority.md); in B and D a stream [ended on SIGTERM with no `failure` event](bugs/streams-at-a-stop.md) |
+| P30 | **Broken:** a returning member forks its group; absent founders start the old cluster again | **Broken:** restored disks can start a former cluster, if former members' disks are bad too (a known issue). Kept in F, H, L, N and Q. **Mended:** [a stalled node let one restored disk start a former cluster](bugs/stalled-node-keeps-its-lease.md); [one unaware voter](bugs/one-unaware-voter.md), [leases that were never granted](bugs/leases-never-granted.md) and [a node that had caught up](bugs/returned-witness-leaves.md) let fewer than three restored disks do so; [a hung log or a late follower](bugs/hung-log-frees-witnesses.md) and [two wrong clocks](bugs/leases-and-two-clocks.md) did too |
+| P31 | **Broken:** a failed fsync is trusted after a restart | Kept in S to X, where power cuts lost or tore what was not synced. No file's name was lost |
+| P32 | **Broken:** a leader with a hung disk goes on leading; a stalled store stops its groups; one dead cell stops the creation of collections; a relay that cannot send fails sound nodes | **Broken:** three running nodes are not always enough (a known issue). Kept in H, I (22 nodes), L and Q, and with a hung disk in B and E. **Mended:** [a very slow store kept its groups](bugs/slow-store.md); [a mute porter](bugs/mute-porter.md); [writers paused for a sick receiver](bugs/pause-for-a-sick-receiver.md); [a full link was not watched](bugs/full-link.md); [a new leader with a bare majority never committed](bugs/first-entry-never-commits.md) |
+| P33 | **Broken:** a burst of commits deadlocks every group; an abandoned change of members stops a cold start; a successor renews a transaction for ever; nodes at new addresses stop the cluster | **Broken:** three running nodes are not always enough; the first start after an upgrade can wait for a node that left (known issues). Kept in H to Q. **Mended:** [elections that needed a slow vote failed](bugs/slow-vote.md); [fences made a message too large](bugs/uncounted-fences.md) |
+| P34 | **Broken:** an emptied or woken voter says `SERVING`; receipts fill the heap or stop a copy; a large copy begins again for ever; a large catalog shuts nodes out; an emptied node takes another's ID | **Broken:** an emptied node at another's former address can take its ID; after a long power cut, the directory's lost disk waits for a command (known issues). Kept in H, L and Q |
+| P35 | **Broken:** an emptied or woken voter says `SERVING`; a node that cannot send is counted; a leader with a hung disk goes on leading; a stalled store stops its groups | **Broken:** [`status` can warn of lost writes when none is](bugs/named-node-deletes-last-copy.md) (a known issue). `status` failed as it should for lost groups in I. The rest: not checked. **Mended:** [an idle hung disk](bugs/idle-hung-disk.md) and [a very slow store](bugs/slow-store.md) were counted; [`status` took a handover for a failure](bugs/handover-counted-as-failure.md); [it showed a cut-off node's old catalog](bugs/status-shows-a-stale-catalog.md) |
+| P36 | Fencing is kept, and the one that is left catches up. Its state meanwhile is false | Kept in I, once |
+| P37 | **Broken:** an abandoned change of members stops a cold start | **Broken:** all five are not enough after a long power cut that has cost the directory a disk, nor after a short one with two bad disks and a member that has just joined or recovered, if another node is long down, nor always after an upgrade (known issues). The wait was kept in L and Q. In L `proceed-without` named three nodes, and nothing was lost. An order that ends the wait was kept in R and W |
+| P38 | **Broken:** a set-aside copy has no checksum; an unreadable table file stops every start | **Broken:** after a long power cut, the directory's damaged disk waits for a command (a known issue). Kept in F and I, and in T to X with damage amid power cuts. **Mended:** [a ruined inode stopped every start](bugs/unreadable-inode.md); [one failed read was taken for damage](bugs/read-fails-once.md); [a running node's log was never checked](bugs/log-rots-unseen.md); [a log that was replaced went unnoticed](bugs/replaced-log-folder.md) |
+| P39 | **Broken:** a failed fsync is trusted after a restart | Kept in B, E and O, with up to three full disks. Its bugs' cases passed [later](promise-check.md#the-third-check) |
+| P40 | Kept | Kept in I, with three and with five bad disks of a group. **Mended:** [a salvaged store could help to start a former cluster](bugs/leases-never-granted.md); [a start that failed forgot its damage](bugs/failed-start-forgets-damage.md) |
+| P41 | **Broken:** a stranger fills the heap; a revoked part keeps all later ones in memory | Kept in H to Q. **Mended:** [a smaller heap ran out](bugs/smaller-heap.md); [half frames used up direct memory](bugs/half-frames.md) |
+| P42 | **Broken:** a node that cannot send is counted | The exit was kept in N and Q. A whole rolling restart: not checked |
+| P43 | **Broken:** an earlier build's folder is taken for damage | Not checked |
+| P44 | **Broken:** a node is retired too soon; a large catalog shuts nodes out; growing freezes the directory; a distant member never gets its vote; draining a dead zone hangs | Kept in H, I, J, Q, Z1, Z4, Z5, Z8 and Z9. A far member is checked by `FarMemberTest`. **Mended:** [a slow log](bugs/slow-log-holds-a-drain.md), [a stalled node](bugs/stalled-node-gets-groups.md), [one that only some peers could call](bugs/unreached-newcomer.md) or [a kept voter](bugs/kept-voter.md) held a drain up; [witnesses kept a newcomer out](bugs/witnesses-keep-a-newcomer-out.md); [a dead witness could not be replaced](bugs/dead-witness-stays.md) |
+| P45 | Kept for retired nodes and for a drain that would leave four. `--replace-after` was not checked | `--replace-after` was kept in A and L, and retired nodes stayed out in H. A drain that would leave four: not checked. **Mended:** [a stalled node got groups and was never replaced](bugs/stalled-node-gets-groups.md) |
+| P46 | **Broken:** a drain or a join puts three members in one zone | **Broken:** a zone can hold three of six voters for up to eleven minutes (a known issue). Kept in [the sixth check](promise-check.md#the-sixth-check). **Mended:** [a drain beside a kept voter crowded a zone](bugs/kept-voter.md) |
+| P47 | **Broken:** a leap of all clocks expires fresh outcomes | Kept in H, O and Z7. Its bugs' cases passed [later](promise-check.md#the-third-check) |
+| P48 | Kept | Kept in E and O |
+| P49 | Kept | Kept in E and O. **Mended:** [no `prunedThrough` in Node.js](bugs/workers-and-streams-stop.md) |
+| P50 | **Broken:** a clock that is set back stalls the store | Kept in B, E and O. Its bugs' cases passed [later](promise-check.md#the-third-check) |
+| P51 | Kept | Not checked. **Mended:** [new collections were left out](bugs/export-omits-new-collections.md); [a short copy had no warning](bugs/export-hides-damage.md) |
+| P52 | Kept | Kept in [the sixth check](promise-check.md#the-sixth-check). **Mended:** [it took an earlier cluster's copy](bugs/import-mixes-two-clusters.md) |
+| P53 | **Broken:** two hot keys commit nothing under overload | **Broken:** nodes that are short of CPU [commit nothing in time under a tenfold overload](promise-check.md#an-overload-of-slow-nodes), on real processes. In simulated time, overloaded keys that are read in opposite orders serve far less than they could (a known issue) |
+| P54 | **Broken:** a line of uneven turns takes 5 s | **Broken** in simulated time: a burst can wait longer (a known issue). Under a lasting overload, the longest wait in [the fix's own runs](bugs/uneven-turns.md) was 2.5 s |
+| P55 | **Broken:** a stranger fills the heap; a list of partials kills a node; pipelined requests shut others out; idle strangers use up the file descriptors; waiting readers fill the heap; receipts fill the heap or stop a copy; many empty collections fill the heap; one log entry is too large to replicate | **Broken:** [a caller that lies about its age](bugs/false-age-starves-readers.md) can keep others off a key (a known issue). In K, with heaps of 512 MiB, every health check was answered, honest clients committed and every charge came back. No node stopped in N, beside strangers too. **Mended:** [a smaller heap ran out](bugs/smaller-heap.md); [the catalog's history filled the heap](bugs/catalog-fills-the-heap.md); [an idle name held a key](bugs/idle-name-holds-a-key.md); [asking again for a turn took quadratic time](bugs/quadratic-refusal.md) |
+| P56 | **Broken:** many empty collections fill the heap; a large message never crosses a slow link | A large message could fail to cross a very slow link, which is [mended](bugs/large-messages.md). One limit was kept in M and Q. **Mended:** [control characters in IDs](bugs/control-characters-in-ids.md); [two limits of 1 MiB were a few bytes short](bugs/requests-at-a-limit.md) |
+| P57 | **Broken:** sessions deadlock with the node | **Broken:** a rival whose hold was revoked [waits twice as long](bugs/revoked-rival-waits-twice.md) (a known issue). The nodes' deadlines were kept in Q. The rest: not checked, and after [slow renewals](bugs/renewed-for-ever.md) a rival can wait longer. **Mended:** [`transact` outlasted its deadline](bugs/transact-outlasts-its-deadline.md); [a Java call did so behind an upload](bugs/deadline-behind-an-upload.md); [an operator's call did so in O](bugs/admin-deadline.md); [a handover for balance lost a waiting transaction](bugs/going-home-loses-a-waiter.md) |
+| P58 | **Broken:** one dead cell stops the creation of collections | Kept in M, N and Q. A cell that has just failed is checked by `NewCollectionsTest`. **Mended:** [one full node stopped all creation](bugs/full-founder.md); [a hung node was made a founder](bugs/hung-founder.md) |
+| P59 | Kept | Kept in D, N and Z6. A revoked token's streams: not checked. **Mended:** [a confirmed revocation was forgotten in a power cut](bugs/revocation-forgotten.md) |
+| P60 | Kept | Kept in D, N and Z6 |
+| P61 | Kept | Kept in D, N and Z6. **Mended:** [a decline that got 403 took effect](bugs/refused-decline.md) |
+| P62 | **Broken:** another local user can use a node's note | Not checked |
+| P63 | **Broken:** a throw hides a commit; a decline on stale checks | **Broken:** a slow function that gives up or throws can time out instead of giving its verdict (a known issue). Kept in M, N and Q. Its bugs' cases: not run. **Mended:** [a name with many lost attempts never committed](bugs/name-never-commits.md); [a refusal on torn reads](bugs/refused-on-torn-reads.md); [smaller faults](bugs/small-client-faults.md); [`check` gave a stand-in](bugs/check-gives-a-stand-in.md); [a name was declined on collections that had changed](bugs/whole-collection-declines.md); [a read showed a later write](bugs/read-shows-a-later-write.md) |
+| P64 | **Broken:** a throw hides a commit; Node.js drops a byte order mark | **Broken** as P63 is (a known issue). Kept in N and Q, with byte order marks. The arguments: not checked. **Mended:** [bytes were shared and arguments dropped](bugs/node-shares-and-drops.md); [a name with many lost attempts never committed](bugs/name-never-commits.md); [a refusal on torn reads](bugs/refused-on-torn-reads.md); [a caught read kept it from committing](bugs/caught-read-leaves-an-empty-part.md) |
+| P65 | **Broken:** a large message never crosses a slow link; Node.js stays on a dead connection; Java calls never end, and an import fills the client's heap | Both clients' calls went on in N and Q. **Mended:** [`transact` outlasted its deadline](bugs/transact-outlasts-its-deadline.md); [a Java call did so behind an upload](bugs/deadline-behind-an-upload.md); [a stream stuck on a very slow link](bugs/large-messages.md); [Node.js spent its deadline on silent links](bugs/node-gives-up-on-silent-links.md) |
+| P66 | **Broken:** commands drop or garble their input | **Mended:** [`submit --id ""` committed under a random ID](bugs/small-client-faults.md); [`--redo` took on a failed check](bugs/failed-check-is-redone.md); [`-h…` exited with 0](bugs/dash-h-exits-with-zero.md) |
+| P67 | The README's examples are kept. The demo was not run | Not checked |
+| P68 | Not checked | The codes were kept in M, N and Q |
+| P69 | **Broken:** a set-aside copy has no checksum | `set-aside` was kept in L, and no last copy was destroyed in I. The listing: not checked. **Mended:** [a named node deleted a last copy](bugs/named-node-deletes-last-copy.md); [a listing denied a collection](bugs/set-aside-denies-a-collection.md) |
+| P70 | Not checked | Damaged stores were healed in F and I. The room: not checked |
+| P71 | Not checked | An empty disk at the same addresses was kept in H, N and Q. A move to another machine was kept in R and W |
+| P72 | **Broken:** a resent `drain` can arrive after its `--cancel`, by reading only | **Broken:** after a move that a member missed, a group can have six voters for eleven minutes (a known issue). Five voters were kept in Q, and a cancel and an outage in L and H. The machines: not checked |
+| P73 | **Broken:** a leap of all clocks expires fresh outcomes | No expired name came back in H or O. The rest: not checked. **Mended:** [`retention` showed a stale setting](bugs/stale-retention-shown.md) |
+| P74 | Not checked | Kept in B, E and O |
+| P75 | **Broken:** a restart forgets dead space | Not checked. **Mended:** [the catalog's history filled the heap](bugs/catalog-fills-the-heap.md); [half frames used up direct memory](bugs/half-frames.md) |
+| P76 | Not checked | In K honest clients committed beside unread streams. The page and the tenants: not checked |
+| P77 | **Broken:** a stranger's connection is never closed | Not checked. **Mended:** [a Java stream ended when its token was replaced](bugs/stream-ends-with-its-token.md) |
+| P78 | Not checked | Not checked. **Mended:** [a node with many contended collections was shown as silent](bugs/survey-too-large.md) |
+| P79 | Not checked | `status` exited with 1 for lost groups in I. The rest: not checked. **Mended:** [`status` took a handover for a failure](bugs/handover-counted-as-failure.md) |
+| P80 | **Broken:** it calls expired bookings wrong | No expired booking was called wrong in E or O. **Mended:** [right refusals were called wrong](bugs/bench-blames-an-earlier-run.md) |
