@@ -27,6 +27,29 @@
         </configuration>
       </plugin>
       <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <!-- The tarball has only docs/. A link that leaves it becomes its text, with the file's path in the sources. -->
+          <execution>
+            <phase>prepare-package</phase>
+            <goals><goal>run</goal></goals>
+            <configuration>
+              <target>
+                <delete dir="${project.build.directory}/docs"/>
+                <copy todir="${project.build.directory}/docs"><fileset dir="../../docs"/></copy>
+                <replaceregexp flags="g" encoding="UTF-8" match="\[([^]\[]*)]\(\.\./([^)#]*)[^)]*\)" replace="\1 (`\2` in the sources)">
+                  <fileset dir="${project.build.directory}/docs" includes="*.md"/>
+                </replaceregexp>
+                <replaceregexp flags="g" encoding="UTF-8" match="\[([^]\[]*)]\(\.\./\.\./([^)#]*)[^)]*\)" replace="\1 (`\2` in the sources)">
+                  <fileset dir="${project.build.directory}/docs" includes="*/*.md"/>
+                </replaceregexp>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.7.1</version>
         <executions>

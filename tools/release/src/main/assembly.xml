@@ -17,7 +17,7 @@
       <outputDirectory>proto</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>../../docs</directory>
+      <directory>${project.build.directory}/docs</directory>
       <outputDirectory>docs</outputDirectory>
     </fileSet>
   </fileSets>

@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,21 @@ class TarballTest {
         for (int node = 0; node < nodes.size(); node++) {
             Files.deleteIfExists(Path.of("/dev/shm/landfall-" + cluster + "@" + node));
         }
+    }
+
+    @Test
+    void everyLinkInItsDocumentsLeadsToAFileThatItHas() throws IOException {
+        Pattern link = Pattern.compile("]\\(([\\w./-]+)(?:#[\\w-]+)?\\)");
+        List<Path> targets = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(home)) {
+            for (Path page :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                link.matcher(Files.readString(page))
+                        .results()
+                        .forEach(found -> targets.add(page.resolveSibling(found.group(1))));
+            }
+        }
+        assertThat(targets).hasSizeGreaterThan(100).filteredOn(Files::notExists).isEmpty();
     }
 
     /// The steps of docs/operating/deploy.md, with one machine for five.
