@@ -175,6 +175,10 @@ final class Cluster implements Window.Host, AutoCloseable {
         return links.size() / 4;
     }
 
+    boolean anyLinkIsFit() {
+        return links.stream().anyMatch(Link::isFit);
+    }
+
     boolean anyLinkIsLively() {
         return links.stream().anyMatch(Link::isLively);
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * every copy is identical. One thread owns it at a time: the one whose link or timer holds it.
  */
 final class Exchange {
-    /** A node that is cut off from the others keeps a call this long, before another node is asked. */
+    /** A node that cannot reach the call's leader keeps it this long, before another node is asked. */
     private static final long FIRST_TRY_NANOS = TimeUnit.SECONDS.toNanos(2);
     /** The time allowed for a node's last-moment answer to arrive. */
     private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -25,6 +25,9 @@ final class Exchange {
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final int MOST_DOUBLINGS = 6;
+
+    /** One for each node that may fail, and one for a wrong guess. Without a limit, no copy might ever be waited for. */
+    private static final int MOST_MOVES = 3;
 
     /** One frame of HTTP/2, which is the least that shows as progress. */
     private static final int SMALL_BYTES = 16 << 10;
@@ -61,6 +64,7 @@ final class Exchange {
     private int tries;
     private int setbacks;
     private int silences;
+    private int moves;
     private boolean mayHaveArrived;
     private String lastProblem = "no node answered";
     private @Nullable Answer lastPending;
@@ -142,6 +146,13 @@ final class Exchange {
         silences = Math.min(silences + 1, MOST_DOUBLINGS);
     }
 
+    /** Says whether it is to leave a node that is unfit, without waiting for its try to end. */
+    boolean startMove(boolean largeToo) {
+        boolean mayMove = moves < MOST_MOVES && (largeToo || (!isBulk() && request().length <= SMALL_BYTES));
+        moves += mayMove ? 1 : 0;
+        return mayMove;
+    }
+
     /** How many times the usual wait its present copy is given. */
     int patience() {
         return 1 << silences;
@@ -164,7 +175,7 @@ final class Exchange {
     }
 
     void onAnswer(Answer answer, Link from) {
-        if (answer.hasRoute()) {
+        if (answer.hasRoute() && from.isFit()) {
             cluster.chooser().learn(call, answer.getRoute());
         }
         if (call.getRequestCase() == Call.RequestCase.REQUEST_NOT_SET
@@ -178,7 +189,6 @@ final class Exchange {
             mayHaveArrived = true;
             retry(from, pause());
         } else {
-
             result.complete(answer);
         }
     }
@@ -246,7 +256,6 @@ final class Exchange {
     void expire() {
         expired = true;
         if (lastPending != null) {
-
             result.complete(lastPending);
         } else {
             fail(new LandfallException(Status.Code.DEADLINE_EXCEEDED, "No answer in time (" + lastProblem + ")."));
@@ -254,7 +263,6 @@ final class Exchange {
     }
 
     void fail(LandfallException error) {
-
         result.completeExceptionally(error);
     }
 }

@@ -4,8 +4,6 @@ import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.landfall.api.Answer;
 import io.landfall.api.Answers;
-import io.landfall.api.Call;
-import io.landfall.api.Calls;
 import io.landfall.api.Pacer;
 import io.landfall.api.Timing;
 import java.util.ArrayList;
@@ -45,8 +43,7 @@ final class Link implements Session.Listener {
     private static final int MAX_CALL_BYTES = 2 << 20;
 
     /** A call without a request, which a node refuses at once without asking any other. */
-    private static final byte[] PING =
-            Calls.newBuilder().addCalls(Call.newBuilder().setTag(0)).build().toByteArray();
+    private static final byte[] PING = {};
 
     private final String address;
     private final EventLoop loop;
@@ -54,11 +51,13 @@ final class Link implements Session.Listener {
     private final Pacer pacer;
     private final Cluster cluster;
     private final Unsent unsent = new Unsent();
+    private final Fitness fitness = new Fitness(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
     /** By tag. Not an open-addressed map, in which consecutive tags form one long run that each removal walks. */
     private final Map<Long, Exchange> unanswered = new HashMap<>();
 
     private @Nullable Session session;
     private long lastTag;
+    private long lastTagAtTick;
     private int idleTicks;
     private boolean closed;
     private boolean madeProgress;
@@ -143,8 +142,14 @@ final class Link implements Session.Listener {
     }
 
     @Override
+    public void onFrame() {
+        fitness.onHeard();
+    }
+
+    @Override
     public void onProgress() {
         silentTicks = 0;
+        fitness.onHeard();
         madeProgress = true;
     }
 
@@ -160,13 +165,47 @@ final class Link implements Session.Listener {
             if (exchange != null) {
                 exchange.onAnswer(answer, this);
             } else if (answer.getTag() == 0) {
-                // A node that is starting or stopping says so, even to a ping.
-                up = answer.getFailure().getCode() != Status.Code.UNAVAILABLE.value();
-                node = answer.hasRoute() ? answer.getRoute().getNode() : -1;
-                cluster.chooser().reached(node, this);
-                problem = address + ": " + answer.getFailure().getMessage();
+                onPingAnswered(answer);
             }
         }
+        if (fitness.saysUnfit()) {
+            moveCallsIfUnfit();
+        }
+    }
+
+    private void onPingAnswered(Answer answer) {
+        fitness.onPingAnswered(System.nanoTime());
+        // A node that is starting or stopping says so, even to a ping.
+        up = answer.getFailure().getCode() != Status.Code.UNAVAILABLE.value();
+        problem = address + ": " + answer.getFailure().getMessage();
+        // One that has no room for the ping says nothing of itself.
+        if (answer.hasRoute()) {
+            node = answer.getRoute().getNode();
+            cluster.chooser().reached(node, this);
+            fitness.onSaid(answer.getRoute().getUnfit());
+        }
+    }
+
+    private void ping(Session open) {
+        if (fitness.startPing(System.nanoTime())) {
+            EncodedCalls message = new EncodedCalls(linger.nanos());
+            message.add(0, 0, PING);
+            open.send(message.toByteArray());
+        }
+    }
+
+    /** Silence may only mean that the link is slow, so it moves no large call. */
+    private void moveCallsIfUnfit() {
+        if (fitness.isFit() || (unanswered.isEmpty() && unsent.isEmpty()) || !cluster.anyLinkIsFit()) {
+            return;
+        }
+        boolean largeToo = fitness.saysUnfit();
+        String why = largeToo ? "cannot serve" : "fell silent";
+        List<Exchange> sent = new ArrayList<>();
+        unanswered.values().removeIf(exchange -> exchange.startMove(largeToo) && sent.add(exchange));
+        sent.forEach(exchange -> exchange.onNoAnswer(this, why));
+        unsent.takeIf(exchange -> exchange.startMove(largeToo))
+                .forEach(exchange -> exchange.onNotSent(this, address + ": " + why));
     }
 
     /** Adds to the node's delay the time that the call queued outside it: in this process, the network or the node's API. */
@@ -234,11 +273,9 @@ final class Link implements Session.Listener {
         linger.review();
         pacer.setLinger(up ? linger.nanos() : 0);
         reviewProgress();
-        if (up
-                && silentTicks == 0
-                && unanswered.isEmpty()
-                && unsent.isEmpty()
-                && ++idleTicks < cluster.idleTicksBetweenPings()) {
+        boolean inUse = lastTag != lastTagAtTick || !unanswered.isEmpty() || !unsent.isEmpty();
+        lastTagAtTick = lastTag;
+        if (up && silentTicks == 0 && !inUse && ++idleTicks < cluster.idleTicksBetweenPings()) {
             return;
         }
         idleTicks = 0;
@@ -251,9 +288,12 @@ final class Link implements Session.Listener {
         } else if (silent >= PATIENT_SILENT_TICKS || (silent >= SILENT_TICKS && up && cluster.anyLinkIsLively())) {
             onSilent(silent);
         } else {
-            if (silent == TICKS_BEFORE_PING) {
-                session.send(PING);
+            // Other answers do not show that a node can serve: it answers tentative reads by itself.
+            if (inUse || silent >= TICKS_BEFORE_PING) {
+                ping(session);
             }
+            fitness.tick();
+            moveCallsIfUnfit();
             boolean wasAwaited = !unanswered.isEmpty();
             sweep(System.nanoTime());
             if (wasAwaited && unanswered.isEmpty() && isSlow()) {
@@ -327,9 +367,11 @@ final class Link implements Session.Listener {
     private void connect() {
         silentTicks = 0;
         shortestTransit = Long.MAX_VALUE;
+        node = -1;
         if (!closed) {
             session = new Session(address, cluster.credentials(), loop, this);
-            session.send(PING);
+            fitness.onNewSession();
+            ping(session);
         }
     }
 
@@ -347,6 +389,10 @@ final class Link implements Session.Listener {
 
     boolean isUp() {
         return up;
+    }
+
+    boolean isFit() {
+        return up && fitness.isFit();
     }
 
     /** Whether its last try to connect failed on the credentials. */

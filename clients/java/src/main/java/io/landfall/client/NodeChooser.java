@@ -8,11 +8,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Picks the node for a call: the one that last led its collection or ledger shard, which saves a round trip, or else
- * any that answers. Any node accepts any call, so a wrong guess costs only that round trip.
+ * any that is fit. Any node accepts any call, so a wrong guess costs only that round trip.
  */
 final class NodeChooser {
     private static final int RANDOM_TRIES = 4;
@@ -33,16 +34,22 @@ final class NodeChooser {
     /**
      * Returns null if no node answers.
      *
-     * @param avoid where the call was last tried; chosen only if no other node answers
+     * @param avoid where the call was last tried; chosen only if no other node is fit
      */
     @Nullable
     Link choose(CallOrBuilder call, @Nullable Link avoid) {
         Object group = groupOf(call);
         Integer leader = group == null ? null : leaders.get(group);
-        Link chosen = leader == null ? null : anyThatAnswers(byNode.get(leader), avoid, leader, false);
-        chosen = chosen != null ? chosen : anyThatAnswers(links, avoid, null, false);
-        chosen = chosen != null ? chosen : anyThatAnswers(links, avoid, null, true);
+        Link chosen = leader == null ? null : any(byNode.get(leader), avoid, leader, NodeChooser::isPrompt);
+        chosen = chosen != null ? chosen : any(links, avoid, null, NodeChooser::isPrompt);
+        chosen = chosen != null ? chosen : any(links, avoid, null, Link::isFit);
+        chosen = chosen == null && avoid != null && avoid.isFit() ? avoid : chosen;
+        chosen = chosen != null ? chosen : any(links, avoid, null, Link::isUp);
         return chosen == null && avoid != null && avoid.isUp() ? avoid : chosen;
+    }
+
+    private static boolean isPrompt(Link link) {
+        return link.isFit() && !link.isSlow();
     }
 
     void reached(int node, Link link) {
@@ -86,8 +93,8 @@ final class NodeChooser {
     }
 
     /** A few random tries spread the load evenly, and cost the same however many links there are. */
-    private static @Nullable Link anyThatAnswers(
-            @Nullable List<Link> among, @Nullable Link avoid, @Nullable Integer node, boolean mayBeSlow) {
+    private static @Nullable Link any(
+            @Nullable List<Link> among, @Nullable Link avoid, @Nullable Integer node, Predicate<Link> willDo) {
         if (among == null || among.isEmpty()) {
             return null;
         }
@@ -97,8 +104,7 @@ final class NodeChooser {
                     ? ThreadLocalRandom.current().nextInt(among.size())
                     : (index + 1) % among.size();
             Link link = among.get(index);
-            if (link.isUp()
-                    && (mayBeSlow || !link.isSlow())
+            if (willDo.test(link)
                     && (node == null || link.node() == node)
                     && (avoid == null || !link.address().equals(avoid.address()))) {
                 return link;

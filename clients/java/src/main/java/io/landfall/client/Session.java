@@ -24,6 +24,9 @@ final class Session {
         /** More has crossed of a message that is slow to do so, in either direction. */
         void onProgress();
 
+        /** Any part of a message has arrived. */
+        void onFrame();
+
         /** There is room to send again. */
         void onReady();
 
@@ -57,7 +60,7 @@ final class Session {
                 .flowControlWindow(WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_ANSWERS_BYTES)
                 .build();
-        var arrivals = new Arrivals(() -> loop.execute(() -> unlessClosed(listener::onProgress)));
+        var arrivals = new Arrivals(listener::onFrame, () -> loop.execute(() -> unlessClosed(listener::onProgress)));
         Metadata headers = new Metadata();
         headers.put(PROGRESS, "1");
         stream = channel.newCall(METHOD, CallOptions.DEFAULT.withStreamTracerFactory(arrivals));
@@ -126,9 +129,11 @@ final class Session {
 
     /** Sees each frame of a message, where a call's listener sees only the whole. */
     private static final class Arrivals extends ClientStreamTracer.Factory {
+        private final Runnable onFrame;
         private final Runnable onProgress;
 
-        Arrivals(Runnable onProgress) {
+        Arrivals(Runnable onFrame, Runnable onProgress) {
+            this.onFrame = onFrame;
             this.onProgress = onProgress;
         }
 
@@ -144,6 +149,7 @@ final class Session {
 
                 @Override
                 public void inboundWireSize(long bytes) {
+                    onFrame.run();
                     if (System.nanoTime() - beganNanos >= SlowTransfers.SLOW_NANOS) {
                         onProgress.run();
                     }

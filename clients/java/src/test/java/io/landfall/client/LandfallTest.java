@@ -198,6 +198,47 @@ class LandfallTest {
         }
     }
 
+    /** The deadline is that of one try, so a call that waited for its try to end would be pending. */
+    @Test
+    void callsLeaveNodesThatAreCutOffAndComeBackLater() {
+        for (int i = 0; i < 3; i++) {
+            node(call -> outcome("b", COMMITTED));
+        }
+        Landfall landfall = connect();
+        for (ScriptedNode node : nodes) {
+            while (submitsTo(node, landfall) == 0) {
+                Thread.onSpinWait();
+            }
+        }
+        nodes.subList(0, 2).forEach(node -> node.cutOff = true);
+
+        Landfall hasty = landfall.withDeadline(Duration.ofSeconds(2));
+        int before = nodes.get(0).calls.size() + nodes.get(1).calls.size();
+        for (int i = 0; i < 100; i++) {
+            assertThat(hasty.submit(BOOKING)).isInstanceOf(Outcome.Committed.class);
+        }
+        assertThat(nodes.get(0).calls.size() + nodes.get(1).calls.size() - before)
+                .isBetween(1, 10);
+
+        nodes.get(0).cutOff = false;
+        while (submitsTo(nodes.get(0), landfall) == 0) {
+            Thread.onSpinWait();
+        }
+    }
+
+    @Test
+    void aNodeThatIsUnfitIsStillAskedIfAllAre() {
+        for (int i = 0; i < 2; i++) {
+            node(call -> outcome("b", COMMITTED));
+            nodes.get(i).cutOff = true;
+        }
+        var outcome = connect().async().submit(BOOKING);
+        while (calls().isEmpty() && !outcome.isDone()) {
+            Thread.onSpinWait();
+        }
+        assertThat(calls()).isNotEmpty();
+    }
+
     @Test
     void anAnswerThatKeepsItsLinkBusyForLongStillArrives() {
         for (int i = 0; i < 3; i++) {

@@ -31,6 +31,9 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
     /** Whether it ends each session as one whose token it does not know. */
     volatile boolean refuses;
 
+    /** Whether it answers only pings, and tells them that it is unfit. */
+    volatile boolean cutOff;
+
     /** What it tells a ping. */
     volatile long wallMicros;
 
@@ -87,9 +90,11 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
                     }
                     Answer.Builder answer = isPing
                             ? failure(Status.Code.INVALID_ARGUMENT)
-                                    .setRoute(Route.newBuilder().setWallMicros(wallMicros))
+                                    .setRoute(Route.newBuilder()
+                                            .setWallMicros(wallMicros)
+                                            .setUnfit(cutOff))
                             : script.apply(call);
-                    if (!silent) {
+                    if (!silent && (isPing || !cutOff)) {
                         answers.onNext(Answers.newBuilder()
                                 .addAnswers(answer.setTag(call.getTag()))
                                 .build());

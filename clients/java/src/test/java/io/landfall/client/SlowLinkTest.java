@@ -75,8 +75,10 @@ class SlowLinkTest {
         try (ScriptedNode near = new ScriptedNode(SlowLinkTest::answer);
                 Landfall landfall = Landfall.connect(slowAddress + "," + near.address())) {
             Landfall hasty = landfall.withDeadline(Duration.ofSeconds(3));
+            // A small request would be sent to the near node too, if the first frame of its answer came late.
+            List<String> keys = List.of("large", "k".repeat(17 << 10));
             while (node.calls.isEmpty()) {
-                Throwable failure = catchThrowable(() -> hasty.read("c", "large"));
+                Throwable failure = catchThrowable(() -> hasty.read("c", keys));
                 if (!node.calls.isEmpty()) {
                     assertThat(failure).hasMessageContaining("No answer in time");
                 }
