@@ -117,6 +117,7 @@ class BenchTest {
                         .map(count -> first.path(count).asInt()))
                 .containsExactly(8, 2, 4, 2);
         assertThat(first.path("reads").path("count").asInt()).isEqualTo(1);
+        assertThat(first.path("replicas_compared").asInt()).isBetween(2 * 3, 2 * 5);
         assertThat(cluster.client().read("stock", "a").getInt()).isEqualTo(3);
 
         assertThat(bench("--trace " + trace)

@@ -28,6 +28,7 @@ record BenchReport(
         long failed,
         long wrong,
         long unchecked,
+        long replicasCompared,
         double measuredSeconds,
         double committedPerSecond,
         double p50Ms,
@@ -73,6 +74,7 @@ record BenchReport(
             @Nullable Breakdown hops,
             double loadSeconds,
             double checkSeconds,
+            long replicasCompared,
             Rivals.@Nullable Summary rivals,
             @Nullable Sale sale,
             @Nullable List<Tally.Second> timeline) {}
@@ -91,6 +93,7 @@ record BenchReport(
                 tally.count(BookingFate.FAILED),
                 audit.problems().count(),
                 audit.unchecked().count(),
+                extras.replicasCompared,
                 rounded(usage.seconds()),
                 rounded(usage.committedPerSecond()),
                 all.p50Ms(),
@@ -196,10 +199,11 @@ record BenchReport(
         printMachines(out);
         out.printf(
                 Locale.ROOT,
-                "The benchmark started a booking at most %s late. Loading took %.1f s, and checking %.1f s.%n",
+                "The benchmark started a booking at most %s late. Loading took %.1f s, and checking %.1f s, with %,d replicas compared.%n",
                 Waits.format(longestStartLagMs),
                 loadSeconds,
-                checkSeconds);
+                checkSeconds,
+                replicasCompared);
         if (rivals != null) {
             out.printf(
                     Locale.ROOT,

@@ -10,6 +10,7 @@ import io.landfall.bench.traffic.Workload;
 import io.landfall.bench.verify.Audit;
 import io.landfall.bench.verify.Holdings;
 import io.landfall.bench.verify.Problems;
+import io.landfall.bench.verify.Replicas;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
 import java.io.IOException;
@@ -17,9 +18,12 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /// One run of the benchmark: set up, offer the traffic, and check the answers.
@@ -125,16 +129,18 @@ final class Benchmark {
         }
         Breakdown hops = tracer == null ? null : tracer.finish();
         long checkBegan = tally.now();
-        check(audit, tally);
+        AtomicLong replicas = new AtomicLong(check(audit, tally));
         Usage usage = merge(
                 Usage.between(warm.getNow(start), end),
                 tally,
+                replicas,
                 List.of(audit.problems(), audit.unchecked(), driver.errors));
         var extras = new BenchReport.Extras(
                 plan.drawn,
                 hops,
                 loadSeconds,
                 (tally.now() - checkBegan) / 1e9,
+                replicas.get(),
                 rivals == null ? null : rivals.summary(),
                 sale(audit, tally),
                 plan.timeline ? tally.timeline() : null);
@@ -142,12 +148,14 @@ final class Benchmark {
     }
 
     /// Adds the other generators' figures to this one's, so that each reports the whole run.
-    private Usage merge(Usage own, Tally tally, List<Problems> problems) {
+    private Usage merge(Usage own, Tally tally, AtomicLong replicas, List<Problems> problems) {
         List<Usage> usages = new ArrayList<>(List.of(own));
+        long ownReplicas = replicas.get();
         team.exchange(
                 (_, out) -> {
                     own.write(out);
                     tally.write(out);
+                    out.writeLong(ownReplicas);
                     for (Problems ours : problems) {
                         ours.write(out);
                     }
@@ -155,6 +163,7 @@ final class Benchmark {
                 in -> {
                     usages.add(Usage.read(in));
                     tally.addFrom(in);
+                    replicas.addAndGet(in.readLong());
                     for (Problems ours : problems) {
                         ours.addFrom(in);
                     }
@@ -162,15 +171,25 @@ final class Benchmark {
         return usages.stream().reduce(Usage::plus).orElseThrow();
     }
 
-    private void check(Audit audit, Tally tally) {
+    /// Returns how many replicas it has compared.
+    private long check(Audit audit, Tally tally) {
         say("Checking every answer against the stored data.");
         audit.settle(outcome -> {
             if (outcome instanceof Outcome.Partial) {
                 tally.starvedWasPartial();
             }
         });
-        audit.check(done -> sayNowAndThen("Checked " + done + " of "
-                + workload.collections().stream().filter(team::owns).count() + " collections."));
+        Map<String, Landfall> direct = new ConcurrentHashMap<>();
+        Replicas replicas = new Replicas(nodes.voters(), node -> direct.computeIfAbsent(node, Landfall::connect));
+        try {
+            audit.check(
+                    replicas,
+                    done -> sayNowAndThen("Checked " + done + " of "
+                            + workload.collections().stream().filter(team::owns).count() + " collections."));
+        } finally {
+            direct.values().forEach(Landfall::close);
+        }
+        return replicas.compared();
     }
 
     /// The audit has already tied every unit that left the stock to one booking. What remains is the total.

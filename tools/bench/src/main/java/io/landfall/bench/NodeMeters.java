@@ -3,6 +3,7 @@ package io.landfall.bench;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.landfall.api.AdminGrpc;
+import io.landfall.api.GroupStatus;
 import io.landfall.api.HopsRequest;
 import io.landfall.api.HopsResponse;
 import io.landfall.api.NodeInfo;
@@ -10,6 +11,7 @@ import io.landfall.api.NodeStatus;
 import io.landfall.api.StatusRequest;
 import io.landfall.bench.team.Team;
 import io.landfall.client.Credentials;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +66,28 @@ final class NodeMeters implements AutoCloseable {
             statuses.get(i).join().ifPresent(status -> used.put(node, status));
         }
         return used;
+    }
+
+    /// The addresses of the nodes that answer and vote in each group, by its name.
+    Map<String, List<String>> voters() {
+        var request =
+                StatusRequest.newBuilder().setGroups(true).setWithoutNodes(true).build();
+        var statuses = addresses.stream()
+                .map(node -> CompletableFuture.supplyAsync(
+                        () -> ask(node, 5, admin -> admin.status(request)), Thread::startVirtualThread))
+                .toList();
+        Map<String, List<String>> voters = new HashMap<>();
+        for (int i = 0; i < addresses.size(); i++) {
+            NodeStatus status = statuses.get(i).join().orElse(NodeStatus.getDefaultInstance());
+            for (GroupStatus group : status.getGroupsList()) {
+                if (!group.getCatchingUp()
+                        && group.getVotersList().contains(status.getSelf().getId())) {
+                    voters.computeIfAbsent(group.getName(), _ -> new ArrayList<>())
+                            .add(addresses.get(i));
+                }
+            }
+        }
+        return voters;
     }
 
     private Optional<NodeStatus> status(String address, int seconds, boolean withNodes) {

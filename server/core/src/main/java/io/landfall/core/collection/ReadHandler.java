@@ -105,7 +105,7 @@ final class ReadHandler {
     }
 
     void scan(ReplyAddress from, ToCollection.Scan request) {
-        proposals.hold(() -> replica.answerFromRows(from, rows -> KeyRows.scan(rows, request, context.sizes())));
+        proposals.hold(() -> replica.answerScan(from, request));
     }
 
     void changes(ReplyAddress from, ToCollection.ListChanges request) {

@@ -29,6 +29,7 @@ public final class MessageCodec {
             new Kind(8, ToGateway.KeyStates.class, ToGateway.KeyStates::read),
             new Kind(9, ToCollection.Forget.class, ToCollection.Forget::read),
             new Kind(10, ToCollection.Scan.class, ToCollection.Scan::read),
+            new Kind(64, ToCollection.ScanLocally.class, ToCollection.ScanLocally::read),
             new Kind(11, ToGateway.Page.class, ToGateway.Page::read),
             new Kind(12, ToCollection.ListChanges.class, ToCollection.ListChanges::read),
             new Kind(13, ToGateway.Changes.class, ToGateway.Changes::read),

@@ -32,6 +32,7 @@ public final class HeapFootprints {
                     case ToCollection.TakeTurn turn -> ofKeys(turn.read().keys(), Part.KEY_BYTES);
                     case ToCollection.EndTurn turn -> ofKeys(turn.read().keys(), Part.KEY_BYTES);
                     case ToCollection.Scan scan -> ofKeys(List.of(scan.prefix(), scan.start(), scan.end()), 0);
+                    case ToCollection.ScanLocally local -> of(local.scan());
                     case ToLedger.Submit submit -> submit.bodyBytes();
                     case ToGateway.KeyStates states -> ofStates(states.states());
                     case ToGateway.Page page ->

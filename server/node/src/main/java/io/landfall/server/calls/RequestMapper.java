@@ -184,14 +184,15 @@ public final class RequestMapper {
                         turn.getShared());
     }
 
-    static ToCollection.Scan scan(ScanRequest request) {
+    static ToCollection scan(ScanRequest request) {
         Bytes start = NameRules.bound(request.getStartBytes());
         Bytes resume = NameRules.fromToken(request.getPageToken());
-        return new ToCollection.Scan(
+        ToCollection.Scan scan = new ToCollection.Scan(
                 NameRules.bound(request.getPrefixBytes()),
                 resume.compareTo(start) > 0 ? resume : start,
                 NameRules.bound(request.getEndBytes()),
                 limit(request.getLimit(), RequestLimits.DEFAULT_PAGE, RequestLimits.PAGE));
+        return request.getLocal() ? new ToCollection.ScanLocally(scan) : scan;
     }
 
     static ToCollection.ListChanges changes(ChangesRequest request) {

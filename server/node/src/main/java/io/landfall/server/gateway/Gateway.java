@@ -267,7 +267,8 @@ public final class Gateway {
 
         @Override
         public boolean isLocal() {
-            return message instanceof ToCollection.ListChanges changes && changes.local();
+            return message instanceof ToCollection.ScanLocally
+                    || (message instanceof ToCollection.ListChanges changes && changes.local());
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.landfall.bench.verify;
 
 import io.landfall.api.Change;
+import io.landfall.api.Entry;
 import io.landfall.bench.team.Team;
 import io.landfall.bench.traffic.Workload;
 import io.landfall.client.Landfall;
@@ -99,8 +100,8 @@ public final class Audit {
         unchecked.add(pending.id() + " " + why);
     }
 
-    /// Reads back every collection, and reports how many are done.
-    public void check(IntConsumer progress) {
+    /// Reads back every collection, compares its replicas, and reports how many collections are done.
+    public void check(Replicas replicas, IntConsumer progress) {
         AtomicInteger done = new AtomicInteger();
         team.exchange(
                 (to, out) -> {
@@ -119,31 +120,41 @@ public final class Audit {
                 .sorted(Comparator.comparingLong(Claims::size).reversed())
                 .toList();
         Pages.inParallel(largestFirst, claimed -> {
-            check(claimed);
+            check(claimed, replicas);
             progress.accept(done.incrementAndGet());
         });
     }
 
-    private void check(Claims claimed) {
+    private void check(Claims claimed, Replicas replicas) {
         KeyTable before = holdings.take(claimed.collection);
         Totals totals = Totals.less(before);
         Replay replay = new Replay(claimed, before, problems);
         try {
-            if (followChanges(claimed, claimed.start, replay::follow).isPresent()) {
-                checkPruned(claimed, new PrunedReplay(claimed, before, totals, problems, unchecked));
-                return;
+            Digest digest = new Digest(claimed.start);
+            Consumer<Change> changes = digest::add;
+            Consumer<Entry> keys = digest::add;
+            if (followChanges(claimed, claimed.start, changes.andThen(replay::follow))
+                    .isPresent()) {
+                digest.pruned = true;
+                digest.revision = pages.revision(claimed.collection);
+                checkPruned(claimed, new PrunedReplay(claimed, before, totals, problems, unchecked), keys);
+            } else {
+                replay.changesEnded();
+                pages.forEachKey(claimed.collection, "", keys.andThen(replay::compare));
+                replay.keysEnded();
             }
-            replay.changesEnded();
-            pages.forEachKey(claimed.collection, "", replay::compare);
-            replay.keysEnded();
+            // A booking without an outcome may still land, between the reads of two replicas.
+            if (!claimed.hasUndecided()) {
+                replicas.compare(claimed.collection, claimed.start, digest, problems);
+            }
         } catch (LandfallException e) {
             unchecked.add(
                     claimed.collection + " could not be read back: " + e.getMessage(), Math.max(1, claimed.size()));
         }
     }
 
-    private void checkPruned(Claims claimed, PrunedReplay replay) {
-        pages.forEachKey(claimed.collection, "", replay::take);
+    private void checkPruned(Claims claimed, PrunedReplay replay, Consumer<Entry> keys) {
+        pages.forEachKey(claimed.collection, "", keys.andThen(replay::take));
         replay.keysEnded();
         for (OptionalLong pruned; (pruned = followChanges(claimed, replay.revision(), replay::follow)).isPresent(); ) {
             replay.skipThrough(pruned.getAsLong());

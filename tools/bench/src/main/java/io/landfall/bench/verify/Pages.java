@@ -19,24 +19,44 @@ import java.util.function.Consumer;
 
 /// Reads whole collections. The next page is on its way while one is gone through. A page that gets no answer throws
 /// [LandfallException].
-final class Pages {
+final class Pages implements CollectionSource {
+    /// For a node that may be down, or far behind.
+    static final Duration LOCAL_PATIENCE = Duration.ofSeconds(20);
+
     private static final int ROWS = 2_000;
     /// Each spends most of its time waiting for a page.
     private static final int THREADS = 24;
 
     private final AsyncLandfall landfall;
+    private final boolean local;
 
     Pages(Landfall landfall) {
-        this.landfall = landfall.async().withDeadline(Duration.ofMinutes(1));
+        this(landfall.async().withDeadline(Duration.ofMinutes(1)), false);
     }
 
-    long revision(String collection) {
-        var firstKey = ScanRequest.newBuilder().setCollection(collection).setLimit(1);
+    private Pages(AsyncLandfall landfall, boolean local) {
+        this.landfall = landfall;
+        this.local = local;
+    }
+
+    /// @param oneNode a client that calls no other
+    static Pages ofOwnReplicas(Landfall oneNode) {
+        return new Pages(oneNode.async().withDeadline(LOCAL_PATIENCE), true);
+    }
+
+    @Override
+    public long revision(String collection) {
+        var firstKey =
+                ScanRequest.newBuilder().setCollection(collection).setLimit(1).setLocal(local);
         return await(landfall.scan(firstKey.build())).getRevision();
     }
 
-    void forEachChange(String collection, long after, Consumer<Change> visitor) {
-        var request = ChangesRequest.newBuilder().setCollection(collection).setLimit(ROWS);
+    @Override
+    public void forEachChange(String collection, long after, Consumer<Change> visitor) {
+        var request = ChangesRequest.newBuilder()
+                .setCollection(collection)
+                .setLimit(ROWS)
+                .setLocal(local);
         var next = landfall.changes(request.setAfter(after).build());
         while (next != null) {
             ChangesResponse page = await(next);
@@ -49,10 +69,12 @@ final class Pages {
         }
     }
 
-    void forEachKey(String collection, String prefix, Consumer<Entry> visitor) {
+    @Override
+    public void forEachKey(String collection, String prefix, Consumer<Entry> visitor) {
         var request = ScanRequest.newBuilder()
                 .setCollection(collection)
                 .setPrefix(prefix)
+                .setLocal(local)
                 .setLimit(ROWS);
         var next = landfall.scan(request.build());
         while (next != null) {
