@@ -3,8 +3,6 @@ package io.landfall.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.Status;
-import io.landfall.api.Answer;
-import io.landfall.api.Call;
 import io.landfall.api.ClusterOverview;
 import io.landfall.api.DrainRequest;
 import io.landfall.api.Faults;
@@ -22,6 +20,8 @@ import io.landfall.replication.solo.SoloGroups;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.calls.CallRouter;
+import io.landfall.server.calls.ClientAnswer;
+import io.landfall.server.calls.ClientCall;
 import io.landfall.server.calls.RequestMapper;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.clock.MedianClock;
@@ -148,15 +148,12 @@ public final class Node implements NodeService {
     }
 
     @Override
-    public void call(Requester requester, List<Call> batch, Consumer<Answer> answers) {
+    public void run(Requester requester, List<ClientCall> batch, Consumer<ClientAnswer> answers) {
         ApiException refusal = report.refusal();
         if (refusal == null) {
             calls.run(requester, batch, answers);
         } else {
-            batch.forEach(call -> answers.accept(Answer.newBuilder()
-                    .setTag(call.getTag())
-                    .setFailure(refusal.toFailure())
-                    .build()));
+            batch.forEach(call -> answers.accept(ClientAnswer.failed(call.tag(), refusal.toFailure())));
         }
     }
 

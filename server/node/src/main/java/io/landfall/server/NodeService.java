@@ -12,6 +12,8 @@ import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.api.Retention;
 import io.landfall.server.budget.Requester;
+import io.landfall.server.calls.ClientAnswer;
+import io.landfall.server.calls.ClientCall;
 import io.landfall.server.metrics.MetricsSnapshot;
 import java.util.List;
 import java.util.Set;
@@ -22,14 +24,14 @@ import java.util.function.Consumer;
 public interface NodeService {
     /// Checks and runs the calls. Each gets exactly one answer, with its tag, on any thread, by about its deadline.
     /// They use the requester's share of the cluster, and are given up once it has gone.
-    void call(Requester requester, List<Call> calls, Consumer<Answer> answers);
+    void run(Requester requester, List<ClientCall> calls, Consumer<ClientAnswer> answers);
 
     default CallRunner runnerFor(Requester requester) {
-        return (calls, answers) -> call(requester, calls, answers);
+        return (calls, answers) -> run(requester, calls, answers);
     }
 
     default void call(List<Call> calls, Consumer<Answer> answers) {
-        call(Requester.NODE, calls, answers);
+        runnerFor(Requester.NODE).call(calls, answers);
     }
 
     /// Everything but the process's CPU time.

@@ -63,7 +63,9 @@ class CutOffFeedTest {
                 .build();
         List<Answer> answers = new ArrayList<>();
         Host gateway = cluster.members().getFirst();
-        gateway.nodeService().call(new Requester(ClientIds.of("client", 0)), List.of(call), answers::add);
+        gateway.nodeService()
+                .runnerFor(new Requester(ClientIds.of("client", 0)))
+                .call(List.of(call), answers::add);
         world.runFor(Duration.ofMillis(500));
         meanwhile.run();
         world.runFor(Duration.ofSeconds(15));

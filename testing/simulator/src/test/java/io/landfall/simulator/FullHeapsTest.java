@@ -98,7 +98,7 @@ class FullHeapsTest {
         Call call = Call.newBuilder()
                 .setCreateCollection(CreateCollectionRequest.newBuilder().setName(name))
                 .build();
-        cluster.host(0).nodeService().call(new Requester(1), List.of(call), answers::add);
+        cluster.host(0).nodeService().runnerFor(new Requester(1)).call(List.of(call), answers::add);
         world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(20));
         return answers.getFirst();
     }

@@ -153,7 +153,8 @@ class GatewayMemoryTest {
         List<Answer> answers = new ArrayList<>();
         gateway()
                 .nodeService()
-                .call(requester, List.of(call.setDeadlineMillis(60_000).build()), answers::add);
+                .runnerFor(requester)
+                .call(List.of(call.setDeadlineMillis(60_000).build()), answers::add);
         return answers;
     }
 

@@ -135,7 +135,7 @@ class NewCollectionsTest {
                                 CreateCollectionRequest.newBuilder().setName("c" + number))
                         .build())
                 .toList();
-        gateway.nodeService().call(new Requester(1), calls, answers::add);
+        gateway.nodeService().runnerFor(new Requester(1)).call(calls, answers::add);
         world.runUntil(() -> answers.size() == count, Duration.ofSeconds(20));
         return answers;
     }

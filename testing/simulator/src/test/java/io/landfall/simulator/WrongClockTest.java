@@ -68,7 +68,7 @@ class WrongClockTest {
     void everyNodeTellsClientsTheTimeOfTheMajority() {
         for (Host host : cluster.members()) {
             List<Answer> answers = new ArrayList<>();
-            host.nodeService().call(Requester.NODE, List.of(Call.getDefaultInstance()), answers::add);
+            host.nodeService().runnerFor(Requester.NODE).call(List.of(Call.getDefaultInstance()), answers::add);
             world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(1));
             assertThat(answers.getFirst().getRoute().getWallMicros())
                     .isCloseTo(cluster.host(4).machine.process().wallMicros(), within(50_000L));
@@ -101,11 +101,7 @@ class WrongClockTest {
             var read = ReadRequest.newBuilder().setCollection("stock").addKeys(key);
             read.getTurnBuilder().setName(name);
             List<Answer> answers = new ArrayList<>();
-            via.nodeService()
-                    .call(
-                            Requester.NODE,
-                            List.of(Call.newBuilder().setRead(read).build()),
-                            answers::add);
+            via.nodeService().call(List.of(Call.newBuilder().setRead(read).build()), answers::add);
             for (millis = 0; answers.isEmpty(); millis++) {
                 world.runFor(Duration.ofMillis(1));
             }

@@ -7,10 +7,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import io.landfall.api.Answer;
+import io.landfall.api.Call;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.ScanResponse;
+import io.landfall.server.calls.ClientAnswer;
+import io.landfall.server.calls.ClientCall;
+import io.landfall.server.common.ApiException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +23,15 @@ import org.jspecify.annotations.Nullable;
 /// The heap that the API's messages occupy as objects. A request is measured before it is decoded, by counting its
 /// fields: two bytes on the wire can become an object of a hundred, so its length says little.
 final class DecodedSizes {
+    /// A submit or a read up to this length is charged for by its length alone.
+    static final int SHORT_CALL_BYTES = 2 << 10;
+
+    /// A key of one byte takes three on the wire, and then two objects.
+    private static final int HEAP_PER_READ_BYTE = 14;
+
+    /// A submit is kept as it came, and as its parts' bodies. There an add of seven bytes takes 25, with its bounds.
+    private static final int HEAP_PER_SUBMIT_BYTE = 6;
+
     /// The largest legal request, of 10,000 adds with both bounds, has 60,000.
     private static final int MOST_FIELDS = 100_000;
 
@@ -69,8 +82,13 @@ final class DecodedSizes {
             Shape shape = SHAPES.computeIfAbsent(type, Shape::new);
             return ofRequest(countFields(shape, CodedInputStream.newInstance(bytes, offset, length), 0), length);
         } catch (IOException e) {
-            throw Failures.malformed(e);
+            throw ApiException.malformed(e);
         }
+    }
+
+    static long ofShortCall(ClientCall call, int length) {
+        return CALL_BYTES
+                + (long) length * (call.kind() == Call.RequestCase.READ ? HEAP_PER_READ_BYTE : HEAP_PER_SUBMIT_BYTE);
     }
 
     /// Counts the brackets and commas outside strings, which is at least the number of values.
@@ -91,10 +109,13 @@ final class DecodedSizes {
     }
 
     /// Includes one encoded copy, for when it is sent.
+    static long ofAnswer(ClientAnswer answer) {
+        return answer instanceof ClientAnswer.Built(Answer built) ? ofAnswer(built) : ITEM_BYTES + 2L * answer.length();
+    }
+
+    /// Includes one encoded copy too.
     static long ofAnswer(Message answer) {
         return switch (answer) {
-            case Answer any when any.hasRead() -> ofAnswer(any.getRead());
-            case Answer any when any.hasScan() -> ofAnswer(any.getScan());
             case Answer any when any.hasChanges() -> ofAnswer(any.getChanges());
             case ReadResponse read -> ofItems(read, read.getEntriesCount());
             case ScanResponse page -> ofItems(page, page.getEntriesCount());

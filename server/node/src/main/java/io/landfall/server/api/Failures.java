@@ -5,7 +5,6 @@ import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.protobuf.StatusProto;
-import io.landfall.api.Answer;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.Failure;
 import io.landfall.api.Fate;
@@ -15,9 +14,9 @@ import io.landfall.api.PartialsResponse;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.ScanResponse;
 import io.landfall.server.budget.Reservation;
+import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.RequestLimits;
-import java.io.IOException;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,10 +56,6 @@ final class Failures {
                 "the request is too large: it may have " + RequestLimits.KEYS + " keys at most; split it");
     }
 
-    static ApiException malformed(IOException cause) {
-        return ApiException.invalid("the message is malformed: " + cause.getMessage());
-    }
-
     static ApiException noRoom() {
         return new ApiException(
                 Status.Code.RESOURCE_EXHAUSTED,
@@ -77,12 +72,22 @@ final class Failures {
 
     /// RESOURCE_EXHAUSTED promises that the call had no effect, which only a call that reads can be sure of.
     static Failure inPlaceOf(Message answer) {
-        boolean onlyRead = switch (answer) {
-            case Answer any ->
-                any.hasRead() || any.hasScan() || any.hasChanges() || any.hasPartials() || any.hasPartialFeed();
-            case ReadResponse _, ScanResponse _, ChangesResponse _, PartialsResponse _, PartialFeedResponse _ -> true;
-            default -> false;
-        };
+        return inPlaceOfAnswer(answer instanceof ReadResponse
+                || answer instanceof ScanResponse
+                || answer instanceof ChangesResponse
+                || answer instanceof PartialsResponse
+                || answer instanceof PartialFeedResponse);
+    }
+
+    static Failure inPlaceOf(ClientAnswer answer) {
+        return inPlaceOfAnswer(
+                switch (answer.kind()) {
+                    case READ, SCAN, CHANGES, PARTIALS, PARTIAL_FEED -> true;
+                    case FAILURE, COLLECTION, COLLECTIONS, OUTCOME, RESPONSE_NOT_SET -> false;
+                });
+    }
+
+    private static Failure inPlaceOfAnswer(boolean onlyRead) {
         return (onlyRead
                         ? noRoom()
                         : new ApiException(

@@ -209,7 +209,7 @@ final class GrpcApi {
         try {
             return prototype.getParserForType().parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {
-            throw Failures.malformed(e);
+            throw ApiException.malformed(e);
         }
     }
 
@@ -223,7 +223,7 @@ final class GrpcApi {
                     stream,
                     (calls, answers) -> {
                         caller.requireCurrent();
-                        caller.call(front, calls, answers);
+                        caller.run(front, calls, answers);
                     },
                     exchange,
                     admission,

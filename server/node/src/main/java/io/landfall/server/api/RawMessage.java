@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.grpc.Decompressor;
 import io.grpc.MethodDescriptor;
 import io.landfall.server.budget.Reservation;
+import io.landfall.server.common.ApiException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -89,7 +90,7 @@ final class RawMessage {
             }
             return inflated;
         } catch (IOException e) {
-            throw Failures.malformed(e);
+            throw ApiException.malformed(e);
         }
     }
 

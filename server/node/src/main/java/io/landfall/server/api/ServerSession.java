@@ -1,10 +1,10 @@
 package io.landfall.server.api;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
-import io.landfall.api.Answer;
 import io.landfall.api.Answers;
 import io.landfall.api.Call;
 import io.landfall.api.Failure;
@@ -14,7 +14,8 @@ import io.landfall.server.CallRunner;
 import io.landfall.server.budget.FairScheduler;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.MemoryBudget.Use;
-import io.landfall.server.calls.CallRouter;
+import io.landfall.server.calls.ClientAnswer;
+import io.landfall.server.calls.ClientCall;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.RequestLimits;
 import java.util.ArrayList;
@@ -41,21 +42,21 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
     /// The small calls of one slice. An answer does not say which call it is for, since tags may repeat. So each
     /// releases the smallest charge that is left, and the slice is never charged too little.
     private static final class Slice {
-        final List<Call> calls = new ArrayList<>();
+        List<ClientCall> calls = new ArrayList<>();
         int[] charges = new int[8];
         int answered;
 
-        void add(Call call, long bytes) {
+        void add(ClientCall call, long bytes) {
             charges = calls.size() < charges.length ? charges : Arrays.copyOf(charges, 4 * charges.length);
             charges[calls.size()] = (int) bytes;
             calls.add(call);
         }
 
         /// Lets go of the calls, which the slowest of them must not keep in memory.
-        List<Call> seal() {
+        List<ClientCall> seal() {
             Arrays.sort(charges, 0, calls.size());
-            List<Call> sealed = List.copyOf(calls);
-            calls.clear();
+            List<ClientCall> sealed = calls;
+            calls = List.of();
             return sealed;
         }
     }
@@ -173,7 +174,7 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
         onCancel();
     }
 
-    private void arrive(Answer answer, @Nullable Slice slice) {
+    private void arrive(ClientAnswer answer, @Nullable Slice slice) {
         arrivals.add(new Arrival(unsent.prepare(answer), slice));
         pacer.request();
     }
@@ -286,9 +287,9 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
                 bytes += calls.length();
                 take(calls, slice);
             }
-            List<Call> sealed = slice.seal();
+            List<ClientCall> sealed = slice.seal();
             if (!sealed.isEmpty()) {
-                front.call(sealed, answer -> arrive(answer, slice));
+                front.run(sealed, answer -> arrive(answer, slice));
                 unanswered += sealed.size();
             }
         } catch (ApiException refusal) {
@@ -304,25 +305,26 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
 
     private void take(SessionCallReader calls, Slice slice) {
         try {
-            long needed = calls.decodedBytes();
+            ClientCall call = calls.ifShort();
+            long needed = call != null ? DecodedSizes.ofShortCall(call, calls.length()) : calls.decodedBytes();
             if (MemoryBudget.isBulk(needed)) {
                 runBulk(calls, needed);
                 return;
             }
             // The one call that is decoded before it is charged for is small.
-            Call call = calls.decode();
+            call = call != null ? call : calls.decode();
             if (needed > credit) {
                 charge(call, needed + (calls.hasNext() ? CREDIT_BYTES : 0));
             }
             credit -= needed;
             slice.add(call, needed);
         } catch (ApiException refusal) {
-            unsent.add(unsent.prepare(failed(calls.envelope(), refusal.toFailure())));
+            unsent.add(unsent.prepare(ClientAnswer.failed(calls.envelope().getTag(), refusal.toFailure())));
         }
     }
 
-    private void charge(Call call, long bytes) {
-        boolean charged = CallRouter.isNewWork(call) || call.getRequestCase() == Call.RequestCase.REQUEST_NOT_SET
+    private void charge(ClientCall call, long bytes) {
+        boolean charged = call.isNewWork() || call.kind() == Call.RequestCase.REQUEST_NOT_SET
                 ? budget.tryCharge(client, Use.SMALL_CALLS, bytes)
                 : budget.tryChargeAdmitted(client, Use.SMALL_CALLS, bytes);
         if (!charged) {
@@ -338,21 +340,22 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
                 .runBulk(exchange.requester, thread, calls.length(), decodedBytes, deadlineMillis, () -> {
                     byte[] copy = calls.copy();
                     return waitedMillis -> {
-                        Call call = SessionCallReader.decode(copy, 0, copy.length).toBuilder()
-                                .setDeadlineMillis((int) Math.max(1, deadlineMillis - waitedMillis))
-                                .build();
-                        CompletableFuture<Message> answer = new CompletableFuture<>();
-                        front.call(List.of(call), answer::complete);
-                        return answer;
+                        ClientCall call = ClientCall.decode(copy, 0, copy.length)
+                                .withDeadline((int) Math.max(1, deadlineMillis - waitedMillis));
+                        CompletableFuture<Message> ended = new CompletableFuture<>();
+                        front.run(List.of(call), answer -> {
+                            ended.complete(Empty.getDefaultInstance());
+                            arrive(answer, null);
+                        });
+                        return ended;
                     };
                 })
-                .thenAccept(result ->
-                        arrive(result instanceof Failure failure ? failed(envelope, failure) : (Answer) result, null));
+                .thenAccept(result -> {
+                    if (result instanceof Failure failure) {
+                        arrive(ClientAnswer.failed(envelope.getTag(), failure), null);
+                    }
+                });
         unanswered++;
-    }
-
-    private static Answer failed(Call call, Failure failure) {
-        return Answer.newBuilder().setTag(call.getTag()).setFailure(failure).build();
     }
 
     /// The calls that are open may have had an effect, which RESOURCE_EXHAUSTED would deny. With no room the connection

@@ -1,13 +1,14 @@
 package io.landfall.server.api;
 
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.WireFormat;
 import io.landfall.api.Call;
 import io.landfall.api.Calls;
+import io.landfall.server.calls.ClientCall;
 import io.landfall.server.common.ApiException;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// Steps through one message of a session, so that each call can be measured before it is decoded, and none need be
 /// decoded before its turn. Whatever is malformed is an [ApiException].
@@ -39,7 +40,7 @@ final class SessionCallReader {
                 lingerMicros = Integer.toUnsignedLong(in.readUInt32());
             }
         } catch (IOException e) {
-            throw Failures.malformed(e);
+            throw ApiException.malformed(e);
         }
     }
 
@@ -58,7 +59,7 @@ final class SessionCallReader {
             offset = in.getTotalBytesRead();
             in.skipRawBytes(length);
         } catch (IOException e) {
-            throw Failures.malformed(e);
+            throw ApiException.malformed(e);
         }
         readLinger();
     }
@@ -67,12 +68,18 @@ final class SessionCallReader {
         return length;
     }
 
+    /// The call, if it is a submit or a read that is too short to be bulk, whatever is in it. Otherwise null.
+    @Nullable
+    ClientCall ifShort() {
+        return length <= DecodedSizes.SHORT_CALL_BYTES ? ClientCall.submitOrRead(bytes, offset, length) : null;
+    }
+
     long decodedBytes() {
         return DecodedSizes.ofProtobuf(Call.getDescriptor(), bytes, offset, length);
     }
 
-    Call decode() {
-        return decode(bytes, offset, length);
+    ClientCall decode() {
+        return ClientCall.decode(bytes, offset, length);
     }
 
     /// So that a call can wait without keeping its whole message.
@@ -93,16 +100,8 @@ final class SessionCallReader {
                 }
             }
         } catch (IOException e) {
-            throw Failures.malformed(e);
+            throw ApiException.malformed(e);
         }
         return call.build();
-    }
-
-    static Call decode(byte[] bytes, int offset, int length) {
-        try {
-            return Call.parser().parseFrom(bytes, offset, length);
-        } catch (InvalidProtocolBufferException e) {
-            throw Failures.malformed(e);
-        }
     }
 }

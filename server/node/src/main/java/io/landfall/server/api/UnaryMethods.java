@@ -32,9 +32,11 @@ import io.landfall.api.StatusRequest;
 import io.landfall.api.Transaction;
 import io.landfall.security.Grant;
 import io.landfall.security.Token;
+import io.landfall.server.CallRunner;
 import io.landfall.server.auth.Authenticator;
 import io.landfall.server.auth.Caller;
 import io.landfall.server.budget.Requester;
+import io.landfall.server.calls.ClientCall;
 import io.landfall.server.calls.UnknownFields;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.monitoring.OverviewMapper;
@@ -198,7 +200,8 @@ final class UnaryMethods {
 
     private CompletableFuture<Message> call(Caller caller, Requester requester, Call.Builder call) {
         CompletableFuture<Answer> answer = new CompletableFuture<>();
-        caller.call(backend.nodeService().runnerFor(requester), List.of(call.build()), answer::complete);
+        CallRunner front = backend.nodeService().runnerFor(requester);
+        caller.run(front, List.of(ClientCall.of(call.build())), done -> answer.complete(done.message()));
         return answer.thenApply(done -> (Message) done.getField(
                 Answer.getDescriptor().findFieldByNumber(done.getResponseCase().getNumber())));
     }

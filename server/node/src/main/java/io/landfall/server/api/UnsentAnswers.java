@@ -1,9 +1,10 @@
 package io.landfall.server.api;
 
-import io.landfall.api.Answer;
+import com.google.protobuf.UnknownFieldSet;
 import io.landfall.api.Answers;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.MemoryBudget.Use;
+import io.landfall.server.calls.ClientAnswer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -17,7 +18,7 @@ final class UnsentAnswers {
 
     private static final int FRAMING_BYTES = 6;
 
-    record Unsent(Answer answer, long bytes) {}
+    record Unsent(ClientAnswer answer, long bytes) {}
 
     /// What a batch of answers was charged.
     private static final class Charges {
@@ -52,13 +53,12 @@ final class UnsentAnswers {
 
     /// Charges for a large answer as soon as it exists, since the session's thread may be slow to come for it. One
     /// that there is no room for is replaced with a failure that says to ask again. Any thread may call.
-    Unsent prepare(Answer answer) {
+    Unsent prepare(ClientAnswer answer) {
         long bytes = DecodedSizes.ofAnswer(answer);
         if (bytes <= REFUSAL_BYTES || budget.tryCharge(client, MemoryBudget.useOf(bytes), bytes)) {
             return new Unsent(answer, bytes);
         }
-        Answer.Builder refusal = Answer.newBuilder().setTag(answer.getTag()).setFailure(Failures.inPlaceOf(answer));
-        return new Unsent(refusal.build(), REFUSAL_BYTES);
+        return new Unsent(ClientAnswer.failed(answer.tag(), Failures.inPlaceOf(answer)), REFUSAL_BYTES);
     }
 
     void add(Unsent unsent) {
@@ -85,21 +85,28 @@ final class UnsentAnswers {
         return queuedBytes;
     }
 
+    /// Its answers are encoded already, so they go in as unknown fields with the right number. That is the same on the
+    /// wire, and Armeria copies a protobuf message straight into its buffer, but any other in blocks of 8 KiB.
     Answers nextMessage() {
-        Answers.Builder message = Answers.newBuilder();
+        UnknownFieldSet.Field.Builder answers = UnknownFieldSet.Field.newBuilder();
         long length = 0;
         while (!queue.isEmpty()) {
-            length += FRAMING_BYTES + queue.element().answer.getSerializedSize();
-            if (length > MOST_MESSAGE_BYTES && message.getAnswersCount() > 0) {
+            int framed = FRAMING_BYTES + queue.element().answer.length();
+            if (length > 0 && length + framed > MOST_MESSAGE_BYTES) {
                 break;
             }
+            length += framed;
             Unsent next = queue.remove();
             queuedBytes -= next.bytes;
             (sentAny ? beingSent : first).add(next.bytes);
-            message.addAnswers(next.answer);
+            answers.addLengthDelimited(next.answer.encoding());
         }
         sentAny = true;
-        return message.build();
+        return Answers.newBuilder()
+                .setUnknownFields(UnknownFieldSet.newBuilder()
+                        .addField(Answers.ANSWERS_FIELD_NUMBER, answers.build())
+                        .build())
+                .build();
     }
 
     /// The socket has taken every message so far.

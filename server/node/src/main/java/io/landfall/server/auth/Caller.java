@@ -2,10 +2,10 @@ package io.landfall.server.auth;
 
 import com.google.protobuf.Message;
 import io.grpc.Status;
-import io.landfall.api.Answer;
-import io.landfall.api.Call;
 import io.landfall.security.Grant;
 import io.landfall.server.CallRunner;
+import io.landfall.server.calls.ClientAnswer;
+import io.landfall.server.calls.ClientCall;
 import io.landfall.server.common.ApiException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,8 +31,8 @@ public interface Caller {
         public void requireAllowed(Message request) {}
 
         @Override
-        public void call(CallRunner front, List<Call> calls, Consumer<Answer> answers) {
-            front.call(calls, answers);
+        public void run(CallRunner front, List<ClientCall> calls, Consumer<ClientAnswer> answers) {
+            front.run(calls, answers);
         }
     };
 
@@ -58,9 +58,9 @@ public interface Caller {
 
     boolean may(Grant.Level level, String collection);
 
-    /// For a request that is not a [Call].
+    /// For a request that is not a [ClientCall].
     void requireAllowed(Message request);
 
-    /// As [CallRunner#call], but refuses what this caller may not do, and leaves out what it may not see.
-    void call(CallRunner front, List<Call> calls, Consumer<Answer> answers);
+    /// As [CallRunner#run], but refuses what this caller may not do, and leaves out what it may not see.
+    void run(CallRunner front, List<ClientCall> calls, Consumer<ClientAnswer> answers);
 }

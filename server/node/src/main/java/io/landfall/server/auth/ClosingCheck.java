@@ -8,6 +8,7 @@ import io.landfall.api.Outcome;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.core.model.TransactionId;
 import io.landfall.server.CallRunner;
+import io.landfall.server.calls.ClientCall;
 import io.landfall.server.common.ApiException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,8 +29,13 @@ final class ClosingCheck {
         this.answers = answers;
     }
 
-    static boolean closesAPartial(Call call) {
-        return call.hasAcknowledge() || idOf(call).contains(TransactionId.REPAIR);
+    static boolean closesAPartial(ClientCall call) {
+        return switch (call.kind()) {
+            case ACKNOWLEDGE -> true;
+            case SUBMIT -> call.transaction().id().contains(TransactionId.REPAIR);
+            case RESOLVE -> idOf(call.message()).contains(TransactionId.REPAIR);
+            default -> false;
+        };
     }
 
     private static String idOf(Call call) {

@@ -16,10 +16,12 @@ import io.landfall.api.Outcome;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.api.OverviewRequest;
 import io.landfall.api.StatusRequest;
-import io.landfall.api.Transaction;
 import io.landfall.security.Grant;
 import io.landfall.security.Token;
 import io.landfall.server.CallRunner;
+import io.landfall.server.calls.ClientAnswer;
+import io.landfall.server.calls.ClientCall;
+import io.landfall.server.calls.GivenTransaction;
 import io.landfall.server.common.ApiException;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,20 +90,25 @@ final class Permissions implements Caller {
         return known;
     }
 
-    private void requireAllowed(Call call) {
+    private void requireAllowed(ClientCall call) {
         requireKnownCurrent();
-        switch (call.getRequestCase()) {
-            case SUBMIT -> {
-                // Even a part with checks alone reserves its keys against writers.
-                Transaction transaction = call.getSubmit();
-                for (int i = 0; i < transaction.getPartsCount(); i++) {
-                    require(WRITE, transaction.getParts(i).getCollection());
-                }
-                requireOwn(transaction.getId());
+        if (call.kind() == Call.RequestCase.SUBMIT) {
+            // Even a part with checks alone reserves its keys against writers.
+            GivenTransaction transaction = call.transaction();
+            for (int i = 0; i < transaction.partCount(); i++) {
+                require(WRITE, transaction.collection(i));
             }
+            requireOwn(transaction.id());
+        } else if (call.kind() == Call.RequestCase.READ) {
             // A turn keeps writers waiting.
-            case READ ->
-                require(call.getRead().hasTurn() ? WRITE : READ, call.getRead().getCollection());
+            require(call.read().hasTurn() ? WRITE : READ, call.read().collection());
+        } else {
+            requireAllowedOther(call.message());
+        }
+    }
+
+    private void requireAllowedOther(Call call) {
+        switch (call.getRequestCase()) {
             case SCAN -> require(READ, call.getScan().getCollection());
             case CHANGES -> require(READ, call.getChanges().getCollection());
             case CREATE_COLLECTION -> require(ADMIN, call.getCreateCollection().getName());
@@ -169,29 +176,39 @@ final class Permissions implements Caller {
     }
 
     @Override
-    public void call(CallRunner front, List<Call> calls, Consumer<Answer> answers) {
-        List<Call> together = new ArrayList<>(calls.size());
-        for (Call call : calls) {
+    public void run(CallRunner front, List<ClientCall> calls, Consumer<ClientAnswer> answers) {
+        List<ClientCall> together = new ArrayList<>(calls.size());
+        for (ClientCall call : calls) {
             try {
                 requireAllowed(call);
             } catch (ApiException refusal) {
-                answers.accept(refuse(call.getTag(), refusal));
+                answers.accept(ClientAnswer.failed(call.tag(), refusal.toFailure()));
                 continue;
             }
+            Call.RequestCase kind = call.kind();
             // Resolving an ID that the ledger knows changes nothing, so its collections are checked in the answer.
             if (ClosingCheck.closesAPartial(call) && !may(WRITE, EVERYWHERE)) {
-                new ClosingCheck(front, call, partial -> requireInAll(WRITE, partial), showing(WRITE, answers)).start();
-            } else if (call.hasPartials() && !may(READ, EVERYWHERE)) {
-                new VisiblePartials(front, call, partial -> mayInAll(READ, partial), showing(READ, answers)).start();
-            } else if (call.hasDecline() && !may(WRITE, EVERYWHERE)) {
-                declineIfWriter(front, call, showing(READ, answers));
-            } else if (call.hasResolve()) {
-                front.call(List.of(call), showing(WRITE, answers));
+                new ClosingCheck(
+                                front, call.message(), partial -> requireInAll(WRITE, partial), showing(WRITE, answers))
+                        .start();
+            } else if (kind == Call.RequestCase.PARTIALS && !may(READ, EVERYWHERE)) {
+                new VisiblePartials(front, call.message(), partial -> mayInAll(READ, partial), showing(READ, answers))
+                        .start();
+            } else if (kind == Call.RequestCase.DECLINE && !may(WRITE, EVERYWHERE)) {
+                declineIfWriter(front, call.message(), showing(READ, answers));
+            } else if (kind == Call.RequestCase.RESOLVE) {
+                front.call(List.of(call.message()), showing(WRITE, answers));
             } else {
                 together.add(call);
             }
         }
-        front.call(together, showing(READ, answers));
+        Consumer<Answer> narrowed = showing(READ, answers);
+        front.run(together, answer -> {
+            switch (answer) {
+                case ClientAnswer.Encoded own -> answers.accept(own);
+                case ClientAnswer.Built(Answer any) -> narrowed.accept(any);
+            }
+        });
     }
 
     /// A decline names no parts, so the name is looked up first. The token must be able to write where its attempts
@@ -218,7 +235,7 @@ final class Permissions implements Caller {
         });
     }
 
-    private Consumer<Answer> showing(Grant.Level level, Consumer<Answer> answers) {
+    private Consumer<Answer> showing(Grant.Level level, Consumer<ClientAnswer> answers) {
         return answer -> {
             Answer shown;
             try {
@@ -226,7 +243,7 @@ final class Permissions implements Caller {
             } catch (ApiException refusal) {
                 shown = refuse(answer.getTag(), refusal);
             }
-            answers.accept(shown);
+            answers.accept(new ClientAnswer.Built(shown));
         };
     }
 

@@ -2,35 +2,34 @@ package io.landfall.server.calls;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.ListCollectionsResponse;
+import io.landfall.api.ScanRequest;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.ProvisionalRevisions;
 import io.landfall.core.runtime.Metric;
+import io.landfall.core.wire.Bytes;
 import io.landfall.server.budget.HeapFootprints;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.ClusterIdentity;
-import io.landfall.server.common.RequestLimits;
 import io.landfall.server.gateway.CongestionMeter;
 import io.landfall.server.gateway.Gateway;
 import io.landfall.server.metrics.HopTracer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Runs clients' calls. Each is checked on the caller's thread, and then goes to the gateway on the same loop as its
@@ -39,12 +38,21 @@ public final class CallRouter {
     /// A call that has passed its checks.
     record Plan(int group, Consumer<GatewayCall> steps) {}
 
-    private record Job(Call call, Plan plan, @Nullable String tracedId) {}
+    /// The only step of a call that has failed them, and so may not even be readable.
+    private record Refusal(ApiException why) implements Consumer<GatewayCall> {
+        @Override
+        public void accept(GatewayCall exchange) {
+            exchange.fail(why.toFailure());
+        }
+    }
+
+    private record Job(ClientCall call, Plan plan, @Nullable String tracedId) {}
 
     /// Sorting thousands of collections for each call would let a client occupy a loop.
     private record Listing(Catalog of, ListCollectionsResponse response) {}
 
     private final List<Gateway> gateways;
+    private final List<AnswerBatcher> batchers;
     private final CatalogCache catalog;
     private final RequestMapper requests;
     private final LedgerCalls ledger;
@@ -54,6 +62,9 @@ public final class CallRouter {
 
     public CallRouter(List<Gateway> gateways, CatalogCache catalog, RequestMapper requests, ClusterIdentity cluster) {
         this.gateways = gateways;
+        batchers = gateways.stream()
+                .map(gateway -> new AnswerBatcher(gateway.loop()))
+                .toList();
         this.catalog = catalog;
         this.requests = requests;
         ledger = new LedgerCalls(catalog);
@@ -61,41 +72,43 @@ public final class CallRouter {
         clusterHash = cluster.peerName().hashCode();
     }
 
-    public void run(Requester requester, List<Call> calls, Consumer<Answer> answers) {
+    public void run(Requester requester, List<ClientCall> calls, Consumer<ClientAnswer> answers) {
         long arrivedNanos = gateways.getFirst().loop().nanoTime();
-        List<List<Job>> byLoop = new ArrayList<>();
+        List<List<Job>> byLoop = new ArrayList<>(gateways.size());
         gateways.forEach(_ -> byLoop.add(new ArrayList<>()));
-        for (Call call : calls) {
-            Plan plan = plan(call, catalog.get(), false);
-            byLoop.get(plan.group % gateways.size()).add(new Job(call, plan, HopTracer.idIfTraced(call)));
+        Catalog known = catalog.get();
+        for (ClientCall call : calls) {
+            Plan plan = plan(call, known, false);
+            byLoop.get(plan.group % gateways.size()).add(new Job(call, plan, HopTracer.idIfTraced(call.name())));
+            call.planned();
         }
-        for (Gateway gateway : gateways) {
-            List<Job> jobs = byLoop.get(gateway.loop().index());
+        for (int loop = 0; loop < gateways.size(); loop++) {
+            List<Job> jobs = byLoop.get(loop);
             if (!jobs.isEmpty()) {
-                Runnable startAll = () -> {
-                    for (Job job : jobs) {
-                        Consumer<Answer> traced = job.tracedId == null
-                                ? answers
-                                : gateway.bus()
-                                        .hops()
-                                        .started(
-                                                job.tracedId,
-                                                job.call.hasRead(),
-                                                job.plan.group,
-                                                arrivedNanos,
-                                                answers);
-                        start(job, new GatewayCall(job.call, requester, traced, gateway, shards, arrivedNanos));
-                    }
-                };
+                Gateway gateway = gateways.get(loop);
+                Runnable startAll = () -> startAll(jobs, gateway, requester, answers, arrivedNanos);
                 gateway.loop().execute(() -> gateway.scheduler().run(requester.client(), 0, startAll));
             }
+        }
+    }
+
+    private void startAll(
+            List<Job> jobs, Gateway gateway, Requester requester, Consumer<ClientAnswer> answers, long arrivedNanos) {
+        AnswerBatcher batcher = batchers.get(gateway.loop().index());
+        for (Job job : jobs) {
+            boolean isRead = job.call.kind() == Call.RequestCase.READ;
+            Consumer<ClientAnswer> traced = job.tracedId == null
+                    ? answers
+                    : gateway.bus().hops().started(job.tracedId, isRead, job.plan.group, arrivedNanos, answers);
+            start(job, new GatewayCall(job.call, requester, traced, gateway, batcher, shards, arrivedNanos));
         }
     }
 
     /// Completes once the directory has granted the request, and this node's catalog shows it.
     public CompletableFuture<Void> changeDirectory(ToDirectory request) {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        Consumer<Answer> finish = answer -> {
+        Consumer<ClientAnswer> finish = reply -> {
+            Answer answer = reply.message();
             if (answer.hasFailure()) {
                 Status.Code code =
                         Status.fromCodeValue(answer.getFailure().getCode()).getCode();
@@ -108,10 +121,11 @@ public final class CallRouter {
         Gateway gateway = gateways.getFirst();
         gateway.loop().execute(() -> {
             GatewayCall exchange = new GatewayCall(
-                    Call.getDefaultInstance(),
+                    ClientCall.of(Call.getDefaultInstance()),
                     Requester.NODE,
                     finish,
                     gateway,
+                    batchers.getFirst(),
                     shards,
                     gateway.loop().nanoTime());
             changeDirectory(exchange, request, _ -> exchange.answer(Answer.newBuilder()));
@@ -125,8 +139,9 @@ public final class CallRouter {
         if (exchange.requester.isGone()) {
             exchange.timedOut();
         } else if (congestion.isShedding(client, exchange.startNanos)
-                && isNewWork(job.call)
-                && congestion.refuses(client, nameHash(job.call), exchange.startNanos)) {
+                && !(job.plan.steps instanceof Refusal)
+                && job.call.isNewWork()
+                && congestion.refuses(client, job.call.nameHash(), exchange.startNanos)) {
             exchange.gateway.metrics().count(Metric.OVERLOADED, 1);
             exchange.overloaded("the cluster is overloaded");
         } else {
@@ -135,30 +150,12 @@ public final class CallRouter {
         }
     }
 
-    /// Whether a call is the first of its transaction, so that refusing it wastes no work and leaves no turn held.
-    /// A submit that states its age has read before. Calls about an ID finish work that has begun.
-    public static boolean isNewWork(Call call) {
-        return !call.getBegun()
-                && switch (call.getRequestCase()) {
-                    case SUBMIT -> call.getSubmit().getSinceMicros() == 0;
-                    case READ -> !call.getRead().getTurn().getRelease();
-                    case SCAN, CHANGES -> true;
-                    default -> false;
-                };
-    }
-
-    private static int nameHash(Call call) {
-        return call.getRead().hasTurn()
-                ? call.getRead().getTurn().getName().hashCode()
-                : call.toByteString().hashCode();
-    }
-
     /// @param fresh whether the catalog was fetched for this call, so that what it lacks does not exist
-    private Plan plan(Call call, Catalog known, boolean fresh) {
+    private Plan plan(ClientCall call, Catalog known, boolean fresh) {
         try {
             return planChecked(call, known);
         } catch (ApiException refusal) {
-            return new Plan(0, exchange -> exchange.fail(refusal.toFailure()));
+            return new Plan(0, new Refusal(refusal));
         } catch (NameRules.UnknownCollection unknown) {
             return fresh
                     ? new Plan(
@@ -171,42 +168,38 @@ public final class CallRouter {
         }
     }
 
-    private Plan planChecked(Call call, Catalog known) {
-        UnknownFields.refuseAny(call);
-        return switch (call.getRequestCase()) {
-            case SUBMIT -> ledger.submit(requests.submit(call.getSubmit(), known));
-            case LOOKUP -> ledger.lookUp(call.getLookup(), false);
-            case RESOLVE -> ledger.lookUp(call.getResolve(), true);
-            case DECLINE -> ledger.decline(requests.decline(call.getDecline()));
-            case PARTIALS -> ledger.partials(call.getPartials());
-            case PARTIAL_FEED -> FeedPage.plan(call.getPartialFeed(), clusterHash, shards, ledger);
-            case ACKNOWLEDGE -> ledger.acknowledge(call.getAcknowledge());
-            case READ -> read(call, known);
-            case SCAN ->
-                ask(
-                        RequestMapper.scan(call.getScan()),
-                        NameRules.collection(call.getScan().getCollection(), known),
-                        ToGateway.Page.class,
-                        page -> Answer.newBuilder().setScan(ResponseMapper.scan(page)));
-            case CHANGES -> changes(call.getChanges(), known);
+    private Plan planChecked(ClientCall given, Catalog known) {
+        given.refuseUnknownFields();
+        return switch (given.kind()) {
+            case SUBMIT -> ledger.submit(requests.submit(given.transaction(), known));
+            case LOOKUP -> ledger.lookUp(given.message().getLookup(), false);
+            case RESOLVE -> ledger.lookUp(given.message().getResolve(), true);
+            case DECLINE -> ledger.decline(requests.decline(given.message().getDecline()));
+            case PARTIALS -> ledger.partials(given.message().getPartials());
+            case PARTIAL_FEED -> FeedPage.plan(given.message().getPartialFeed(), clusterHash, shards, ledger);
+            case ACKNOWLEDGE -> ledger.acknowledge(given.message().getAcknowledge());
+            case READ -> read(given, known);
+            case SCAN -> scan(given.message().getScan(), known);
+            case CHANGES -> changes(given.message().getChanges(), known);
             case CREATE_COLLECTION ->
-                create(NameRules.collectionName(call.getCreateCollection().getName()));
+                create(NameRules.collectionName(
+                        given.message().getCreateCollection().getName()));
             case LIST_COLLECTIONS ->
                 new Plan(0, exchange -> withFreshCatalog(exchange, fresh -> list(exchange, fresh)));
             case REQUEST_NOT_SET -> new Plan(0, exchange -> exchange.ping(requests.agreedMicros()));
         };
     }
 
-    private Plan read(Call call, Catalog known) {
-        List<ByteString> keys = call.getRead().getKeysList().asByteStringList();
-        Message request = requests.read(call.getRead(), call.getDeadlineMillis());
-        int group = NameRules.collection(call.getRead().getCollection(), known);
+    private Plan read(ClientCall call, Catalog known) {
+        List<Bytes> keys = call.read().keys;
+        Message request = requests.read(call.read(), call.deadlineMillis());
+        int group = NameRules.collection(call.read().collection(), known);
         return new Plan(
                 group,
                 exchange -> exchange.ask(group, request, ToGateway.KeyStates.class, states -> {
-                    Answer.Builder answer = Answer.newBuilder().setRead(ResponseMapper.read(keys, states));
+                    AnswerWriter answer = exchange.writer().read(keys, states);
                     // A large read is slow by itself, and a tentative one is fast even while nothing can commit.
-                    if (answer.getRead().getTentative()
+                    if (ProvisionalRevisions.isProvisional(states.revision())
                             || states.contended()
                             || MemoryBudget.isBulk(HeapFootprints.of(states))) {
                         exchange.answer(answer);
@@ -216,16 +209,21 @@ public final class CallRouter {
                 }));
     }
 
-    private static <T extends ToGateway> Plan ask(
-            Message request, int group, Class<T> expected, Function<T, Answer.Builder> respond) {
+    private static Plan scan(ScanRequest request, Catalog known) {
+        Message scan = RequestMapper.scan(request);
+        int group = NameRules.collection(request.getCollection(), known);
         return new Plan(
                 group,
-                exchange -> exchange.ask(group, request, expected, answer -> exchange.answer(respond.apply(answer))));
+                exchange -> exchange.ask(
+                        group,
+                        scan,
+                        ToGateway.Page.class,
+                        page -> exchange.answer(exchange.writer().scan(page))));
     }
 
     private static Plan changes(ChangesRequest request, Catalog known) {
         ToCollection.ListChanges list = RequestMapper.changes(request);
-        int waitMillis = RequestMapper.millis("wait", request.getWait(), Duration.ZERO, RequestLimits.DEADLINE);
+        int waitMillis = RequestMapper.waitMillis(request.getWait());
         if (waitMillis > 0 && list.local()) {
             throw ApiException.invalid("a node's own copy cannot be waited for or followed; leave out \"local\"");
         }

@@ -15,7 +15,6 @@ import io.landfall.core.model.TransactionOutcome;
 import io.landfall.server.budget.HeapFootprints;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.common.RequestLimits;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -68,7 +67,7 @@ final class FeedPage {
                 FeedCursor.parse(request.getCursor(), clusterHash, shards),
                 RequestMapper.limit(
                         request.getLimit(), RequestLimits.DEFAULT_PARTIALS_PAGE, RequestLimits.PARTIALS_PAGE),
-                RequestMapper.millis("wait", request.getWait(), Duration.ZERO, RequestLimits.DEADLINE),
+                RequestMapper.waitMillis(request.getWait()),
                 request.getOnlyOpen(),
                 shards);
         return new CallRouter.Plan(Catalog.DIRECTORY, exchange -> new FeedPage(exchange, ledger, query).start());

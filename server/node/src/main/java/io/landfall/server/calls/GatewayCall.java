@@ -9,11 +9,11 @@ import io.landfall.api.Call;
 import io.landfall.api.Failure;
 import io.landfall.api.Route;
 import io.landfall.api.SaturatedKey;
-import io.landfall.api.Timing;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.Metric;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.budget.Reservation;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /// One client's call while it is under way on a gateway's loop: its deadline, and the ways to answer it.
 final class GatewayCall {
 
-    final Call call;
+    final ClientCall call;
     final Requester requester;
     final Gateway gateway;
     final long startNanos;
@@ -38,14 +38,16 @@ final class GatewayCall {
     int group = Catalog.DIRECTORY;
 
     private final int ledgerShards;
-    private final Consumer<Answer> answers;
+    private final Consumer<ClientAnswer> answers;
+    private final AnswerBatcher batcher;
     private @Nullable Reservation gathered;
 
     GatewayCall(
-            Call call,
+            ClientCall call,
             Requester requester,
-            Consumer<Answer> answers,
+            Consumer<ClientAnswer> answers,
             Gateway gateway,
+            AnswerBatcher batcher,
             int ledgerShards,
             long startNanos) {
         this.ledgerShards = ledgerShards;
@@ -53,8 +55,9 @@ final class GatewayCall {
         this.requester = requester;
         this.answers = answers;
         this.gateway = gateway;
+        this.batcher = batcher;
         this.startNanos = startNanos;
-        deadlineNanos = startNanos + MILLISECONDS.toNanos(RequestLimits.deadlineMillis(call.getDeadlineMillis()));
+        deadlineNanos = startNanos + MILLISECONDS.toNanos(RequestLimits.deadlineMillis(call.deadlineMillis()));
     }
 
     /// Asks a group's leader. Anything but an answer of the expected type fails the call.
@@ -98,42 +101,68 @@ final class GatewayCall {
         return Route.newBuilder().setNode(node).setLedgerShards(ledgerShards).build();
     }
 
+    /// Where to write the response for [#answer(AnswerWriter)].
+    AnswerWriter writer() {
+        return batcher.writer;
+    }
+
     /// Reports the call's delay, which must not include a wait for a key.
     ///
-    /// @param others the groups that it needed besides its own
-    void answerWithTiming(Answer.Builder answer, CongestionMeter.Path path, List<Integer> others) {
+    /// @param others the parts that it needed besides its own group
+    void answerWithTiming(AnswerWriter answer, CongestionMeter.Path path, List<TransactionOutcome.Share> others) {
         int[] leaders = new int[others.size() + 1];
         for (int i = 0; i < leaders.length; i++) {
-            leaders[i] = gateway.leaderOf(i < others.size() ? others.get(i) : group);
+            leaders[i] = gateway.leaderOf(i < others.size() ? others.get(i).collection() : group);
         }
         long now = gateway.loop().nanoTime();
         long delay = gateway.congestion().delayOf(requester.client(), path, leaders, now - startNanos, now);
         gateway.metrics().count(Metric.ANSWERED_SLOWLY, delay > CongestionMeter.TARGET_NANOS ? 1 : 0);
-        answer.setTiming(Timing.newBuilder()
-                .setNodeMicros((int) NANOSECONDS.toMicros(now - startNanos))
-                .setDelayMicros((int) NANOSECONDS.toMicros(delay))
-                .setAllowance(gateway.congestion().allowanceOf(requester.client()))
-                .build());
+        answer.timing(
+                (int) NANOSECONDS.toMicros(now - startNanos),
+                (int) NANOSECONDS.toMicros(delay),
+                gateway.congestion().allowanceOf(requester.client()));
         answer(answer);
     }
 
+    void answer(AnswerWriter answer) {
+        if (betterRoute() instanceof Route route) {
+            answer.route(route);
+        }
+        ClientAnswer.Encoded encoded = answer.finish(call.tag());
+        finish(encoded.kind());
+        batcher.add(encoded, answers);
+    }
+
     void answer(Answer.Builder answer) {
+        if (betterRoute() instanceof Route route) {
+            answer.setRoute(route);
+        }
+        finish(answer.getResponseCase());
+        answers.accept(new ClientAnswer.Built(answer.setTag(call.tag()).build()));
+    }
+
+    /// Where the client should have sent the call, if not to this node.
+    private @Nullable Route betterRoute() {
+        int leader = group == Catalog.DIRECTORY ? -1 : gateway.leaderOf(group);
+        if (leader < 0 || leader == gateway.bus().self()) {
+            return null;
+        }
+        gateway.metrics().count(Metric.FORWARDED, 1);
+        return routeTo(leader);
+    }
+
+    private void finish(Answer.ResponseCase response) {
         if (gathered != null) {
             gathered.close();
         }
-        if (answer.hasRead() || (call.hasSubmit() && answer.hasOutcome())) {
+        boolean isRead = response == Answer.ResponseCase.READ;
+        if (isRead || (call.kind() == Call.RequestCase.SUBMIT && response == Answer.ResponseCase.OUTCOME)) {
             LoopMetrics metrics = gateway.metrics();
-            metrics.count(call.hasRead() ? Metric.READ : Metric.SUBMIT, 1);
+            metrics.count(isRead ? Metric.READ : Metric.SUBMIT, 1);
             metrics.count(
-                    call.hasRead() ? Metric.READ_MICROS : Metric.SUBMIT_MICROS,
+                    isRead ? Metric.READ_MICROS : Metric.SUBMIT_MICROS,
                     (gateway.loop().nanoTime() - startNanos) / 1000);
         }
-        int leader = group == Catalog.DIRECTORY ? -1 : gateway.leaderOf(group);
-        if (leader >= 0 && leader != gateway.bus().self()) {
-            answer.setRoute(routeTo(leader));
-            gateway.metrics().count(Metric.FORWARDED, 1);
-        }
-        answers.accept(answer.setTag(call.getTag()).build());
     }
 
     void fail(Failure failure) {
@@ -162,7 +191,7 @@ final class GatewayCall {
 
     private void refuseTurn(ToGateway.Saturated line) {
         SaturatedKey key = SaturatedKey.newBuilder()
-                .setCollection(call.getRead().getCollection())
+                .setCollection(call.read().collection())
                 .setKeyBytes(ResponseMapper.wrap(line.key()))
                 .build();
         gateway.throttles().note(key);

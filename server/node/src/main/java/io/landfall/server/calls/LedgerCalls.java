@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.grpc.Status;
 import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Answer;
+import io.landfall.api.Call;
 import io.landfall.api.Failure;
 import io.landfall.api.Fate.State;
 import io.landfall.api.OutcomeRequest;
@@ -28,7 +29,6 @@ import io.landfall.server.common.ApiException;
 import io.landfall.server.common.RequestLimits;
 import io.landfall.server.gateway.CongestionMeter;
 import io.landfall.server.gateway.Gateway;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -65,7 +65,7 @@ final class LedgerCalls {
 
     CallRouter.Plan lookUp(OutcomeRequest request, boolean resolve) {
         TransactionId id = NameRules.id(request.getIdBytes());
-        int asked = RequestMapper.millis("wait", request.getWait(), Duration.ZERO, RequestLimits.DEADLINE);
+        int asked = RequestMapper.waitMillis(request.getWait());
         CallOrigin origin = RequestMapper.origin(request.getCallId(), request.getFingerprint());
         return askAbout(
                 id,
@@ -94,9 +94,8 @@ final class LedgerCalls {
         int limit = RequestMapper.limit(
                 request.getLimit(), RequestLimits.DEFAULT_PARTIALS_PAGE, RequestLimits.PARTIALS_PAGE);
         Bytes after = NameRules.fromToken(request.getPageToken());
-        int shard = after.isEmpty()
-                ? 1
-                : catalog.get().shardOf(NameRules.id(ResponseMapper.wrap(after)).name());
+        int shard =
+                after.isEmpty() ? 1 : catalog.get().shardOf(NameRules.id(after).name());
         return new CallRouter.Plan(
                 shard, exchange -> listPartials(exchange, shard, after, limit, PartialsResponse.newBuilder()));
     }
@@ -111,7 +110,7 @@ final class LedgerCalls {
                     long bytesBefore = page.build().getSerializedSize();
                     for (int i = 0; i < found.ids().size(); i++) {
                         page.addPartials(OutcomeMapper.of(
-                                NameRules.id(ResponseMapper.wrap(found.ids().get(i))),
+                                NameRules.id(found.ids().get(i)),
                                 found.outcomes().get(i),
                                 known));
                     }
@@ -152,7 +151,7 @@ final class LedgerCalls {
 
                             @Override
                             public boolean hasEffect() {
-                                return !exchange.call.hasLookup();
+                                return exchange.call.kind() != Call.RequestCase.LOOKUP;
                             }
 
                             @Override
@@ -183,7 +182,11 @@ final class LedgerCalls {
     private void respond(
             GatewayCall exchange, TransactionId asked, CallOrigin origin, ToGateway.OutcomeReply outcomeReply) {
         NameFate fate = outcomeReply.fate();
-        TransactionId id = exchange.call.hasDecline()
+        if (fate == null && outcomeReply.outcome().kind() == TransactionOutcome.Kind.COMMITTED) {
+            respondCommitted(exchange, asked, origin, outcomeReply);
+            return;
+        }
+        TransactionId id = exchange.call.kind() == Call.RequestCase.DECLINE
                 ? new TransactionId(asked.name(), requireNonNull(fate).attempt())
                 : asked;
         Predicate<Catalog> canName =
@@ -201,15 +204,21 @@ final class LedgerCalls {
                     && outcome.getFate().getState() != State.DECLINED) {
                 answer.setOtherAttempt(outcome.getFate().getAttempt());
             }
-            if (outcomeReply.unhindered()) {
-                List<Integer> collections = outcomeReply.outcome().parts().stream()
-                        .map(TransactionOutcome.Share::collection)
-                        .toList();
-                exchange.answerWithTiming(answer, CongestionMeter.Path.COMMIT, collections);
-            } else {
-                exchange.answer(answer);
-            }
+            exchange.answer(answer);
         });
+    }
+
+    /// Only the transaction's own submit is answered before the ledger has a fate. So the collections are those that
+    /// this call named, and that the catalog had.
+    private void respondCommitted(
+            GatewayCall exchange, TransactionId id, CallOrigin origin, ToGateway.OutcomeReply reply) {
+        AnswerWriter answer = exchange.writer().committed(id, reply.outcome(), origin.call(), catalog.get());
+        if (reply.unhindered()) {
+            exchange.answerWithTiming(
+                    answer, CongestionMeter.Path.COMMIT, reply.outcome().parts());
+        } else {
+            exchange.answer(answer);
+        }
     }
 
     private static void refuseReuse(GatewayCall exchange, TransactionId id, io.landfall.api.Outcome first) {

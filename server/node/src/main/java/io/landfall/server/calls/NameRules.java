@@ -47,9 +47,13 @@ final class NameRules {
         return group.id();
     }
 
-    /// Control characters from U+007F on pass, since stored IDs may have them. The ledger refuses them in a new name.
     static TransactionId id(ByteString text) {
-        byte[] id = text.toByteArray();
+        return id(new Bytes(text.toByteArray()));
+    }
+
+    /// Control characters from U+007F on pass, since stored IDs may have them. The ledger refuses them in a new name.
+    static TransactionId id(Bytes text) {
+        byte[] id = text.array();
         boolean hasAttempt = false;
         for (byte next : id) {
             if (next >= 0 && next < ' ') {
@@ -58,24 +62,26 @@ final class NameRules {
             hasAttempt |= next == '~';
         }
         if (hasAttempt) {
-            return markedId(text.toStringUtf8());
+            return markedId(text.toString());
         }
         requireIdSize(id.length);
-        return new TransactionId(new Bytes(id), 1);
+        return new TransactionId(text, 1);
     }
 
-    static Bytes key(ByteString key) {
-        if (key.isEmpty()) {
+    static void requireKeySize(int bytes) {
+        if (bytes == 0) {
             throw ApiException.invalid("a key must not be empty");
         }
-        return bound(key);
+        if (bytes > RequestLimits.KEY_BYTES) {
+            throw ApiException.invalid("a key may have " + RequestLimits.KEY_BYTES + " bytes at most, not " + bytes
+                    + "; shorten or hash it");
+        }
     }
 
     /// A key, or empty.
     static Bytes bound(ByteString key) {
-        if (key.size() > RequestLimits.KEY_BYTES) {
-            throw ApiException.invalid("a key may have " + RequestLimits.KEY_BYTES + " bytes at most, not " + key.size()
-                    + "; shorten or hash it");
+        if (!key.isEmpty()) {
+            requireKeySize(key.size());
         }
         return new Bytes(key.toByteArray());
     }

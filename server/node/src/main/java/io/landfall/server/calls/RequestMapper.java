@@ -3,26 +3,18 @@ package io.landfall.server.calls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.landfall.api.Add;
 import io.landfall.api.ChangesRequest;
-import io.landfall.api.Check;
 import io.landfall.api.DeclineRequest;
 import io.landfall.api.Declined;
-import io.landfall.api.Put;
-import io.landfall.api.ReadRequest;
 import io.landfall.api.ScanRequest;
-import io.landfall.api.Transaction;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToLedger;
-import io.landfall.core.model.Action;
 import io.landfall.core.model.CallOrigin;
 import io.landfall.core.model.Decline;
-import io.landfall.core.model.Part;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.model.TransactionId;
-import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import io.landfall.server.clock.AgeSource;
@@ -34,16 +26,16 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /// Checks what clients ask, and turns it into the protocol's messages. Bad input is an [ApiException].
 public final class RequestMapper {
-    private static final int CALL_ID_BYTES = 1 + Integer.BYTES;
-    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(RequestMapper::sha256);
+    private record Scratch(MessageDigest digest, Encoder buffer) {}
+
+    private static final ThreadLocal<Scratch> SCRATCH =
+            ThreadLocal.withInitial(() -> new Scratch(sha256(), new Encoder()));
 
     private final NodeSettings settings;
     private final AgeSource clock;
@@ -57,47 +49,38 @@ public final class RequestMapper {
         this.clock = clock;
     }
 
-    ToLedger.Submit submit(Transaction transaction, Catalog catalog) {
-        TransactionId id = NameRules.id(transaction.getIdBytes());
-        requireWithinLimits(transaction);
-        int timeout = millis(
-                "timeout",
-                transaction.hasTimeout() ? transaction.getTimeout() : null,
-                RequestLimits.DEFAULT_TIMEOUT,
-                settings.maxTimeout());
-        int hold = millis(
-                "hold",
-                transaction.hasHold() ? transaction.getHold() : null,
-                RequestLimits.DEFAULT_HOLD,
-                settings.maxHold());
+    ToLedger.Submit submit(GivenTransaction given, Catalog catalog) {
+        TransactionId id = NameRules.id(given.id);
+        requireWithinLimits(given);
+        int timeout = millis("timeout", given.timeout, RequestLimits.DEFAULT_TIMEOUT, settings.maxTimeout());
+        int hold = millis("hold", given.hold, RequestLimits.DEFAULT_HOLD, settings.maxHold());
         if (timeout == 0) {
             throw ApiException.invalid("the timeout must be at least 1 ms; leave it out for the default");
         }
-        List<byte[]> bodies = new ArrayList<>(transaction.getPartsCount());
-        Encoder buffer = new Encoder(512);
-        for (io.landfall.api.Part part : transaction.getPartsList()) {
-            part(part).write(buffer.clear());
-            bodies.add(buffer.toArray());
+        Scratch scratch = SCRATCH.get();
+        List<byte[]> bodies = new ArrayList<>(given.partCount());
+        for (int i = 0; i < given.partCount(); i++) {
+            bodies.add(given.parts.get(i).body(scratch.buffer));
+            scratch.buffer.recycle();
         }
         List<Integer> collections = new ArrayList<>(bodies.size());
-        for (io.landfall.api.Part part : transaction.getPartsList()) {
-            Integer group = NameRules.collection(part.getCollection(), catalog);
+        for (int i = 0; i < given.partCount(); i++) {
+            Integer group = NameRules.collection(given.collection(i), catalog);
             if (collections.contains(group)) {
-                throw ApiException.invalid("collection '" + part.getCollection()
+                throw ApiException.invalid("collection '" + given.collection(i)
                         + "' is named twice; put its checks and actions in one part");
             }
             collections.add(group);
         }
-        long sinceMicros = since(transaction.getSinceMicros(), transaction.getDatedByPing());
-        TransactionHeader header = new TransactionHeader(id, fingerprint(collections, bodies), sinceMicros, hold);
+        long fingerprint = fingerprint(collections, bodies, scratch);
         return new ToLedger.Submit(
-                header,
+                new TransactionHeader(id, fingerprint, since(given.sinceMicros, given.datedByPing), hold),
                 collections,
                 bodies,
                 timeout,
                 0,
-                origin(call(transaction.getCallId()), transaction.getFingerprint()),
-                transaction.getSinceMicros() != 0);
+                origin(call(given.callId), given.fingerprint),
+                given.sinceMicros != 0);
     }
 
     ToLedger.DeclineName decline(DeclineRequest request) {
@@ -151,37 +134,35 @@ public final class RequestMapper {
             throw ApiException.invalid(
                     "a fingerprint may have " + RequestLimits.FINGERPRINT_BYTES + " bytes at most; hash it");
         }
-        return new CallOrigin(call, shorten(SHA_256.get().digest(bytes)));
+        return new CallOrigin(call, shorten(SCRATCH.get().digest.digest(bytes)));
     }
 
-    ToCollection read(ReadRequest request, int deadlineMillis) {
+    ToCollection read(GivenRead given, int deadlineMillis) {
         long bytes = 0;
-        for (ByteString key : request.getKeysList().asByteStringList()) {
-            bytes += key.size();
+        for (int i = 0; i < given.keys.size(); i++) {
+            bytes += given.keys.get(i).array().length;
         }
-        if (request.getKeysCount() > RequestLimits.KEYS || bytes > RequestLimits.TRANSACTION_BYTES) {
+        if (given.keys.size() > RequestLimits.KEYS || bytes > RequestLimits.TRANSACTION_BYTES) {
             throw ApiException.invalid("a read may name " + RequestLimits.KEYS + " keys and 1 MiB at most; split it");
         }
-        List<Bytes> keys = new ArrayList<>(request.getKeysCount());
-        request.getKeysList().asByteStringList().forEach(key -> keys.add(NameRules.key(key)));
-        ToCollection.Read read = new ToCollection.Read(keys, request.getTentative());
-        if (!request.hasTurn()) {
+        given.keys.forEach(key -> NameRules.requireKeySize(key.array().length));
+        ToCollection.Read read = new ToCollection.Read(given.keys, given.tentative);
+        if (!given.hasTurn()) {
             return read;
         }
-        io.landfall.api.Turn turn = request.getTurn();
-        Bytes name = NameRules.id(turn.getNameBytes()).name();
-        long patienceMillis = turn.hasPatienceMillis()
-                ? Math.min(Integer.toUnsignedLong(turn.getPatienceMillis()), RequestLimits.DEADLINE.toMillis())
+        Bytes name = NameRules.id(given.name).name();
+        long patienceMillis = given.patienceMillis != GivenRead.NO_PATIENCE
+                ? Math.min(given.patienceMillis, RequestLimits.DEADLINE.toMillis())
                 : Math.min(RequestLimits.DEFAULT_PATIENCE.toMillis(), RequestLimits.deadlineMillis(deadlineMillis) / 2);
-        return turn.getRelease()
+        return given.release
                 ? new ToCollection.EndTurn(read, name)
                 : new ToCollection.TakeTurn(
                         read,
                         name,
-                        since(turn.getSinceMicros(), turn.getDatedByPing()),
-                        turn.getWhole(),
+                        since(given.sinceMicros, given.datedByPing),
+                        given.whole,
                         (int) patienceMillis,
-                        turn.getShared());
+                        given.shared);
     }
 
     static ToCollection scan(ScanRequest request) {
@@ -207,17 +188,12 @@ public final class RequestMapper {
         return asked == 0 ? usual : asked;
     }
 
-    /// Rounds up, so that a tiny duration does not become none.
-    static int millis(String what, com.google.protobuf.@Nullable Duration asked, Duration usual, Duration most) {
-        if (asked == null) {
-            return (int) Math.min(usual.toMillis(), most.toMillis());
-        }
-        long millis = Math.clamp(asked.getSeconds(), -1, Integer.MAX_VALUE) * 1000L
-                + Math.ceilDiv(asked.getNanos(), 1_000_000);
-        if (asked.getSeconds() < 0 || asked.getNanos() < 0 || millis > most.toMillis()) {
-            throw ApiException.invalid("the " + what + " must be between 0 and " + most.toSeconds() + " s");
-        }
-        return (int) millis;
+    static int waitMillis(com.google.protobuf.Duration asked) {
+        return GivenDuration.of(asked).millis("wait", RequestLimits.DEADLINE);
+    }
+
+    private static int millis(String what, @Nullable GivenDuration asked, Duration usual, Duration most) {
+        return asked == null ? (int) Math.min(usual.toMillis(), most.toMillis()) : asked.millis(what, most);
     }
 
     /// Or 0, if other nodes have not borne this one's clock out yet.
@@ -234,82 +210,22 @@ public final class RequestMapper {
         return givenMicros > 0 && datedByPing ? givenMicros : Math.max(1, clock.nowMicros());
     }
 
-    private static void requireWithinLimits(Transaction transaction) {
-        if (transaction.getPartsCount() == 0 || transaction.getPartsCount() > RequestLimits.PARTS) {
+    private static void requireWithinLimits(GivenTransaction given) {
+        if (given.partCount() == 0 || given.partCount() > RequestLimits.PARTS) {
             throw ApiException.invalid(
-                    "a transaction needs 1 to " + RequestLimits.PARTS + " parts, not " + transaction.getPartsCount());
+                    "a transaction needs 1 to " + RequestLimits.PARTS + " parts, not " + given.partCount());
         }
         int keys = 0;
-        for (io.landfall.api.Part part : transaction.getPartsList()) {
-            keys += part.getChecksCount() + part.getActionsCount();
+        for (int i = 0; i < given.partCount(); i++) {
+            keys += given.parts.get(i).checksAndActions();
         }
-        // A client library adds the call's ID, which the application cannot allow for.
-        int bytes = transaction.getSerializedSize() - (transaction.getCallId() == 0 ? 0 : CALL_ID_BYTES);
-        if (keys > RequestLimits.KEYS || bytes > RequestLimits.TRANSACTION_BYTES) {
+        if (keys > RequestLimits.KEYS || given.isLongerThan(RequestLimits.TRANSACTION_BYTES)) {
             throw ApiException.invalid("the transaction is too large: it may have " + RequestLimits.KEYS
                     + " checks and actions, and 1 MiB in all; split it");
         }
     }
 
-    private static Part part(io.landfall.api.Part part) {
-        if (part.getChecksCount() + part.getActionsCount() == 0 && !part.hasRevision()) {
-            throw ApiException.invalid(
-                    "the part for '" + part.getCollection() + "' is empty; give it checks or actions, or leave it out");
-        }
-        Map<Bytes, Part.Touch> touches = new LinkedHashMap<>();
-        for (io.landfall.api.Action action : part.getActionsList()) {
-            Part.Touch touch = touch(action);
-            if (touches.put(touch.key(), touch) != null) {
-                throw ApiException.invalid("key '" + touch.key() + "' has two actions in one part; combine them");
-            }
-        }
-        for (Check check : part.getChecksList()) {
-            Bytes key = NameRules.key(check.getKeyBytes());
-            Part.Touch known = touches.get(key);
-            if (known != null && known.checks() && known.revision() != check.getRevision()) {
-                throw ApiException.invalid("key '" + key + "' is checked against two revisions; keep one");
-            }
-            touches.put(
-                    key,
-                    new Part.Touch(key, revision(check.getRevision()), known == null ? Action.none() : known.action()));
-        }
-        return new Part(
-                part.hasRevision() ? revision(part.getRevision()) : Part.UNCHECKED, List.copyOf(touches.values()));
-    }
-
-    private static Part.Touch touch(io.landfall.api.Action action) {
-        return switch (action.getKindCase()) {
-            case PUT -> touch(action.getPut().getKeyBytes(), new Action.Put(value(action.getPut())));
-            case DELETE -> touch(action.getDelete().getKeyBytes(), new Action.Put(Value.absent()));
-            case ADD -> touch(action.getAdd().getKeyBytes(), add(action.getAdd()));
-            case KIND_NOT_SET -> throw ApiException.invalid("an action must be a put, a delete or an add");
-        };
-    }
-
-    private static Part.Touch touch(ByteString key, Action action) {
-        return new Part.Touch(NameRules.key(key), Part.UNCHECKED, action);
-    }
-
-    private static Value value(Put put) {
-        return switch (put.getValueCase()) {
-            case TEXT -> new Value.Text(new Bytes(put.getTextBytes().toByteArray()));
-            case BYTES -> new Value.Binary(new Bytes(put.getBytes().toByteArray()));
-            case INT -> new Value.Int(put.getInt());
-            case VALUE_NOT_SET ->
-                throw ApiException.invalid("the put of '" + put.getKey() + "' needs a text, bytes or int value");
-        };
-    }
-
-    private static Action.Add add(Add add) {
-        long min = add.hasMin() ? add.getMin() : Long.MIN_VALUE;
-        long max = add.hasMax() ? add.getMax() : Long.MAX_VALUE;
-        if (min > max) {
-            throw ApiException.invalid("the add to '" + add.getKey() + "' has a min above its max; swap or drop one");
-        }
-        return new Action.Add(add.getDelta(), min, max);
-    }
-
-    private static long revision(long given) {
+    static long revision(long given) {
         if (given < 0 || given == Long.MAX_VALUE) {
             throw ApiException.invalid(
                     "revision " + Long.toUnsignedString(given) + " cannot exist; use one that a read gave");
@@ -318,9 +234,9 @@ public final class RequestMapper {
     }
 
     /// Covers the parts alone, so a resend may change its timeout or hold.
-    private static long fingerprint(List<Integer> collections, List<byte[]> bodies) {
-        MessageDigest digest = SHA_256.get();
-        Encoder outline = new Encoder().integers(collections);
+    private static long fingerprint(List<Integer> collections, List<byte[]> bodies, Scratch scratch) {
+        MessageDigest digest = scratch.digest;
+        Encoder outline = scratch.buffer.clear().integers(collections);
         bodies.forEach(body -> outline.number(body.length));
         digest.update(outline.buffer(), 0, outline.size());
         bodies.forEach(digest::update);

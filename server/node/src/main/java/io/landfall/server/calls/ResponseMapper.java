@@ -1,47 +1,23 @@
 package io.landfall.server.calls;
 
-import static io.landfall.core.model.ProvisionalRevisions.isProvisional;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.landfall.api.ChangesResponse;
-import io.landfall.api.Entry;
 import io.landfall.api.Outcome;
-import io.landfall.api.ReadResponse;
 import io.landfall.api.ScanResponse;
 import io.landfall.api.Write;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Change;
-import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
-import java.util.List;
 
 /// Turns what collections answer into the API's form.
 public final class ResponseMapper {
     private ResponseMapper() {}
 
-    static ReadResponse read(List<ByteString> keys, ToGateway.KeyStates answer) {
-        ReadResponse.Builder response = ReadResponse.newBuilder()
-                .setRevision(answer.revision())
-                .setContended(answer.contended())
-                .setTentative(isProvisional(answer.revision()));
-        for (int i = 0; i < keys.size(); i++) {
-            response.addEntries(entry(keys.get(i), answer.states().get(i)));
-        }
-        return response.build();
-    }
-
     public static ScanResponse scan(ToGateway.Page page) {
-        ScanResponse.Builder response = ScanResponse.newBuilder()
-                .setRevision(page.states().revision())
-                .setNextPageToken(NameRules.toToken(page.next()));
-        for (int i = 0; i < page.keys().size(); i++) {
-            response.addEntries(
-                    entry(wrap(page.keys().get(i)), page.states().states().get(i)));
-        }
-        return response.build();
+        return new AnswerWriter().scan(page).finish(0).message().getScan();
     }
 
     /// The page token that goes on after this partial.
@@ -70,20 +46,6 @@ public final class ResponseMapper {
 
     static ByteString wrap(Bytes bytes) {
         return UnsafeByteOperations.unsafeWrap(bytes.array());
-    }
-
-    private static Entry.Builder entry(ByteString key, KeyState state) {
-        Entry.Builder entry = Entry.newBuilder()
-                .setKeyBytes(key)
-                .setRevision(state.revision())
-                .setProvisional(isProvisional(state.revision()))
-                .setTransactionBytes(wrap(state.transaction()));
-        return switch (state.value()) {
-            case Value.Absent _ -> entry;
-            case Value.Int(long number) -> entry.setInt(number);
-            case Value.Text(Bytes utf8) -> entry.setTextBytes(wrap(utf8));
-            case Value.Binary(Bytes bytes) -> entry.setBytes(wrap(bytes));
-        };
     }
 
     private static Write.Builder write(Change.Write write) {

@@ -2,6 +2,7 @@ package io.landfall.server.common;
 
 import io.grpc.Status;
 import io.landfall.api.Failure;
+import java.io.IOException;
 
 /// A request that was not carried out. The message says what to do next.
 public final class ApiException extends RuntimeException {
@@ -18,6 +19,10 @@ public final class ApiException extends RuntimeException {
 
     public static ApiException invalid(String message) {
         return new ApiException(Status.Code.INVALID_ARGUMENT, message);
+    }
+
+    public static ApiException malformed(IOException cause) {
+        return invalid("the message is malformed: " + cause.getMessage());
     }
 
     public static ApiException noMajority() {

@@ -2,9 +2,6 @@ package io.landfall.server.metrics;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import com.google.protobuf.ByteString;
-import io.landfall.api.Answer;
-import io.landfall.api.Call;
 import io.landfall.api.Hop;
 import io.landfall.api.Hop.Place;
 import io.landfall.core.message.Message;
@@ -32,7 +29,6 @@ public final class HopTracer {
 
     private static final String PREFIX = "traced-";
     private static final Bytes PREFIX_BYTES = Bytes.of(PREFIX);
-    private static final ByteString PREFIX_TEXT = ByteString.copyFromUtf8(PREFIX);
     /// An answer is charged to its caller's share of the memory, which all the hops together would not fit in.
     private static final int PAGE_HOPS = 1_024;
 
@@ -54,17 +50,14 @@ public final class HopTracer {
 
     /// The call's name or ID if it is traced, or else null. Any thread may call, and the one that decoded the call has
     /// it in its cache.
-    public static @Nullable String idIfTraced(Call call) {
-        ByteString id = call.hasRead()
-                ? call.getRead().getTurn().getNameBytes()
-                : call.getSubmit().getIdBytes();
-        return id.startsWith(PREFIX_TEXT) && id.size() <= MOST_ID_BYTES ? id.toStringUtf8() : null;
+    public static @Nullable String idIfTraced(Bytes id) {
+        return id.startsWith(PREFIX_BYTES) && id.array().length <= MOST_ID_BYTES ? id.toString() : null;
     }
 
     /// Returns where the traced call's answer is to go.
     ///
     /// @param arrivedNanos when the connection's thread had decoded it
-    public Consumer<Answer> started(String id, boolean isRead, int group, long arrivedNanos, Consumer<Answer> answers) {
+    public <A> Consumer<A> started(String id, boolean isRead, int group, long arrivedNanos, Consumer<A> answers) {
         note(id, isRead ? Place.READ_ARRIVED : Place.SUBMIT_ARRIVED, group, arrivedNanos);
         note(id, isRead ? Place.READ_STARTED : Place.SUBMIT_STARTED, group, loop.nanoTime());
         return answer -> {
@@ -79,11 +72,13 @@ public final class HopTracer {
     }
 
     public void sent(int toGroup, Message message) {
+        if (!mayBeTraced(message)) {
+            return;
+        }
         switch (message) {
             case ToCollection.Pend pend -> note(learn(pend), Place.PEND_SENT, toGroup);
             case ToCollection.Step step when isCommit(step) -> note(ids.get(step.ticket()), Place.COMMIT_SENT, toGroup);
-            case ToLedger.PartReply partReply
-            when !ids.isEmpty() -> {
+            case ToLedger.PartReply partReply -> {
                 String id = ids.get(partReply.ticket());
                 boolean committed = partReply.partState() instanceof PartState.Committed;
                 if (id != null) {
@@ -97,13 +92,15 @@ public final class HopTracer {
     }
 
     public void received(int group, Message message) {
+        if (!mayBeTraced(message)) {
+            return;
+        }
         switch (message) {
             case ToLedger.Submit submit -> note(idIfTraced(submit.header()), Place.SUBMIT_RECEIVED, group);
             case ToCollection.Pend pend -> note(learn(pend), Place.PEND_RECEIVED, group);
             case ToCollection.Step step
             when isCommit(step) -> note(ids.get(step.ticket()), Place.COMMIT_RECEIVED, group);
-            case ToLedger.PartReply partReply
-            when !ids.isEmpty() -> {
+            case ToLedger.PartReply partReply -> {
                 boolean committed = partReply.partState() instanceof PartState.Committed;
                 note(
                         ids.get(partReply.ticket()),
@@ -119,8 +116,14 @@ public final class HopTracer {
         return kept.stream().skip((long) number * PAGE_HOPS).limit(PAGE_HOPS).toList();
     }
 
-    private boolean isCommit(ToCollection.Step step) {
-        return !ids.isEmpty() && step.verb() == ToCollection.Step.Verb.COMMIT;
+    private boolean mayBeTraced(Message message) {
+        return !ids.isEmpty()
+                || (message instanceof ToCollection.Pend pend && idIfTraced(pend.header()) != null)
+                || (message instanceof ToLedger.Submit submit && idIfTraced(submit.header()) != null);
+    }
+
+    private static boolean isCommit(ToCollection.Step step) {
+        return step.verb() == ToCollection.Step.Verb.COMMIT;
     }
 
     private @Nullable String learn(ToCollection.Pend pend) {

@@ -21,7 +21,6 @@ import io.landfall.server.api.ApiServer;
 import io.landfall.server.api.ApiSettings;
 import io.landfall.server.api.Backend;
 import io.landfall.server.budget.MemoryBudget;
-import io.landfall.server.budget.Requester;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.NodeIdentity;
 import io.landfall.server.common.NodeSettings;
@@ -135,7 +134,7 @@ final class DevNode implements Backend {
 
     private static void call(Node node, Call.Builder call) {
         CompletableFuture<Answer> answer = new CompletableFuture<>();
-        node.call(Requester.NODE, List.of(call.setDeadlineMillis(CALL_MILLIS).build()), answer::complete);
+        node.call(List.of(call.setDeadlineMillis(CALL_MILLIS).build()), answer::complete);
         if (answer.join().hasFailure()) {
             throw new StartupException("%s", answer.join().getFailure().getMessage());
         }

@@ -17,6 +17,8 @@ import io.landfall.api.Retention;
 import io.landfall.server.NodeService;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
+import io.landfall.server.calls.ClientAnswer;
+import io.landfall.server.calls.ClientCall;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.metrics.MetricsSnapshot;
 import java.io.IOException;
@@ -101,8 +103,12 @@ final class ScriptedNode implements Backend, NodeService, AutoCloseable {
     }
 
     @Override
-    public void call(Requester requester, List<Call> batch, Consumer<Answer> answers) {
-
+    public void run(Requester requester, List<ClientCall> given, Consumer<ClientAnswer> receiver) {
+        List<Call> batch = given.stream().map(ClientCall::message).toList();
+        Consumer<Answer> answers = answer -> receiver.accept(
+                answer.hasRead() || answer.hasScan()
+                        ? new ClientAnswer.Encoded(answer.getTag(), answer.getResponseCase(), answer.toByteArray())
+                        : new ClientAnswer.Built(answer));
         calls.addAll(batch);
         Answer fixed = answer;
         Function<Call, Answer> scripted = Objects.requireNonNullElse(script, _ -> fixed);

@@ -19,9 +19,12 @@ import io.landfall.api.ReadResponse;
 import io.landfall.server.budget.ClientIds;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.MemoryBudget.Use;
+import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.common.ApiException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,11 +39,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ServerSessionTest {
-    private static final Answer SMALL = Answer.getDefaultInstance();
-    private static final Answer ONE_MIB = Answer.newBuilder()
-            .setRead(ReadResponse.newBuilder()
-                    .addEntries(Entry.newBuilder().setBytes(ByteString.copyFrom(new byte[1 << 20]))))
-            .build();
+    private static final ClientAnswer SMALL = new ClientAnswer.Built(Answer.getDefaultInstance());
+    private static final ClientAnswer ONE_MIB = new ClientAnswer.Encoded(
+            0,
+            Answer.ResponseCase.READ,
+            Answer.newBuilder()
+                    .setRead(ReadResponse.newBuilder()
+                            .addEntries(Entry.newBuilder().setBytes(ByteString.copyFrom(new byte[1 << 20]))))
+                    .build()
+                    .toByteArray());
 
     private static final Call READ =
             Call.newBuilder().setRead(ReadRequest.getDefaultInstance()).build();
@@ -48,7 +55,7 @@ class ServerSessionTest {
 
     private final Stream stream = new Stream();
     private final ManualThread thread = new ManualThread();
-    private final Queue<Consumer<Answer>> unanswered = new ArrayDeque<>();
+    private final Queue<Consumer<ClientAnswer>> unanswered = new ArrayDeque<>();
     private final MemoryBudget budget = new MemoryBudget(256 << 20);
     private final RequestAdmission admission = new RequestAdmission(budget, 1, Duration.ofMinutes(1));
     private final UnreadInput unread = new UnreadInput(budget);
@@ -308,7 +315,7 @@ class ServerSessionTest {
         run();
     }
 
-    private void answerAll(Answer answer) {
+    private void answerAll(ClientAnswer answer) {
         unanswered.forEach(answers -> answers.accept(answer));
         unanswered.clear();
     }
@@ -354,7 +361,11 @@ class ServerSessionTest {
 
         @Override
         public void sendMessage(Answers message) {
-            sent.add(message);
+            try {
+                sent.add(Answers.parseFrom(message.toByteString()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         @Override

@@ -5,17 +5,15 @@ import io.landfall.core.directory.Catalog;
 import io.landfall.core.model.Part;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.NodeSettings;
-import io.landfall.server.common.RequestLimits;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /// The checks that a call passes before it reaches a loop, in a cluster with collections `a` and `b`.
 public final class RequestChecks {
     private static final List<Integer> NODES = List.of(0, 1, 2, 3, 4);
-    private static final RequestMapper REQUESTS = new RequestMapper(NodeSettings.defaults(), () -> 1, 0);
+    static final RequestMapper REQUESTS = new RequestMapper(NodeSettings.defaults(), () -> 1, 0);
     private static final Catalog.Birth BORN = new Catalog.Birth(List.of(), List.of(), true);
-    private static final Catalog CATALOG = Catalog.founded(
+    static final Catalog CATALOG = Catalog.founded(
                     IntStream.range(0, 5)
                             .mapToObj(id -> new Catalog.Node(id, "api" + id, "peer" + id, "", ""))
                             .toList(),
@@ -38,16 +36,15 @@ public final class RequestChecks {
         return switch (call.getRequestCase()) {
             // A part that could not be read back would stop every member of its collection.
             case SUBMIT ->
-                REQUESTS.submit(call.getSubmit(), CATALOG).bodies().stream()
+                REQUESTS.submit(ClientCall.of(call).transaction(), CATALOG).bodies().stream()
                         .map(Part::decode)
                         .toList();
-            case READ -> REQUESTS.read(call.getRead(), call.getDeadlineMillis());
+            case READ -> REQUESTS.read(ClientCall.of(call).read(), call.getDeadlineMillis());
             case SCAN -> RequestMapper.scan(call.getScan());
             case CHANGES -> RequestMapper.changes(call.getChanges());
             case CREATE_COLLECTION ->
                 NameRules.collectionName(call.getCreateCollection().getName());
-            case LOOKUP ->
-                RequestMapper.millis("wait", call.getLookup().getWait(), Duration.ZERO, RequestLimits.DEADLINE);
+            case LOOKUP -> RequestMapper.waitMillis(call.getLookup().getWait());
             case RESOLVE -> NameRules.id(call.getResolve().getIdBytes());
             case PARTIALS ->
                 NameRules.id(ResponseMapper.wrap(

@@ -34,7 +34,7 @@ class UnknownFieldsTest {
         assertThat(calls)
                 .hasSizeGreaterThan(20)
                 .allSatisfy(call -> assertThatExceptionOfType(ApiException.class)
-                        .isThrownBy(() -> UnknownFields.refuseAny((Call) call))
+                        .isThrownBy(() -> readWhole(call.toByteArray()))
                         .withMessageContaining("field 99"));
     }
 
@@ -44,6 +44,12 @@ class UnknownFieldsTest {
         faults.addStallsBuilder().setStepValue(99);
 
         assertThatExceptionOfType(ApiException.class).isThrownBy(() -> UnknownFields.refuseAnywhereIn(faults.build()));
+    }
+
+    private static void readWhole(byte[] encoded) {
+        ClientCall call = ClientCall.decode(encoded, 0, encoded.length);
+        call.refuseUnknownFields();
+        var _ = call.isNewWork();
     }
 
     private static List<Message> withOneUnknownField(Message empty) {

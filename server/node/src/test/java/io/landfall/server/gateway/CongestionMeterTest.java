@@ -12,7 +12,7 @@ import io.landfall.api.Transaction;
 import io.landfall.api.Turn;
 import io.landfall.server.budget.ClientIds;
 import io.landfall.server.budget.ThrottleReporter;
-import io.landfall.server.calls.CallRouter;
+import io.landfall.server.calls.ClientCall;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,19 +122,15 @@ class CongestionMeterTest {
     void onlyATransactionsFirstCallsAreNewWork() {
         ReadRequest.Builder read =
                 ReadRequest.newBuilder().setTurn(Turn.newBuilder().setName("b"));
-        assertThat(CallRouter.isNewWork(Call.newBuilder().setRead(read).build()))
-                .isTrue();
-        assertThat(CallRouter.isNewWork(
-                        Call.newBuilder().setRead(read).setBegun(true).build()))
+        assertThat(isNewWork(Call.newBuilder().setRead(read).build())).isTrue();
+        assertThat(isNewWork(Call.newBuilder().setRead(read).setBegun(true).build()))
                 .isFalse();
         read.getTurnBuilder().setRelease(true);
-        assertThat(CallRouter.isNewWork(Call.newBuilder().setRead(read).build()))
-                .isFalse();
+        assertThat(isNewWork(Call.newBuilder().setRead(read).build())).isFalse();
 
         Transaction.Builder submit = Transaction.newBuilder().setId("b");
-        assertThat(CallRouter.isNewWork(Call.newBuilder().setSubmit(submit).build()))
-                .isTrue();
-        assertThat(CallRouter.isNewWork(
+        assertThat(isNewWork(Call.newBuilder().setSubmit(submit).build())).isTrue();
+        assertThat(isNewWork(
                         Call.newBuilder().setSubmit(submit.setSinceMicros(1)).build()))
                 .isFalse();
     }
@@ -161,5 +157,9 @@ class CongestionMeterTest {
         return IntStream.range(0, 1_000)
                 .filter(name -> congestion.isShedding(client, nowNanos) && congestion.refuses(client, name, nowNanos))
                 .count();
+    }
+
+    private static boolean isNewWork(Call call) {
+        return ClientCall.of(call).isNewWork();
     }
 }

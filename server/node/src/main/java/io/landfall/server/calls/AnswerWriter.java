@@ -1,0 +1,119 @@
+package io.landfall.server.calls;
+
+import static io.landfall.core.model.ProvisionalRevisions.isProvisional;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.Timestamp;
+import io.landfall.api.Answer;
+import io.landfall.api.Entry;
+import io.landfall.api.Outcome;
+import io.landfall.api.PartOutcome;
+import io.landfall.api.ReadResponse;
+import io.landfall.api.Route;
+import io.landfall.api.ScanResponse;
+import io.landfall.api.Timing;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.KeyState;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
+import java.util.List;
+
+/// Makes a [ClientAnswer.Encoded] straight from what a leader said: first its response, then any timing and route, and
+/// then [#finish]. Each loop has its own.
+final class AnswerWriter {
+    private final ProtoWriter out = new ProtoWriter();
+    private Answer.ResponseCase kind = Answer.ResponseCase.RESPONSE_NOT_SET;
+
+    AnswerWriter read(List<Bytes> keys, ToGateway.KeyStates found) {
+        int response = begin(Answer.ResponseCase.READ);
+        out.number(ReadResponse.REVISION_FIELD_NUMBER, found.revision());
+        entries(ReadResponse.ENTRIES_FIELD_NUMBER, keys, found.states());
+        out.flag(ReadResponse.CONTENDED_FIELD_NUMBER, found.contended())
+                .flag(ReadResponse.TENTATIVE_FIELD_NUMBER, isProvisional(found.revision()))
+                .end(response);
+        return this;
+    }
+
+    AnswerWriter scan(ToGateway.Page page) {
+        int response = begin(Answer.ResponseCase.SCAN);
+        out.number(ScanResponse.REVISION_FIELD_NUMBER, page.states().revision());
+        entries(ScanResponse.ENTRIES_FIELD_NUMBER, page.keys(), page.states().states());
+        byte[] token = NameRules.toToken(page.next()).getBytes(UTF_8);
+        out.bytesUnlessEmpty(ScanResponse.NEXT_PAGE_TOKEN_FIELD_NUMBER, token).end(response);
+        return this;
+    }
+
+    /// A commit that comes with no fate has nothing to explain. [OutcomeMapper] describes all other outcomes.
+    ///
+    /// @param call the call that asks, which decides what is a replay
+    AnswerWriter committed(TransactionId id, TransactionOutcome commit, int call, Catalog catalog) {
+        int response = begin(Answer.ResponseCase.OUTCOME);
+        out.bytes(Outcome.ID_FIELD_NUMBER, id.bytes().array())
+                .number(Outcome.OUTCOME_FIELD_NUMBER, Outcome.Kind.COMMITTED_VALUE);
+        for (int i = 0; i < commit.parts().size(); i++) {
+            TransactionOutcome.Share share = commit.parts().get(i);
+            String collection =
+                    requireNonNull(catalog.group(share.collection())).name();
+            int part = out.begin(Outcome.PARTS_FIELD_NUMBER);
+            out.bytes(PartOutcome.COLLECTION_FIELD_NUMBER, collection.getBytes(UTF_8))
+                    .number(PartOutcome.STATE_FIELD_NUMBER, PartOutcome.State.LANDED_VALUE)
+                    .number(PartOutcome.REVISION_FIELD_NUMBER, ((PartState.Committed) share.partState()).revision())
+                    .end(part);
+        }
+        long millis = commit.stamp().millis();
+        if (millis != 0) {
+            int time = out.begin(Outcome.TIME_FIELD_NUMBER);
+            out.number(Timestamp.SECONDS_FIELD_NUMBER, millis / 1000)
+                    .number(Timestamp.NANOS_FIELD_NUMBER, millis % 1000 * 1_000_000)
+                    .end(time);
+        }
+        out.flag(Outcome.REPLAY_FIELD_NUMBER, commit.stamp().isReplayFor(call)).end(response);
+        return this;
+    }
+
+    void timing(int nodeMicros, int delayMicros, int allowance) {
+        int timing = out.begin(Answer.TIMING_FIELD_NUMBER);
+        out.number(Timing.NODE_MICROS_FIELD_NUMBER, nodeMicros)
+                .number(Timing.DELAY_MICROS_FIELD_NUMBER, delayMicros)
+                .number(Timing.ALLOWANCE_FIELD_NUMBER, allowance)
+                .end(timing);
+    }
+
+    void route(Route route) {
+        out.bytes(Answer.ROUTE_FIELD_NUMBER, route.toByteArray());
+    }
+
+    ClientAnswer.Encoded finish(long tag) {
+        return new ClientAnswer.Encoded(
+                tag, kind, out.number(Answer.TAG_FIELD_NUMBER, tag).take());
+    }
+
+    private int begin(Answer.ResponseCase response) {
+        kind = response;
+        return out.begin(response.getNumber());
+    }
+
+    private void entries(int field, List<Bytes> keys, List<KeyState> states) {
+        for (int i = 0; i < keys.size(); i++) {
+            KeyState state = states.get(i);
+            int entry = out.begin(field);
+            out.bytes(Entry.KEY_FIELD_NUMBER, keys.get(i).array())
+                    .number(Entry.REVISION_FIELD_NUMBER, state.revision());
+            switch (state.value()) {
+                case Value.Absent _ -> {}
+                case Value.Int(long number) -> out.signed(Entry.INT_FIELD_NUMBER, number);
+                case Value.Text(Bytes utf8) -> out.bytes(Entry.TEXT_FIELD_NUMBER, utf8.array());
+                case Value.Binary(Bytes bytes) -> out.bytes(Entry.BYTES_FIELD_NUMBER, bytes.array());
+            }
+            out.bytesUnlessEmpty(
+                            Entry.TRANSACTION_FIELD_NUMBER, state.transaction().array())
+                    .flag(Entry.PROVISIONAL_FIELD_NUMBER, isProvisional(state.revision()))
+                    .end(entry);
+        }
+    }
+}

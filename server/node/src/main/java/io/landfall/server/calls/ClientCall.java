@@ -1,0 +1,184 @@
+package io.landfall.server.calls;
+
+import static io.landfall.server.calls.ProtoReader.FIELD;
+import static io.landfall.server.calls.ProtoReader.SIZED;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.landfall.api.Call;
+import io.landfall.api.Call.RequestCase;
+import io.landfall.api.ReadRequest;
+import io.landfall.api.Transaction;
+import io.landfall.core.wire.Bytes;
+import io.landfall.server.common.ApiException;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/// A [Call] on its way from the API to a gateway. A submit or a read is checked from its encoding, however it arrived,
+/// and a session makes no protobuf object for it. One thread uses it at a time.
+public final class ClientCall {
+    private static final int SUBMIT = Call.SUBMIT_FIELD_NUMBER << FIELD | SIZED;
+    private static final int READ = Call.READ_FIELD_NUMBER << FIELD | SIZED;
+    private static final byte[] NOTHING = {};
+
+    private final long tag;
+    private final int deadlineMillis;
+    private final boolean begun;
+    private final RequestCase kind;
+    /// The [Transaction] or [ReadRequest], if it is either.
+    private final byte[] request;
+
+    private final @Nullable Call decoded;
+    private @Nullable GivenTransaction transaction;
+    private @Nullable GivenRead read;
+
+    private ClientCall(
+            long tag, int deadlineMillis, boolean begun, RequestCase kind, byte[] request, @Nullable Call decoded) {
+        this.tag = tag;
+        this.deadlineMillis = deadlineMillis;
+        this.begun = begun;
+        this.kind = kind;
+        this.request = request;
+        this.decoded = decoded;
+    }
+
+    public static ClientCall of(Call call) {
+        byte[] request = call.hasSubmit()
+                ? call.getSubmit().toByteArray()
+                : call.hasRead() ? call.getRead().toByteArray() : NOTHING;
+        // Unknown fields are refused later, so a call that has some is kept.
+        boolean isWhole = (call.hasSubmit() || call.hasRead()) && !UnknownFields.hasOwn(call);
+        return new ClientCall(
+                call.getTag(),
+                call.getDeadlineMillis(),
+                call.getBegun(),
+                call.getRequestCase(),
+                request,
+                isWhole ? null : call);
+    }
+
+    /// Keeps nothing of the array. Throws an [ApiException] if the call is malformed.
+    public static ClientCall decode(byte[] bytes, int offset, int length) {
+        ClientCall plain = submitOrRead(bytes, offset, length);
+        try {
+            return plain != null ? plain : of(Call.parser().parseFrom(bytes, offset, length));
+        } catch (InvalidProtocolBufferException e) {
+            throw ApiException.malformed(e);
+        }
+    }
+
+    /// As [#decode], but null for a call that would take protobuf objects: any but one submit or one read.
+    public static @Nullable ClientCall submitOrRead(byte[] bytes, int offset, int length) {
+        CodedInputStream in = CodedInputStream.newInstance(bytes, offset, length);
+        long tag = 0;
+        int deadlineMillis = 0;
+        boolean begun = false;
+        RequestCase kind = null;
+        byte[] request = NOTHING;
+        try {
+            for (int field; (field = in.readTag()) != 0; ) {
+                if (field == Call.TAG_FIELD_NUMBER << FIELD) {
+                    tag = in.readUInt64();
+                } else if (field == Call.DEADLINE_MILLIS_FIELD_NUMBER << FIELD) {
+                    deadlineMillis = in.readUInt32();
+                } else if (field == Call.BEGUN_FIELD_NUMBER << FIELD) {
+                    begun = in.readBool();
+                } else if ((field == SUBMIT || field == READ) && kind == null) {
+                    kind = field == SUBMIT ? RequestCase.SUBMIT : RequestCase.READ;
+                    request = in.readByteArray();
+                } else {
+                    return null;
+                }
+            }
+        } catch (IOException e) {
+            throw ApiException.malformed(e);
+        }
+        return kind == null ? null : new ClientCall(tag, deadlineMillis, begun, kind, request, null);
+    }
+
+    public ClientCall withDeadline(int millis) {
+        Call changed = decoded == null
+                ? null
+                : decoded.toBuilder().setDeadlineMillis(millis).build();
+        return new ClientCall(tag, millis, begun, kind, request, changed);
+    }
+
+    public long tag() {
+        return tag;
+    }
+
+    public RequestCase kind() {
+        return kind;
+    }
+
+    int deadlineMillis() {
+        return deadlineMillis;
+    }
+
+    /// Of a submit. Throws an [ApiException] if it is malformed, or has an unknown field.
+    public GivenTransaction transaction() {
+        transaction = transaction == null ? new GivenTransaction(request) : transaction;
+        return transaction;
+    }
+
+    /// Of a read. Throws as [#transaction] does.
+    public GivenRead read() {
+        read = read == null ? new GivenRead(request) : read;
+        return read;
+    }
+
+    /// The call as protobuf objects, which a submit or a read pays for each time. Throws an [ApiException].
+    public Call message() {
+        if (decoded != null) {
+            return decoded;
+        }
+        Call.Builder call =
+                Call.newBuilder().setTag(tag).setDeadlineMillis(deadlineMillis).setBegun(begun);
+        try {
+            return (kind == RequestCase.SUBMIT
+                            ? call.setSubmit(Transaction.parseFrom(request))
+                            : call.setRead(ReadRequest.parseFrom(request)))
+                    .build();
+        } catch (InvalidProtocolBufferException e) {
+            throw ApiException.malformed(e);
+        }
+    }
+
+    /// Whether it is the first call of its transaction, so that refusing it wastes no work and leaves no turn held.
+    /// A submit that states its age has read before. Calls about an ID finish work that has begun. Throws as
+    /// [#transaction] does.
+    public boolean isNewWork() {
+        return !begun
+                && switch (kind) {
+                    case SUBMIT -> transaction().sinceMicros == 0;
+                    case READ -> !read().release;
+                    case SCAN, CHANGES -> true;
+                    default -> false;
+                };
+    }
+
+    /// Those within a submit or a read are refused as it is read. A call of an unknown kind passes for an empty one.
+    void refuseUnknownFields() {
+        if (decoded != null && kind != RequestCase.REQUEST_NOT_SET) {
+            UnknownFields.refuseAnywhereIn(decoded);
+        }
+    }
+
+    /// The ID of a submit or the name of a read's turn, once those have been read. Otherwise empty.
+    Bytes name() {
+        return transaction != null ? transaction.id : read != null ? read.name : Bytes.EMPTY;
+    }
+
+    /// Lets go of the objects for each key of a submit, which its charge does not cover while it waits.
+    void planned() {
+        transaction = null;
+    }
+
+    /// The same for all the reads of one transaction.
+    int nameHash() {
+        return read != null && read.hasTurn()
+                ? read.name.hashCode()
+                : Long.hashCode(tag) + Arrays.hashCode(decoded == null ? request : decoded.toByteArray());
+    }
+}

@@ -1,0 +1,270 @@
+package io.landfall.server.calls;
+
+import static io.landfall.server.calls.ProtoReader.FIELD;
+import static io.landfall.server.calls.ProtoReader.SIZED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.landfall.api.Add;
+import io.landfall.api.Check;
+import io.landfall.api.Delete;
+import io.landfall.api.Put;
+import io.landfall.core.model.Action;
+import io.landfall.core.model.Part;
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Encoder;
+import io.landfall.server.common.ApiException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// One part of a transaction as a client gave it, with its keys and values left in the request.
+///
+/// Invariant: [#body] gives what [Part#write] would, with the actions in their order and then the keys that are only
+/// checked. Stored fingerprints are of those bytes.
+final class GivenPart {
+    private static final int PUT = io.landfall.api.Action.PUT_FIELD_NUMBER << FIELD | SIZED;
+    private static final int DELETE = io.landfall.api.Action.DELETE_FIELD_NUMBER << FIELD | SIZED;
+    private static final int ADD = io.landfall.api.Action.ADD_FIELD_NUMBER << FIELD | SIZED;
+
+    /// Up to this many keys are compared with each other. More are indexed.
+    private static final int FEW_KEYS = 8;
+
+    /// A check or an action, and then all that the part does with its key.
+    private static final class Touch {
+        int keyAt;
+        int keyLength;
+        long revision = Part.UNCHECKED;
+        /// The tag of its action, or 0.
+        int kind;
+
+        /// The kind of [Value] that it puts. Text and bytes lie at `valueAt`.
+        int value = Value.ABSENT;
+
+        int valueAt;
+        int valueLength;
+        /// The integer that it puts or adds.
+        long number;
+
+        long min = Long.MIN_VALUE;
+        long max = Long.MAX_VALUE;
+
+        void readKey(ProtoReader fields) throws IOException {
+            keyAt = fields.text().at;
+            keyLength = fields.length;
+        }
+
+        void setValue(int type, ProtoReader field) {
+            value = type;
+            valueAt = field.at;
+            valueLength = field.length;
+        }
+    }
+
+    private final byte[] request;
+    private final List<Touch> checks = new ArrayList<>(4);
+    private final List<Touch> actions = new ArrayList<>(4);
+    private String collection = "";
+    private boolean hasRevision;
+    private long revision;
+
+    GivenPart(ProtoReader fields) throws IOException {
+        request = fields.bytes;
+        int outer = fields.enter();
+        for (int tag; (tag = fields.in.readTag()) != 0; ) {
+            switch (tag) {
+                case io.landfall.api.Part.COLLECTION_FIELD_NUMBER << FIELD | SIZED ->
+                    collection = fields.text().toText();
+                case io.landfall.api.Part.REVISION_FIELD_NUMBER << FIELD -> {
+                    hasRevision = true;
+                    revision = fields.in.readUInt64();
+                }
+                case io.landfall.api.Part.CHECKS_FIELD_NUMBER << FIELD | SIZED -> checks.add(readCheck(fields));
+                case io.landfall.api.Part.ACTIONS_FIELD_NUMBER << FIELD | SIZED -> actions.add(readAction(fields));
+                default -> throw ProtoReader.unknown(tag, io.landfall.api.Part.getDescriptor());
+            }
+        }
+        fields.leave(outer);
+    }
+
+    String collection() {
+        return collection;
+    }
+
+    int checksAndActions() {
+        return checks.size() + actions.size();
+    }
+
+    /// Checks the part, and encodes it for its collection.
+    byte[] body(Encoder scratch) {
+        if (checksAndActions() == 0 && !hasRevision) {
+            throw ApiException.invalid(
+                    "the part for '" + collection + "' is empty; give it checks or actions, or leave it out");
+        }
+        List<Touch> touches = eachKeyOnce();
+        scratch.clear()
+                .signed(hasRevision ? RequestMapper.revision(revision) : Part.UNCHECKED)
+                .number(touches.size());
+        for (int i = 0; i < touches.size(); i++) {
+            write(touches.get(i), scratch);
+        }
+        return scratch.toArray();
+    }
+
+    private List<Touch> eachKeyOnce() {
+        List<Touch> touches = new ArrayList<>(checksAndActions());
+        Map<Touch, Touch> index = checksAndActions() > FEW_KEYS ? new TreeMap<>(this::compareKeys) : null;
+        for (int i = 0; i < actions.size(); i++) {
+            Touch action = actions.get(i);
+            requireWhole(action);
+            if (addUnlessKnown(action, touches, index) != null) {
+                throw ApiException.invalid("key '" + keyOf(action) + "' has two actions in one part; combine them");
+            }
+        }
+        for (int i = 0; i < checks.size(); i++) {
+            Touch check = checks.get(i);
+            Touch known = addUnlessKnown(check, touches, index);
+            if (known != null && known.revision != Part.UNCHECKED && known.revision != check.revision) {
+                throw ApiException.invalid("key '" + keyOf(check) + "' is checked against two revisions; keep one");
+            }
+            (known == null ? check : known).revision = RequestMapper.revision(check.revision);
+        }
+        return touches;
+    }
+
+    /// Returns the earlier touch of the same key, if there is one.
+    private @Nullable Touch addUnlessKnown(Touch touch, List<Touch> touches, @Nullable Map<Touch, Touch> index) {
+        NameRules.requireKeySize(touch.keyLength);
+        Touch known = index == null ? null : index.putIfAbsent(touch, touch);
+        for (int i = 0; index == null && known == null && i < touches.size(); i++) {
+            known = compareKeys(touches.get(i), touch) == 0 ? touches.get(i) : null;
+        }
+        if (known == null) {
+            touches.add(touch);
+        }
+        return known;
+    }
+
+    private void requireWhole(Touch action) {
+        if (action.kind == 0) {
+            throw ApiException.invalid("an action must be a put, a delete or an add");
+        }
+        if (action.kind == PUT && action.value == Value.ABSENT) {
+            throw ApiException.invalid("the put of '" + keyOf(action) + "' needs a text, bytes or int value");
+        }
+        if (action.min > action.max) {
+            throw ApiException.invalid("the add to '" + keyOf(action) + "' has a min above its max; swap or drop one");
+        }
+    }
+
+    private void write(Touch touch, Encoder out) {
+        out.number(touch.keyLength).raw(request, touch.keyAt, touch.keyLength).signed(touch.revision);
+        if (touch.kind == 0) {
+            out.number(Action.NONE);
+        } else if (touch.kind == ADD) {
+            out.number(Action.ADD).signed(touch.number).signed(touch.min).signed(touch.max);
+        } else if (touch.value == Value.ABSENT) {
+            out.number(Action.PUT).number(Value.ABSENT);
+        } else if (touch.value == Value.INT) {
+            out.number(Action.PUT).number(Value.INT).signed(touch.number);
+        } else {
+            out.number(Action.PUT).number(touch.value).number(touch.valueLength);
+            out.raw(request, touch.valueAt, touch.valueLength);
+        }
+    }
+
+    /// Any order will do, so most keys are told apart by their lengths.
+    private int compareKeys(Touch one, Touch other) {
+        return one.keyLength != other.keyLength
+                ? Integer.compare(one.keyLength, other.keyLength)
+                : Arrays.compare(
+                        request,
+                        one.keyAt,
+                        one.keyAt + one.keyLength,
+                        request,
+                        other.keyAt,
+                        other.keyAt + other.keyLength);
+    }
+
+    private String keyOf(Touch touch) {
+        return new String(request, touch.keyAt, touch.keyLength, UTF_8);
+    }
+
+    private static Touch readCheck(ProtoReader fields) throws IOException {
+        Touch check = new Touch();
+        check.revision = 0;
+        int outer = fields.enter();
+        for (int tag; (tag = fields.in.readTag()) != 0; ) {
+            switch (tag) {
+                case Check.KEY_FIELD_NUMBER << FIELD | SIZED -> check.readKey(fields);
+                case Check.REVISION_FIELD_NUMBER << FIELD -> check.revision = fields.in.readUInt64();
+                default -> throw ProtoReader.unknown(tag, Check.getDescriptor());
+            }
+        }
+        fields.leave(outer);
+        return check;
+    }
+
+    private static Touch readAction(ProtoReader fields) throws IOException {
+        Touch action = new Touch();
+        int outer = fields.enter();
+        for (int tag; (tag = fields.in.readTag()) != 0; ) {
+            // Of several kinds the last counts.
+            action = action.kind == 0 || action.kind == tag ? action : new Touch();
+            action.kind = tag;
+            switch (tag) {
+                case PUT -> readPut(fields, action);
+                case DELETE -> readDelete(fields, action);
+                case ADD -> readAdd(fields, action);
+                default -> throw ProtoReader.unknown(tag, io.landfall.api.Action.getDescriptor());
+            }
+        }
+        fields.leave(outer);
+        return action;
+    }
+
+    private static void readPut(ProtoReader fields, Touch put) throws IOException {
+        int outer = fields.enter();
+        for (int tag; (tag = fields.in.readTag()) != 0; ) {
+            switch (tag) {
+                case Put.KEY_FIELD_NUMBER << FIELD | SIZED -> put.readKey(fields);
+                case Put.TEXT_FIELD_NUMBER << FIELD | SIZED -> put.setValue(Value.TEXT, fields.text());
+                case Put.BYTES_FIELD_NUMBER << FIELD | SIZED -> put.setValue(Value.BINARY, fields.binary());
+                case Put.INT_FIELD_NUMBER << FIELD -> {
+                    put.value = Value.INT;
+                    put.number = fields.in.readSInt64();
+                }
+                default -> throw ProtoReader.unknown(tag, Put.getDescriptor());
+            }
+        }
+        fields.leave(outer);
+    }
+
+    private static void readDelete(ProtoReader fields, Touch delete) throws IOException {
+        int outer = fields.enter();
+        for (int tag; (tag = fields.in.readTag()) != 0; ) {
+            if (tag != (Delete.KEY_FIELD_NUMBER << FIELD | SIZED)) {
+                throw ProtoReader.unknown(tag, Delete.getDescriptor());
+            }
+            delete.readKey(fields);
+        }
+        fields.leave(outer);
+    }
+
+    private static void readAdd(ProtoReader fields, Touch add) throws IOException {
+        int outer = fields.enter();
+        for (int tag; (tag = fields.in.readTag()) != 0; ) {
+            switch (tag) {
+                case Add.KEY_FIELD_NUMBER << FIELD | SIZED -> add.readKey(fields);
+                case Add.DELTA_FIELD_NUMBER << FIELD -> add.number = fields.in.readSInt64();
+                case Add.MIN_FIELD_NUMBER << FIELD -> add.min = fields.in.readSInt64();
+                case Add.MAX_FIELD_NUMBER << FIELD -> add.max = fields.in.readSInt64();
+                default -> throw ProtoReader.unknown(tag, Add.getDescriptor());
+            }
+        }
+        fields.leave(outer);
+    }
+}

@@ -1,0 +1,85 @@
+package io.landfall.server.calls;
+
+import static io.landfall.server.calls.ProtoReader.FIELD;
+import static io.landfall.server.calls.ProtoReader.FIXED32;
+import static io.landfall.server.calls.ProtoReader.SIZED;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.landfall.api.Transaction;
+import io.landfall.core.wire.Bytes;
+import io.landfall.server.common.ApiException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// A [Transaction] as a client gave it, read from its encoding. It is well formed and has no unknown field. All other
+/// checks are the [RequestMapper]'s.
+public final class GivenTransaction {
+    /// A client library adds the call's ID, which the application cannot allow for.
+    private static final int CALL_ID_BYTES = 1 + Integer.BYTES;
+
+    final byte[] encoded;
+    final List<GivenPart> parts = new ArrayList<>(4);
+    Bytes id = Bytes.EMPTY;
+
+    @Nullable
+    GivenDuration timeout;
+
+    @Nullable
+    GivenDuration hold;
+
+    long sinceMicros;
+    boolean datedByPing;
+    int callId;
+    String fingerprint = "";
+
+    @SuppressWarnings("deprecation")
+    GivenTransaction(byte[] encoded) {
+        this.encoded = encoded;
+        ProtoReader fields = new ProtoReader(encoded);
+        try {
+            for (int tag; (tag = fields.in.readTag()) != 0; ) {
+                switch (tag) {
+                    case Transaction.ID_FIELD_NUMBER << FIELD | SIZED ->
+                        id = fields.text().toBytes();
+                    case Transaction.TIMEOUT_FIELD_NUMBER << FIELD | SIZED ->
+                        timeout = GivenDuration.read(fields, timeout);
+                    case Transaction.HOLD_FIELD_NUMBER << FIELD | SIZED -> hold = GivenDuration.read(fields, hold);
+                    case Transaction.PARTS_FIELD_NUMBER << FIELD | SIZED -> parts.add(new GivenPart(fields));
+                    case Transaction.SINCE_MICROS_FIELD_NUMBER << FIELD -> sinceMicros = fields.in.readInt64();
+                    case Transaction.DATED_BY_PING_FIELD_NUMBER << FIELD -> datedByPing = fields.in.readBool();
+                    case Transaction.CALL_ID_FIELD_NUMBER << FIELD | FIXED32 -> callId = fields.in.readFixed32();
+                    case Transaction.FINGERPRINT_FIELD_NUMBER << FIELD | SIZED ->
+                        fingerprint = fields.text().toText();
+                    case Transaction.URGENT_FIELD_NUMBER << FIELD -> fields.in.readBool();
+                    default -> throw ProtoReader.unknown(tag, Transaction.getDescriptor());
+                }
+            }
+        } catch (IOException e) {
+            throw ApiException.malformed(e);
+        }
+    }
+
+    public String id() {
+        return id.toString();
+    }
+
+    public int partCount() {
+        return parts.size();
+    }
+
+    public String collection(int part) {
+        return parts.get(part).collection();
+    }
+
+    /// Goes by the shortest encoding, since some libraries also send the fields that are at their defaults.
+    boolean isLongerThan(int bytes) {
+        int most = bytes + (callId == 0 ? 0 : CALL_ID_BYTES);
+        try {
+            return encoded.length > most && Transaction.parseFrom(encoded).getSerializedSize() > most;
+        } catch (InvalidProtocolBufferException e) {
+            throw ApiException.malformed(e);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.landfall.server.calls;
+
+import static io.landfall.server.calls.ProtoReader.FIELD;
+import static io.landfall.server.calls.ProtoReader.SIZED;
+import static io.landfall.server.calls.ProtoReader.VARINT;
+
+import com.google.protobuf.CodedOutputStream;
+import io.landfall.core.wire.Encoder;
+
+/// Writes a protobuf message field by field, with no object for it. An [Encoder]'s numbers and arrays are protobuf's.
+final class ProtoWriter {
+    private final Encoder out = new Encoder();
+
+    /// Leaves out a zero, as protobuf does with a field that has no presence.
+    ProtoWriter number(int field, long value) {
+        if (value != 0) {
+            out.number(field << FIELD | VARINT).number(value);
+        }
+        return this;
+    }
+
+    ProtoWriter flag(int field, boolean value) {
+        return number(field, value ? 1 : 0);
+    }
+
+    /// For a `sint64` that has presence.
+    ProtoWriter signed(int field, long value) {
+        out.number(field << FIELD | VARINT).signed(value);
+        return this;
+    }
+
+    ProtoWriter bytes(int field, byte[] value) {
+        out.number(field << FIELD | SIZED).array(value);
+        return this;
+    }
+
+    ProtoWriter bytesUnlessEmpty(int field, byte[] value) {
+        return value.length == 0 ? this : bytes(field, value);
+    }
+
+    /// Starts a nested message, and returns what [#end] needs.
+    int begin(int field) {
+        return out.number(field << FIELD | SIZED).number(0).size();
+    }
+
+    /// One byte was left for the length, so a message of 128 bytes or more moves up.
+    void end(int start) {
+        int length = out.size() - start;
+        int more = CodedOutputStream.computeUInt32SizeNoTag(length) - 1;
+        for (int i = 0; i < more; i++) {
+            out.number(0);
+        }
+        byte[] buffer = out.buffer();
+        if (more > 0) {
+            System.arraycopy(buffer, start, buffer, start + more, length);
+        }
+        for (int i = 0; i <= more; i++) {
+            buffer[start - 1 + i] = (byte) ((length >>> 7 * i & 0x7F) | (i < more ? 0x80 : 0));
+        }
+    }
+
+    /// Returns the message, and is then empty.
+    byte[] take() {
+        byte[] message = out.toArray();
+        out.recycle();
+        return message;
+    }
+}
