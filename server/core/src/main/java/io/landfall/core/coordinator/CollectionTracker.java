@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /// The collections that a coordinator has dealt with: whether they answer, and which of them are owed a watermark.
 ///
@@ -27,6 +28,8 @@ final class CollectionTracker {
     private static final int LONE_WATERMARKS_PER_PERIOD = 2;
     /// A watermark is logged whole, in one entry.
     private static final int MOST_LISTED_TICKETS = 250_000;
+
+    private static final int RECENT_SLOTS = 1 << 10;
 
     final class Contact {
         final int collection;
@@ -96,6 +99,9 @@ final class CollectionTracker {
     private final GroupContext context;
     private final LedgerShard ledger;
     private final Map<Integer, Contact> byCollection = new HashMap<>();
+    /// The same by the low bits of their collections, since the map costs each part three cache misses.
+    private final @Nullable Contact[] recent = new Contact[RECENT_SLOTS];
+
     private final Queue<Contact> owed = new ArrayDeque<>();
     /// The floor of a period ago. Few tickets below it are still open, so watermarks stay small.
     private Ticket floor;
@@ -116,7 +122,12 @@ final class CollectionTracker {
     }
 
     Contact of(int collection) {
-        return byCollection.computeIfAbsent(collection, Contact::new);
+        Contact contact = recent[collection & (RECENT_SLOTS - 1)];
+        if (contact == null || contact.collection != collection) {
+            contact = byCollection.computeIfAbsent(collection, Contact::new);
+            recent[collection & (RECENT_SLOTS - 1)] = contact;
+        }
+        return contact;
     }
 
     void send(int collection, ToCollection message) {

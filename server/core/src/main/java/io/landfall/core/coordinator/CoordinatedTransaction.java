@@ -139,10 +139,8 @@ final class CoordinatedTransaction {
             waited = true;
             callers.hindered();
         }
-        for (Participant participant : participants) {
-            if (participant.collection() == partReply.collection()) {
-                participant.hear(partReply);
-            }
+        if (participantIn(partReply.collection()) instanceof Participant participant) {
+            participant.hear(partReply);
         }
         advance();
         if (requests != null) {
@@ -151,10 +149,8 @@ final class CoordinatedTransaction {
     }
 
     void blocked(int collection) {
-        for (Participant participant : participants) {
-            if (participant.collection() == collection) {
-                participant.blocked();
-            }
+        if (participantIn(collection) instanceof Participant participant) {
+            participant.blocked();
         }
         advance();
     }
@@ -378,6 +374,15 @@ final class CoordinatedTransaction {
         context.mark(Metric.COMMIT_MICROS, NANOSECONDS.toMicros(context.nanoTime() - stagedNanos));
     }
 
+    private @Nullable Participant participantIn(int collection) {
+        for (int i = 0; i < participants.size(); i++) {
+            if (participants.get(i).collection() == collection) {
+                return participants.get(i);
+            }
+        }
+        return null;
+    }
+
     private void askAll(Verb verb) {
         for (Participant participant : participants) {
             participant.ask(verb);
@@ -385,12 +390,17 @@ final class CoordinatedTransaction {
     }
 
     private boolean anyIs(Class<? extends PartState> standing) {
-        return any(participant -> standing.isInstance(participant.partState()));
+        for (int i = 0; i < participants.size(); i++) {
+            if (participants.get(i).is(standing)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean any(Predicate<Participant> test) {
-        for (Participant participant : participants) {
-            if (test.test(participant)) {
+        for (int i = 0; i < participants.size(); i++) {
+            if (test.test(participants.get(i))) {
                 return true;
             }
         }

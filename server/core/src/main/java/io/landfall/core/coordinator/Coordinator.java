@@ -27,6 +27,7 @@ import io.landfall.core.runtime.ProposalBatcher;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +59,18 @@ public final class Coordinator implements LeaderRole {
         records = new LedgerRecordLoader(context, ledger, transactions);
         partials = new PartialsHandler(context, ledger, transactions);
         orphans = new OrphanResolver(context, ledger, transactions, records);
-        ledger.applied().forEach(transactions::takeOver);
+        new TreeMap<>(ledger.applied()).forEach(transactions::takeOver);
     }
 
     @Override
     public void receive(ReplyAddress from, Message message) {
+        if (message instanceof ToLedger.PartReply reply) {
+            // Six of a booking's seven messages are these.
+            if (transactions.ofTicket(reply.ticket()) instanceof CoordinatedTransaction transaction) {
+                transaction.hear(reply);
+            }
+            return;
+        }
         CoordinatedTransaction inherited = inheritedRunOf(message);
         if (inherited == null) {
             serve(from, message);
@@ -113,8 +121,6 @@ public final class Coordinator implements LeaderRole {
                         new TransactionId(request.name(), 1),
                         request.origin(),
                         record -> decline(from, request, record));
-            case ToLedger.PartReply partReply ->
-                transactions.ifOpen(partReply.ticket(), transaction -> transaction.hear(partReply));
             case ToLedger.Blocked(Ticket ticket, int collection) ->
                 transactions.ifOpen(ticket, transaction -> transaction.blocked(collection));
             case ToLedger.Wound(Ticket ticket) -> transactions.ifOpen(ticket, CoordinatedTransaction::wound);

@@ -19,6 +19,7 @@ final class Participant {
 
     private final GroupContext context;
     private final CollectionTracker.Contact contact;
+    private final int collection;
     private final Ticket ticket;
     /// Its collection had reached this revision before the transaction began.
     private final long revisionBefore;
@@ -50,6 +51,7 @@ final class Participant {
         this.question = question;
         this.context = context;
         this.contact = contact;
+        collection = contact.collection;
         this.ticket = ticket;
         revisionBefore = contact.revision();
     }
@@ -178,11 +180,15 @@ final class Participant {
     }
 
     int collection() {
-        return contact.collection;
+        return collection;
     }
 
     PartState partState() {
         return partState;
+    }
+
+    boolean is(Class<? extends PartState> standing) {
+        return partState.getClass() == standing;
     }
 
     boolean isUnanswered() {

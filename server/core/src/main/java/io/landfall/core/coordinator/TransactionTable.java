@@ -14,9 +14,9 @@ import io.landfall.core.model.TransactionId;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.runtime.RunningMedian;
+import io.landfall.core.runtime.TicketMap;
 import io.landfall.core.wire.Bytes;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -34,12 +34,13 @@ final class TransactionTable {
     private final GroupContext context;
     private final LedgerShard ledger;
     private final CollectionTracker collectionTracker;
-    private final Map<Ticket, CoordinatedTransaction> byTicket = new LinkedHashMap<>();
+    private final TicketMap<CoordinatedTransaction> byTicket;
     private final Map<Bytes, CoordinatedTransaction> byName = new HashMap<>();
 
     TransactionTable(GroupContext context, LedgerShard ledger) {
         this.context = context;
         this.ledger = ledger;
+        byTicket = new TicketMap<>(context.group());
         collectionTracker = new CollectionTracker(context, ledger);
     }
 
@@ -94,8 +95,13 @@ final class TransactionTable {
         return open == null ? record.fate() : open.record().fateWhileOpen(open.soFar());
     }
 
+    @Nullable
+    CoordinatedTransaction ofTicket(Ticket ticket) {
+        return byTicket.get(ticket);
+    }
+
     boolean isOpen(Ticket ticket) {
-        return byTicket.containsKey(ticket);
+        return byTicket.get(ticket) != null;
     }
 
     void ifOpen(Ticket ticket, Consumer<CoordinatedTransaction> task) {
@@ -120,15 +126,15 @@ final class TransactionTable {
     /// Says whether anything is left to do.
     boolean tick() {
         long now = context.nanoTime();
-        for (CoordinatedTransaction transaction : byTicket.values().toArray(CoordinatedTransaction[]::new)) {
+        for (CoordinatedTransaction transaction : byTicket.values()) {
             transaction.tick(now);
         }
-        return collectionTracker.sendWatermarks() || !byTicket.isEmpty();
+        return collectionTracker.sendWatermarks() || byTicket.size() > 0;
     }
 
     private CoordinatedTransaction add(Ticket ticket, BeginRecord binding) {
         CoordinatedTransaction transaction = new CoordinatedTransaction(context, ledger, this, ticket, binding);
-        byTicket.put(ticket, transaction);
+        byTicket.add(ticket, transaction);
         byName.put(binding.header().id().name(), transaction);
         return transaction;
     }

@@ -42,16 +42,29 @@ public final class Decoder {
         return position;
     }
 
+    /// Most have one byte, and that case is short enough to be inlined everywhere.
     public long number() {
+        int at = position;
+        if (at < end && buffer[at] >= 0) {
+            position = at + 1;
+            return buffer[at];
+        }
+        return longNumber();
+    }
+
+    private long longNumber() {
+        byte[] bytes = buffer;
+        int at = position;
         long value = 0;
-        for (int shift = 0; shift < Long.SIZE; shift += 7) {
-            byte next = buffer[take(1)];
+        for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
+            byte next = bytes[at++];
             value |= (next & 0x7FL) << shift;
             if (next >= 0) {
+                position = at;
                 return value;
             }
         }
-        throw new Malformed("a number is too long");
+        throw new Malformed(at < end ? "a number is too long" : "the data ends too soon");
     }
 
     /// A [#number] that fits an int and is not negative.
@@ -69,19 +82,11 @@ public final class Decoder {
     }
 
     public long fixed() {
-        long value = 0;
-        for (int i = take(Long.BYTES); i < position; i++) {
-            value = value << 8 | (buffer[i] & 0xFF);
-        }
-        return value;
+        return (long) Encoder.LONGS.get(buffer, take(Long.BYTES));
     }
 
     public int fixedInt() {
-        int value = 0;
-        for (int i = take(Integer.BYTES); i < position; i++) {
-            value = value << 8 | (buffer[i] & 0xFF);
-        }
-        return value;
+        return (int) Encoder.INTS.get(buffer, take(Integer.BYTES));
     }
 
     public boolean flag() {

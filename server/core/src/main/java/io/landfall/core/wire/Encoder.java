@@ -2,6 +2,9 @@ package io.landfall.core.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -9,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Writes the one binary form that messages, log entries and rows share. [Decoder] reads it.
 public final class Encoder {
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
     private static final int MAX_NUMBER_BYTES = 10;
     private static final int FIRST_BUFFER_BYTES = 64;
     private static final int KEPT_BUFFER_BYTES = 64 << 10;
@@ -26,14 +32,28 @@ public final class Encoder {
 
     /// Short when small and not negative.
     public Encoder number(long value) {
+        int at = size;
+        // Most have one byte, and that case is short enough to be inlined everywhere.
+        if ((value & ~0x7FL) == 0 && at < buffer.length) {
+            buffer[at] = (byte) value;
+            size = at + 1;
+        } else {
+            longNumber(value);
+        }
+        return this;
+    }
+
+    private void longNumber(long value) {
         reserve(MAX_NUMBER_BYTES);
+        byte[] bytes = buffer;
+        int at = size;
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
-            buffer[size++] = (byte) (rest | 0x80);
+            bytes[at++] = (byte) (rest | 0x80);
             rest >>>= 7;
         }
-        buffer[size++] = (byte) rest;
-        return this;
+        bytes[at] = (byte) rest;
+        size = at + 1;
     }
 
     /// Short when near zero.
@@ -44,18 +64,16 @@ public final class Encoder {
     /// Eight bytes, which sort as the numbers do.
     public Encoder fixed(long value) {
         reserve(Long.BYTES);
-        for (int shift = 56; shift >= 0; shift -= 8) {
-            buffer[size++] = (byte) (value >>> shift);
-        }
+        LONGS.set(buffer, size, value);
+        size += Long.BYTES;
         return this;
     }
 
     /// Four bytes, for a number that is as likely to be large as small.
     public Encoder fixedInt(int value) {
         reserve(Integer.BYTES);
-        for (int shift = 24; shift >= 0; shift -= 8) {
-            buffer[size++] = (byte) (value >>> shift);
-        }
+        INTS.set(buffer, size, value);
+        size += Integer.BYTES;
         return this;
     }
 

@@ -9,6 +9,7 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.runtime.LeaderRunner;
+import io.landfall.core.runtime.SequenceMap;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.budget.FairScheduler;
 import io.landfall.server.budget.MemoryBudget;
@@ -19,9 +20,7 @@ import io.landfall.server.messaging.LoopServices;
 import io.landfall.server.messaging.MessageBus;
 import io.landfall.server.metrics.LoopMetrics;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -83,7 +82,7 @@ public final class Gateway {
     private final MemoryBudget budget;
     private final ThrottleReporter throttles;
     private final CongestionMeter congestion;
-    private final Map<Long, Pending> pending = new LinkedHashMap<>();
+    private final SequenceMap<Pending> pending = new SequenceMap<>();
     private long nextCall;
     private boolean ticking;
 
@@ -137,7 +136,7 @@ public final class Gateway {
         int client = errand.requester().client();
         congestion.opened(client);
         Pending call = new Pending(errand, new ReplyAddress(bus.self(), inbox, nextCall++, client), deadlineNanos);
-        pending.put(call.address.call(), call);
+        pending.add(call.address.call(), call);
         send(call, loop().nanoTime());
         keepTicking();
     }
@@ -186,7 +185,7 @@ public final class Gateway {
     }
 
     private void awaitAnswers(List<Long> calls, CompletableFuture<Void> done) {
-        if (calls.stream().anyMatch(pending::containsKey)) {
+        if (calls.stream().anyMatch(call -> pending.get(call) != null)) {
             loop().schedule(LeaderRunner.tickNanos(calls.size(), loop().beatNanos()), () -> awaitAnswers(calls, done));
         } else {
             done.complete(null);
