@@ -54,18 +54,18 @@ final class CommitHistory {
         return revision;
     }
 
-    /// @param notes its [WriteMetadata]
-    void append(long nextRevision, TransactionId id, byte[] body, byte[] notes) {
+    /// Copies what the three have yet to read.
+    ///
+    /// @param header a transaction's header
+    /// @param body its part's body, as an array
+    /// @param notes its [WriteMetadata], as an array
+    void append(long nextRevision, Decoder header, Decoder body, Decoder notes) {
         if (nextRevision != revision + 1) {
             throw new IllegalStateException("revision " + nextRevision + " cannot follow " + revision);
         }
         revision = nextRevision;
-        Bytes transaction = id.bytes();
-        unsaved.add(transaction.array().length + body.length + notes.length)
-                .number(revision)
-                .bytes(transaction)
-                .array(body)
-                .array(notes);
+        Encoder commit = unsaved.add(header.remaining() + body.remaining() + notes.remaining());
+        TransactionId.copyAsText(header, commit.number(revision)).rest(body).rest(notes);
     }
 
     Consumer<GroupRows.Writer> takeUnsaved(long prunedThrough) {

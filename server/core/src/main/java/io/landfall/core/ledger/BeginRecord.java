@@ -19,6 +19,13 @@ public record BeginRecord(TransactionHeader header, List<Integer> collections, C
         origin.write(header.write(out).integers(collections)).number(millis);
     }
 
+    static void skip(Decoder in) {
+        TransactionHeader.skip(in);
+        in.skipNumbers(in.integer());
+        CallOrigin.skip(in);
+        in.skipNumbers(1);
+    }
+
     static BeginRecord read(Decoder in) {
         return new BeginRecord(TransactionHeader.read(in), in.integers(), CallOrigin.read(in), in.number());
     }

@@ -70,8 +70,8 @@ public final class LedgerReplica extends Replica {
     @Override
     protected void applyDecision(Decoder entry) {
         switch (entry.choice(Decision.ALL)) {
-            case BEGIN -> begin(Ticket.read(entry), BeginRecord.read(entry));
-            case CLOSE -> requireNonNull(open.remove(Ticket.read(entry)));
+            case BEGIN -> begin(Ticket.read(entry), entry);
+            case CLOSE -> close(Ticket.read(entry));
             case PUT -> put(entry);
             case OPEN_PARTIAL -> partials.opened(TransactionId.read(entry));
             case CLOSE_PARTIAL -> partials.closed(TransactionId.read(entry));
@@ -90,12 +90,20 @@ public final class LedgerReplica extends Replica {
     }
 
     /// Tickets begin in order, which is what lets a watermark speak for all those below it.
-    private void begin(Ticket ticket, BeginRecord binding) {
+    private void begin(Ticket ticket, Decoder entry) {
         if (lastBegun != null && !lastBegun.isBefore(ticket)) {
             throw new IllegalStateException(ticket + " cannot begin after " + lastBegun);
         }
         lastBegun = ticket;
-        open.put(ticket, binding);
+        int start = entry.position();
+        BeginRecord.skip(entry);
+        open.putLogged(ticket, entry, start);
+    }
+
+    private void close(Ticket ticket) {
+        if (open.removeLogged(ticket) == null) {
+            requireNonNull(open.remove(ticket));
+        }
     }
 
     @Override

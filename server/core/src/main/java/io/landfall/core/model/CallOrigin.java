@@ -19,6 +19,11 @@ public record CallOrigin(int call, long request) {
         return out.fixedInt(call).number(request);
     }
 
+    public static void skip(Decoder in) {
+        in.skip(Integer.BYTES);
+        in.skipNumbers(1);
+    }
+
     public static CallOrigin read(Decoder in) {
         return new CallOrigin(in.fixedInt(), in.number());
     }

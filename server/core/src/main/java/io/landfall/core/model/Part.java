@@ -65,7 +65,11 @@ public record Part(long revision, List<Touch> touches) {
 
     /// How many keys a body has, without decoding it.
     public static int keys(byte[] body) {
-        Decoder in = new Decoder(body);
+        return keys(new Decoder(body));
+    }
+
+    /// The same, for a reader that is at the start of a body.
+    public static int keys(Decoder in) {
         var _ = in.signed();
         return in.integer();
     }

@@ -18,6 +18,12 @@ public record TransactionHeader(TransactionId id, long fingerprint, long sinceMi
         return id.write(out).fixed(fingerprint).number(sinceMicros).number(holdMillis);
     }
 
+    public static void skip(Decoder in) {
+        TransactionId.skip(in);
+        in.skip(Long.BYTES);
+        in.skipNumbers(2);
+    }
+
     public static TransactionHeader read(Decoder in) {
         return new TransactionHeader(TransactionId.read(in), in.fixed(), in.number(), in.integer());
     }

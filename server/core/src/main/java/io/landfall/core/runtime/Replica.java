@@ -108,6 +108,7 @@ public abstract class Replica {
         return false;
     }
 
+    /// The entry is kept until the next save at most, and must not change.
     public final void apply(long index, int term, byte[] entry) {
         for (Decoder decisions = new Decoder(entry); decisions.hasMore(); ) {
             applyDecision(decisions);

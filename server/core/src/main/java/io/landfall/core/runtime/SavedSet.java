@@ -17,9 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /// Keeps a changing set of short-lived, immutable items in [GroupRows.Table#STATE], a row for each. Most come and go
 /// between two saves, and so are never written. Of one that has gone, no object is kept until the next save.
+///
+/// An item may be left undecoded in its log entry, until the next save or until somebody asks for it.
 public final class SavedSet<V> {
     private final byte prefix;
     private final BiConsumer<V, Encoder> writer;
+    private final Function<Decoder, V> loggedReader;
+    private final LoggedItems logged = new LoggedItems();
+
+    /// Those that are not in [#logged].
     private Map<Ticket, V> items = new LinkedHashMap<>();
     private Map<Ticket, V> view = Collections.unmodifiableMap(items);
 
@@ -30,6 +36,17 @@ public final class SavedSet<V> {
     private final Encoder outdated = new Encoder();
 
     public SavedSet(char prefix, GroupRows.View rows, Function<Decoder, V> reader, BiConsumer<V, Encoder> writer) {
+        this(prefix, rows, reader, writer, reader);
+    }
+
+    /// @param loggedReader reads an item as [#putLogged] is given it
+    public SavedSet(
+            char prefix,
+            GroupRows.View rows,
+            Function<Decoder, V> reader,
+            BiConsumer<V, Encoder> writer,
+            Function<Decoder, V> loggedReader) {
+        this.loggedReader = loggedReader;
         this.prefix = (byte) prefix;
         this.writer = writer;
         rows.scan(GroupRows.Table.STATE, new byte[] {this.prefix}, (key, row) -> {
@@ -43,23 +60,49 @@ public final class SavedSet<V> {
         saved.addAll(items.keySet());
     }
 
-    /// Valid until the next save.
+    /// Valid until the next change or save.
     public Map<Ticket, V> items() {
+        decodeLogged();
         return view;
     }
 
     public void put(Ticket ticket, V item) {
+        var _ = logged.remove(ticket);
         if (items.put(ticket, item) != null) {
             outdate(ticket);
         }
     }
 
+    /// Adds the item that the entry has from `start` to its present position. The entry's bytes must never change.
+    public void putLogged(Ticket ticket, Decoder entry, int start) {
+        var _ = removeDecoded(ticket);
+        logged.put(ticket, entry.buffer(), start, entry.position());
+    }
+
     public @Nullable V remove(Ticket ticket) {
-        outdate(ticket);
-        return items.remove(ticket);
+        Decoder item = logged.remove(ticket);
+        return item == null ? removeDecoded(ticket) : loggedReader.apply(item);
+    }
+
+    /// Removes the item only if it is still undecoded, and returns a reader of it then.
+    public @Nullable Decoder removeLogged(Ticket ticket) {
+        return logged.remove(ticket);
+    }
+
+    private @Nullable V removeDecoded(Ticket ticket) {
+        V item = items.isEmpty() ? null : items.remove(ticket);
+        if (item != null) {
+            outdate(ticket);
+        }
+        return item;
+    }
+
+    private void decodeLogged() {
+        logged.removeAll((ticket, item) -> items.put(ticket, loggedReader.apply(item)));
     }
 
     public Consumer<GroupRows.Writer> takeUnsaved() {
+        decodeLogged();
         byte[] gone = outdated.toArray();
         outdated.release();
         if (items.isEmpty()) {

@@ -38,6 +38,10 @@ public final class Decoder {
         return position < end;
     }
 
+    public int remaining() {
+        return end - position;
+    }
+
     public int position() {
         return position;
     }
@@ -110,6 +114,12 @@ public final class Decoder {
     /// Returns where the skipped bytes start.
     public int skip(int bytes) {
         return take(bytes);
+    }
+
+    public void skipNumbers(int count) {
+        for (int left = count; left > 0; ) {
+            left -= buffer[take(1)] >= 0 ? 1 : 0;
+        }
     }
 
     /// Returns its length.

@@ -125,6 +125,11 @@ public final class Encoder {
         return this;
     }
 
+    /// What the decoder has yet to read, without a length.
+    public Encoder rest(Decoder source) {
+        return raw(source.buffer(), source.position(), source.remaining());
+    }
+
     public int size() {
         return size;
     }
