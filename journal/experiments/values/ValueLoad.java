@@ -16,6 +16,9 @@ import io.landfall.core.runtime.LeaderRunner;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.runtime.ProtocolSettings;
 import io.landfall.core.runtime.Replica;
+import io.landfall.core.runtime.SpareBuffers;
+import io.landfall.core.ledger.BeginRecord;
+import io.landfall.core.model.CallOrigin;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import io.landfall.core.collection.CollectionReplica;
@@ -34,15 +37,18 @@ import java.util.function.*;
 ///     java -cp 'target/dist/lib/*' journal/experiments/values/ValueLoad.java FOLDER BOOKINGS_A_SECOND SECONDS [ORDER_BYTES]
 ///
 /// It keeps to the rate if it can. A fifth of the groups save as often as leaders do, and the store is flushed as often
-/// as the log would be trimmed. Figures are for one replica.
+/// as the log would be trimmed. Figures are for one replica. `-Dcounts=true` also counts the saved rows and bytes by kind.
 public class ValueLoad {
-    static final int SHARDS = 20, GROUPS = SHARDS + 300, TICK_MILLIS = 50;
+    static final int SHARDS = 20, GROUPS = SHARDS + 300, TICK_MILLIS = 5;
     static final SplittableRandom random = new SplittableRandom(1);
     static final PriorityQueue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::at));
     static final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     static final Group[] groups = new Group[GROUPS];
     static RocksStore store;
-    static long now, logBytes;
+    static long now, logBytes, applyNanos;
+    static final Map<String, long[]> kinds = new ConcurrentSkipListMap<>();
+    static final boolean COUNTS = Boolean.getBoolean("counts");
+    static final SpareBuffers spares = new SpareBuffers(256 << 20);
     static int orderBytes;
     static Message answer;
 
@@ -59,9 +65,12 @@ public class ValueLoad {
         CompletableFuture<?> flush = CompletableFuture.completedFuture(null);
         for (int tick = 0; tick < seconds * 1000 / TICK_MILLIS; tick++) {
             for (int i = 0; i < rate * TICK_MILLIS / 1000; i++) book(bookings++);
+            for (Group group : groups) group.close();
+            long began = System.nanoTime();
             for (Group group : groups) group.apply();
             now += TICK_MILLIS * 1_000_000L;
             while (!timers.isEmpty() && timers.peek().at <= now) timers.remove().task.run();
+            applyNanos += System.nanoTime() - began;
             if (logBytes > 256 << 20 && flush.isDone()) {
                 logBytes = 0;
                 for (Group group : groups) group.replica.save(() -> {});
@@ -72,20 +81,28 @@ public class ValueLoad {
                 drain();
                 Thread.sleep(1);
             } while (System.nanoTime() - start < now || Arrays.stream(groups).anyMatch(g -> g.replica.isBacklogged()));
-            if (tick % 20 == 0) peak = Math.max(peak, size(folder));
+            if (tick % 200 == 0) peak = Math.max(peak, size(folder));
             worstLag = Math.max(worstLag, System.nanoTime() - start - now);
             if (tick == 10_000 / TICK_MILLIS) { // The compilers have finished.
                 before = cpu();
                 counted = bookings;
+                applyNanos = 0;
             }
         }
         for (Group group : groups) group.replica.save(() -> {});
         for (Group group : groups) group.saving.join();
         drain();
+        long flushing = System.nanoTime();
+        store.flush().join();
+        System.out.printf("The last flush took %.0f ms.%n", (System.nanoTime() - flushing) / 1e6);
         Map<String, Long> after = cpu(), then = before;
         long measured = bookings - counted;
         System.out.printf("%d bookings, at most %.1f s late. us of CPU each:", bookings, worstLag / 1e9);
         after.forEach((name, ticks) -> System.out.printf(" %s %.2f", name, (ticks - then.getOrDefault(name, 0L)) * 1e4 / measured));
+        System.out.printf(" apply %.2f", applyNanos / 1e3 / measured);
+        for (var kind : kinds.entrySet()) {
+            System.out.printf("%n  %-16s %.3f rows, %.0f bytes", kind.getKey(), 1.0 * kind.getValue()[0] / bookings, 1.0 * kind.getValue()[1] / bookings);
+        }
         long written = Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(1).split(" ")[1]);
         System.out.printf("%nBytes each: %d written, %d stored, %d at the peak.%n", written / bookings, size(folder) / bookings, peak / bookings);
         for (int pass = 0; pass < 2; pass++) { // The first pass compiles the code, and loads indexes and filters.
@@ -106,14 +123,14 @@ public class ValueLoad {
         TransactionId id = new TransactionId(Bytes.of(id(number)), 1);
         Ticket ticket = new Ticket((int) (number % SHARDS), 1, number);
         int size = random.nextInt(2, 7), shipper = (int) (Math.pow(random.nextDouble(), 2.5) * 2_000_000);
-        groups[ticket.shard()].entry.number(2).bytes(id.name()).array(noise(45));
+        groups[ticket.shard()].begin(ticket, id);
         groups[orders(number)].commit(ticket, id, put("order/" + id, orderBytes));
         int capacity = SHARDS + 60 + (random.nextInt(10) < 4 ? random.nextInt(3) : random.nextInt(3, 60));
         groups[capacity].commit(ticket, id, count(lane()));
         if (size > 2) groups[SHARDS + 120 + shipper % 60].commit(ticket, id, put("invoice/" + id, 120), count(Bytes.of("balance/" + shipper)));
         if (size > 3) groups[SHARDS + 180 + (int) (number % 60)].commit(ticket, id, put("track/" + id, 80));
         if (size > 4) groups[SHARDS + 240 + (int) (number % 60)].commit(ticket, id, put("hold/" + id, 60));
-        if (size > 5) groups[SHARDS + 60 + random.nextInt(3, 60)].commit(ticket, id, count(lane()));
+        if (size > 5) groups[SHARDS + 60 + (capacity - SHARDS + random.nextInt(3, 57)) % 60].commit(ticket, id, count(lane()));
     }
 
     static int orders(long number) { return SHARDS + (int) (number % 60); }
@@ -167,7 +184,7 @@ public class ValueLoad {
                 String stat = Files.readString(task.toPath().resolve("stat"));
                 String name = stat.substring(stat.indexOf('(') + 1, stat.lastIndexOf(')'));
                 String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");
-                if (name.matches("store-write|rocksdb:.*")) ticks.merge(name, Long.parseLong(fields[11]) + Long.parseLong(fields[12]), Long::sum);
+                if (name.matches("store-write|store-flush|rocksdb:.*")) ticks.merge(name, Long.parseLong(fields[11]) + Long.parseLong(fields[12]), Long::sum);
             } catch (java.io.IOException ended) {
             }
         }
@@ -178,6 +195,9 @@ public class ValueLoad {
         final int number;
         final Replica replica;
         final Encoder entry = new Encoder();
+        /// The decisions that end what was begun in this tick and in the three before it.
+        final Encoder[] ends = {new Encoder(), new Encoder(), new Encoder(), new Encoder()};
+        byte[] next;
         CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
         Ticket last;
         long revision, entries;
@@ -196,22 +216,57 @@ public class ValueLoad {
             new TransactionHeader(id, 1, 1, 10_000).write(ticket.write(entry.number(0))).array(body.toArray());
             Encoder notes = new Encoder().flag(false); // Every document is its key's first value.
             for (Part.Touch touch : touches) notes.flag(touch.revision() == 0);
-            ticket.write(entry.number(3)).number(++revision).array(notes.toArray());
+            ticket.write(ends[(int) (entries % 4)].number(3)).number(++revision).array(notes.toArray());
+            if (number % 5 == 0) for (Part.Touch touch : touches) store.glimpse(number, touch.key().array());
             last = ticket;
         }
 
-        void apply() {
-            for (int shard = 0; last != null && entries % 4 == 0 && shard < SHARDS; shard++) {
-                new Watermark(new Ticket(shard, 1, last.sequence()), Set.of()).write(entry.number(5));
+        void begin(Ticket ticket, TransactionId id) {
+            new TransactionHeader(id, 1, 1, 10_000).write(ticket.write(entry.number(0))).integers(List.of(21, 82, 143, 204));
+            new CallOrigin(random.nextInt(1 << 30), random.nextLong()).write(entry).number(1_800_000_000_000L);
+            ticket.write(ends[(int) (entries % 4)].number(1)).number(2).bytes(id.name()).array(noise(45));
+            if (number % 5 == 0) store.glimpse(number, id.name().array());
+        }
+
+        /// Ends this tick's entry. Each shard's watermark comes once a second, and lags by a thousand bookings.
+        void close() {
+            Encoder due = ends[(int) (++entries % 4)];
+            entry.raw(due.buffer(), 0, due.size());
+            due.clear();
+            if (last != null && (entries + number) % 10 == 0) {
+                new Watermark(new Ticket((int) (entries / 10 % SHARDS), 1, Math.max(0, last.sequence() - 1000)), Set.of()).write(entry.number(5));
             }
             logBytes += entry.size() * 5L / 4;
-            replica.apply(replica.appliedIndex() + 1, 1, entry.toArray());
+            next = entry.toArray();
             entry.clear();
-            if ((++entries + number) % (250 / TICK_MILLIS) == 0 && number % 5 == 0) replica.save(() -> {});
+        }
+
+        void apply() {
+            if (next.length > 0) replica.apply(replica.appliedIndex() + 1, 1, next);
+            if ((entries + number) % (250 / TICK_MILLIS) == 0 && number % 5 == 0) replica.save(() -> {});
+        }
+
+        Store.Writer counting(Store.Writer rows) {
+            return !COUNTS ? rows : new Store.Writer() {
+                public void put(Store.Table table, byte[] key, byte[] value) { count(table, key, value.length); rows.put(table, key, value); }
+                public void delete(Store.Table table, byte[] key) { count(table, key, 0); rows.delete(table, key); }
+                public void copyToHistory(byte[] key, byte[] historyKey) { rows.copyToHistory(key, historyKey); }
+                public void deleteRange(Store.Table table, byte[] start, byte[] end) { rows.deleteRange(table, start, end); }
+            };
+        }
+
+        void count(Store.Table table, byte[] key, int valueBytes) {
+            String name = table == Store.Table.HISTORY ? "" : table == Store.Table.STATE ? new String(key, 0, 1)
+                    : number < SHARDS ? "outcome" : new String(key).split("/")[0];
+            long[] kind = kinds.computeIfAbsent(table + " " + name, _ -> new long[2]);
+            synchronized (kind) {
+                kind[0]++;
+                kind[1] += 8 + key.length + valueBytes;
+            }
         }
 
         public void write(Consumer<Writer> writes, Runnable written) {
-            saving = store.write(number, rows -> writes.accept(StoredRows.writer(rows))).thenRun(() -> tasks.add(written));
+            saving = store.write(number, rows -> writes.accept(StoredRows.writer(counting(rows)))).thenRun(() -> tasks.add(written));
         }
 
         public void lookUp(Bytes key, int mostBytes, Consumer<byte[]> found) {
@@ -223,6 +278,7 @@ public class ValueLoad {
         }
 
         public <T> void rewrite(BiFunction<View, Writer, T> writes, Consumer<T> written) {}
+        public SpareBuffers spareBuffers() { return spares; }
         public int group() { return number; }
         public ProtocolSettings settings() { return ProtocolSettings.defaults(); }
         public GroupRows rows() { return this; }

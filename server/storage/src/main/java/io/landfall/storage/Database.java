@@ -70,11 +70,12 @@ final class Database implements AutoCloseable {
     private final FlushOptions waiting =
             tuning.own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
     private final ColumnFamilies families;
-    private final SpaceReclaimer reclaimer;
+    private final CompactRangeOptions compacting = tuning.own(new CompactRangeOptions());
+    private final DeadSpace deadSpace = new DeadSpace(this);
     private final BackgroundRate backgroundRate = new BackgroundRate(this, tuning.limiter());
     private final RocksDB rocks;
     private final ReadWriteLock closing = new ReentrantReadWriteLock();
-    private boolean closed;
+    private volatile boolean closed;
     private volatile @Nullable StoreFailure failure;
 
     Database(Path folder) {
@@ -91,7 +92,6 @@ final class Database implements AutoCloseable {
             throw StoreFailure.of(folder, e.getStatus());
         }
         families = new ColumnFamilies(handles);
-        reclaimer = new SpaceReclaimer(this, folder, tuning.own(new CompactRangeOptions()));
     }
 
     /// The names of the column families of a store that is not open. Empty if they cannot be read.
@@ -126,22 +126,32 @@ final class Database implements AutoCloseable {
         return backgroundRate;
     }
 
-    SpaceReclaimer reclaimer() {
-        return reclaimer;
+    DeadSpace deadSpace() {
+        return deadSpace;
+    }
+
+    /// For the [SpaceReclaimer].
+    CompactRangeOptions compacting() {
+        return compacting;
+    }
+
+    /// Fails as [#call] would, for work that needs no native object.
+    void requireOpen() {
+        StoreFailure earlier = failure;
+        if (earlier != null) {
+            // The first thread is still stopping the node, and this one must not report a failure of its own.
+            stop.accept(earlier);
+            throw earlier.again();
+        }
+        if (closed) {
+            throw new IllegalStateException("the store is closed");
+        }
     }
 
     <T extends @Nullable Object> T call(Operation<T> operation) {
         closing.readLock().lock();
         try {
-            StoreFailure earlier = failure;
-            if (earlier != null) {
-                // The first thread is still stopping the node, and this one must not report a failure of its own.
-                stop.accept(earlier);
-                throw earlier.again();
-            }
-            if (closed) {
-                throw new IllegalStateException("the store is closed");
-            }
+            requireOpen();
             return operation.on(rocks);
         } catch (RocksDBException e) {
             throw fail(StoreFailure.of(folder, e.getStatus()));
@@ -185,6 +195,10 @@ final class Database implements AutoCloseable {
         }
         byte[] row = read(open -> Optional.ofNullable(open.get(family, options, prefix.before(key))))
                 .orElse(null);
+        return cut(row, cut);
+    }
+
+    static byte @Nullable [] cut(byte @Nullable [] row, IntUnaryOperator cut) {
         int kept = row == null ? 0 : cut.applyAsInt(row.length);
         return row == null || kept == row.length ? row : Arrays.copyOf(row, kept);
     }
@@ -224,7 +238,6 @@ final class Database implements AutoCloseable {
     }
 
     void write(WriteBatch batch) {
-        backgroundRate.count(batch.getDataSize());
         run(open -> open.write(unlogged, batch));
     }
 

@@ -39,16 +39,6 @@ final class Generations {
         database.call(rocks -> marked(rocks, SPARE)).forEach(this::delete);
     }
 
-    /// Tells the [SpaceReclaimer] again of the generations that were replaced or abandoned before this start.
-    void recallDeleted() {
-        live.byGroup().forEach((group, generation) -> {
-            KeyPrefix kept = new KeyPrefix(group, generation);
-            database.reclaimer().deleted(Table.KEYS, group, new KeyPrefix(group, 0).start(), kept.start());
-            database.reclaimer()
-                    .deleted(Table.KEYS, group, kept.end(), new KeyPrefix(group, Integer.MAX_VALUE).start());
-        });
-    }
-
     static Live readLive(RocksDB rocks) throws RocksDBException {
         Map<Integer, Integer> byGroup = new HashMap<>();
         marked(rocks, LIVE).forEach(prefix -> byGroup.put(prefix.group(), prefix.generation()));
@@ -98,20 +88,17 @@ final class Generations {
 
     /// Call in order with the group's writes.
     void delete(KeyPrefix spare) {
+        DeadSpace.Deleted deleted = database.deadSpace().measure(spare);
         database.run(_ -> {
             try (WriteBatch batch = new WriteBatch()) {
                 for (Table table : Table.values()) {
                     batch.deleteRange(database.families().of(table, spare.group()), spare.start(), spare.end());
                 }
                 batch.delete(mark(SPARE, spare));
-                // Generation 0 needs no mark to be live, but only marked groups are searched for dead space.
-                batch.put(mark(LIVE, live.of(spare.group())), new byte[0]);
                 database.write(batch);
             }
         });
-        for (Table table : Table.values()) {
-            database.reclaimer().deleted(table, spare.group(), spare.start(), spare.end());
-        }
+        database.deadSpace().add(spare.group(), deleted);
     }
 
     private static List<KeyPrefix> marked(RocksDB rocks, byte kind) throws RocksDBException {

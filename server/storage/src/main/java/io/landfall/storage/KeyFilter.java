@@ -125,7 +125,7 @@ final class KeyFilter implements AutoCloseable {
         return (1L << low) | (1L << (low >>> 6)) | (1L << (low >>> 12)) | (1L << (low >>> 18)) | (1L << (low >>> 24));
     }
 
-    private static long hash(byte[] bytes, int keyAt, int keyBytes) {
+    static long hash(byte[] bytes, int keyAt, int keyBytes) {
         long hash = keyBytes;
         int at = keyAt;
         int end = keyAt + keyBytes;

@@ -1,5 +1,8 @@
 package io.landfall.storage;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /// Sorts keys as unsigned bytes, four bytes at a time, by sorting numbers that hold those bytes and the key's index.
@@ -7,6 +10,7 @@ import java.util.Arrays;
 /// A comparator follows two references and compares a shared prefix again for each of `n log n` steps. This reads each
 /// key only as far as it takes to tell it from the others.
 final class KeyOrder {
+    private static final VarHandle DIGITS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final int DIGIT_BYTES = Integer.BYTES;
     private static final int LENGTH_BITS = 3;
     private static final int INDEX_BITS = Long.SIZE - 1 - Integer.SIZE - LENGTH_BITS;
@@ -64,9 +68,14 @@ final class KeyOrder {
     /// The next bytes, padded with zeros, and then how many there were. So a key sorts before those that extend it.
     private long digit(int index, int depth) {
         int length = Math.min(DIGIT_BYTES, lengths[index] - depth);
+        int at = starts[index] + depth;
         long digit = 0;
-        for (int i = 0; i < DIGIT_BYTES; i++) {
-            digit = digit << Byte.SIZE | (i < length ? bytes[starts[index] + depth + i] & 0xFF : 0);
+        if (length == DIGIT_BYTES) {
+            digit = Integer.toUnsignedLong((int) DIGITS.get(bytes, at));
+        } else {
+            for (int i = 0; i < DIGIT_BYTES; i++) {
+                digit = digit << Byte.SIZE | (i < length ? bytes[at + i] & 0xFF : 0);
+            }
         }
         return digit << LENGTH_BITS | length;
     }

@@ -16,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,8 +84,7 @@ final class NegativeLookupCache implements Runnable {
             }
         }
 
-        /// Call before the key is written.
-        void add(byte[] bytes, int keyAt, int keyBytes) {
+        private void add(byte[] bytes, int keyAt, int keyBytes) {
             KeyFilter keys = filter;
             if (keys != null) {
                 keys.add(bytes, keyAt, keyBytes);
@@ -140,6 +140,8 @@ final class NegativeLookupCache implements Runnable {
             if (old != null && spareBytes.get() < 2 * KeyFilter.bytesFor(Math.min(keys, old.capacity()))) {
                 drop();
             }
+            // It is filled from RocksDB, and told of later writes.
+            buffers.drain(prefix.group());
             isFillWanted = true;
             fillFrom = new byte[0];
             fillDebt = 0;
@@ -168,6 +170,7 @@ final class NegativeLookupCache implements Runnable {
 
     private final Database database;
     private final Generations generations;
+    private final WriteBuffers buffers;
     private final IntFunction<Executor> writingThread;
     private final long budgetBytes;
     private final AtomicLong spareBytes;
@@ -175,8 +178,13 @@ final class NegativeLookupCache implements Runnable {
     private final BlockingQueue<Known> wanted = new LinkedBlockingQueue<>();
 
     NegativeLookupCache(
-            Database database, Generations generations, IntFunction<Executor> writingThread, long budgetBytes) {
+            Database database,
+            Generations generations,
+            WriteBuffers buffers,
+            IntFunction<Executor> writingThread,
+            long budgetBytes) {
         this.database = database;
+        this.buffers = buffers;
         this.generations = generations;
         this.writingThread = writingThread;
         this.budgetBytes = budgetBytes;
@@ -193,11 +201,16 @@ final class NegativeLookupCache implements Runnable {
         return known;
     }
 
-    /// For a write, on the group's writing thread.
-    @Nullable
-    Known toTell(KeyPrefix prefix) {
+    /// Call on the group's writing thread, before these changes can be read.
+    void tell(KeyPrefix prefix, EncodedRows write) {
         Known known = byGroup.get(prefix.group());
-        return known != null && known.prefix.equals(prefix) ? known : null;
+        if (known != null && known.prefix.equals(prefix)) {
+            for (int row = 0; row < write.size(); row = write.next(row)) {
+                if (write.table(row) == Table.KEYS && write.kind(row) == EncodedRows.PUT) {
+                    known.add(write.bytes(), write.keyAt(row), write.keyBytes(row));
+                }
+            }
+        }
     }
 
     long bytes() {
@@ -230,10 +243,16 @@ final class NegativeLookupCache implements Runnable {
 
     private void fill(Known known) throws InterruptedException, ExecutionException {
         Executor thread = writingThread.apply(known.prefix.group());
-        for (long start = System.nanoTime();
-                CompletableFuture.supplyAsync(known::fill, thread).get();
-                start = System.nanoTime()) {
-            NANOSECONDS.sleep(REST * (System.nanoTime() - start));
+        AtomicLong workedNanos = new AtomicLong();
+        // A step's wait behind the thread's writes is no work. Counted as such, it would starve a busy group's filter.
+        Supplier<Boolean> step = () -> {
+            long start = System.nanoTime();
+            boolean isUnfinished = known.fill();
+            workedNanos.set(System.nanoTime() - start);
+            return isUnfinished;
+        };
+        while (CompletableFuture.supplyAsync(step, thread).get()) {
+            NANOSECONDS.sleep(REST * workedNanos.get());
         }
     }
 

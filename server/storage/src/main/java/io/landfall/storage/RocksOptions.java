@@ -34,6 +34,9 @@ final class RocksOptions implements AutoCloseable {
     /// make the runs smaller, and so add to the times that compaction rewrites each row.
     private static final long ALL_BUFFERS_BYTES = 400 * SCALED_MIB;
 
+    /// For the [WriteBuffers]. As [#ALL_BUFFERS_BYTES], it should last from one checkpoint to the next.
+    static final long WRITE_BUFFERS_BYTES = 384 * SCALED_MIB;
+
     private static final long SMALL_BUFFER_BYTES = 32 * SCALED_MIB;
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.WriteBatch;
 
-/// The [Store] in one RocksDB, with its log turned off and all tables flushed together.
+/// The [Store] in one RocksDB, with its log turned off and all tables flushed together, behind [WriteBuffers].
 public final class RocksStore implements Store {
     static final byte[] FORMAT_KEY = "format".getBytes(UTF_8);
     private static final byte[] FORMAT = {1};
@@ -35,13 +35,15 @@ public final class RocksStore implements Store {
 
     private final Database database;
     private final Generations generations;
+    private final WriteBuffers buffers;
     private final NegativeLookupCache negativeCache;
+    private final SpaceReclaimer reclaimer;
     /// A group always writes in the same lane, which keeps its writes in order.
     private final List<StoreWorkers> lanes =
             Stream.generate(() -> new StoreWorkers("write", 1)).limit(4).toList();
 
     /// One for each lane.
-    private final List<WriteBatchBuilder> batches;
+    private final List<PendingWrite> pending;
 
     /// These mostly wait for the disk, which serves many reads at once.
     private final StoreWorkers lookups = new StoreWorkers("lookup", Math.clamp(2L * CORES, 2, 32));
@@ -56,14 +58,16 @@ public final class RocksStore implements Store {
     private final StoreWorkers settingAside = new StoreWorkers("set-aside", 1);
     private final StoreWorkers upkeep = new StoreWorkers("upkeep", 4);
 
-    private RocksStore(Database database, Generations generations, long filterBytes) {
+    private RocksStore(Database database, Generations generations, long filterBytes, long bufferBytes) {
         this.database = database;
         this.generations = generations;
-        batches = lanes.stream().map(_ -> new WriteBatchBuilder(database)).toList();
-        negativeCache = new NegativeLookupCache(database, generations, this::laneOf, filterBytes);
+        pending = lanes.stream().map(_ -> new PendingWrite()).toList();
+        buffers = new WriteBuffers(database, generations, lanes.size(), bufferBytes);
+        negativeCache = new NegativeLookupCache(database, generations, buffers, this::laneOf, filterBytes);
+        reclaimer = new SpaceReclaimer(database, buffers);
         upkeep.execute(negativeCache);
         upkeep.execute(new Scrubber(database));
-        upkeep.execute(database.reclaimer());
+        upkeep.execute(reclaimer);
         upkeep.execute(database.backgroundRate());
     }
 
@@ -72,18 +76,18 @@ public final class RocksStore implements Store {
     /// @param stop hears, on any thread, of a failure of the open store, and should end the process
     /// @throws StoreFailure if it cannot be opened
     public static RocksStore open(Path folder, Consumer<StoreFailure> stop) {
-        return StoreFailure.outwait(() -> open(folder, stop, RocksOptions.keyFilterBytes()));
+        return StoreFailure.outwait(
+                () -> open(folder, stop, RocksOptions.keyFilterBytes(), RocksOptions.WRITE_BUFFERS_BYTES));
     }
 
-    static RocksStore open(Path folder, Consumer<StoreFailure> stop, long filterBytes) {
+    static RocksStore open(Path folder, Consumer<StoreFailure> stop, long filterBytes, long bufferBytes) {
         Database database = new Database(folder);
         try {
             checkFormat(database, folder);
             Generations generations = new Generations(database);
-            generations.recallDeleted();
-            database.reclaimer().recallDeletedHistory();
+            database.deadSpace().recallDeletedHistory();
             database.onFailure(stop);
-            return new RocksStore(database, generations, filterBytes);
+            return new RocksStore(database, generations, filterBytes, bufferBytes);
         } catch (StoreFailure e) {
             database.close();
             throw e;
@@ -119,21 +123,19 @@ public final class RocksStore implements Store {
     public CompletableFuture<Void> write(int group, Consumer<Writer> writes) {
         return run(laneOf(group), () -> {
             KeyPrefix prefix = generations.live().of(group);
-            WriteBatchBuilder batch = batchFor(prefix);
+            PendingWrite write = beginWrite(group);
             try {
-                writes.accept(batch);
+                writes.accept(write);
             } catch (RuntimeException | Error e) {
                 throw database.fail(
                         new StoreFailure(StoreFailure.Kind.OTHER, "group " + group + " failed to save: " + e, e));
             }
-            if (!batch.copies().isEmpty()) {
-                new RowCopies(database, copying).make(prefix, batch.copies());
+            if (!write.copies().isEmpty()) {
+                new RowCopies(database, buffers, copying).make(prefix, write.copies());
             }
-            NegativeLookupCache.Known known = negativeCache.toTell(prefix);
-            if (known != null) {
-                batch.tellKeys(known);
-            }
-            batch.write();
+            negativeCache.tell(prefix, write.rows());
+            buffers.write(group, write.rows());
+            write.clear();
         });
     }
 
@@ -152,7 +154,7 @@ public final class RocksStore implements Store {
         Generations.Live live = generations.live();
         KeyPrefix prefix = live.of(group);
         NegativeLookupCache.Known known = negativeCache.of(prefix);
-        Glimpse found = known.rulesOut(key) ? Glimpse.ABSENT : database.glimpse(prefix, key);
+        Glimpse found = known.rulesOut(key) ? Glimpse.ABSENT : buffers.glimpse(prefix, key);
         if (found.row() == null) {
             known.missed();
         }
@@ -176,7 +178,7 @@ public final class RocksStore implements Store {
             Generations.Live live = generations.live();
             // The caller may cache a whole row, but only the quick part of a batch is small enough to keep them.
             int wholeBytes = mostBytes == QUICK_LOOKUP_BYTES ? Database.BUFFERED_ROW_BYTES : 0;
-            byte[] row = database.get(
+            byte[] row = buffers.get(
                     live.of(lookup.group()),
                     lookup.key(),
                     length -> length <= wholeBytes ? length : Math.min(length, lookup.mostBytes()));
@@ -195,20 +197,28 @@ public final class RocksStore implements Store {
 
     @Override
     public <T> T readNow(int group, Function<View, T> reader) {
-        try (ReadSnapshot readSnapshot = ReadSnapshot.now(database, generations, group)) {
+        try (ReadSnapshot readSnapshot = snapshot(group)) {
             return reader.apply(readSnapshot);
         }
+    }
+
+    private ReadSnapshot snapshot(int group) {
+        buffers.drain(group);
+        return ReadSnapshot.now(database, generations, group);
     }
 
     /// Flushes that queue up behind one another find little or nothing left to do.
     @Override
     public CompletableFuture<Void> flush() {
-        return run(flushes, database::flush);
+        return run(flushes, () -> {
+            buffers.drainAll(_ -> true);
+            database.flush();
+        });
     }
 
     @Override
     public CompletableFuture<Export> export(int group) {
-        return supply(slowReads, () -> new RocksExport(ReadSnapshot.now(database, generations, group)));
+        return supply(slowReads, () -> new RocksExport(snapshot(group)));
     }
 
     @Override
@@ -221,7 +231,7 @@ public final class RocksStore implements Store {
     public CompletableFuture<Void> setAside(int group, byte[] entries) {
         Path folder = database.folder().resolveSibling("set-aside");
         return run(settingAside, () -> {
-            try (ReadSnapshot readSnapshot = ReadSnapshot.now(database, generations, group)) {
+            try (ReadSnapshot readSnapshot = snapshot(group)) {
                 SetAsideFile.write(folder, group, entries, new SnapshotPages(readSnapshot::scan));
             } catch (IOException e) {
                 throw database.fail(new StoreFailure(
@@ -260,18 +270,24 @@ public final class RocksStore implements Store {
     public void close() {
         if (!upkeep.isShutdown()) {
             upkeep.shutdownNow();
-            database.reclaimer().cancel();
+            reclaimer.cancel();
         }
         lanes.forEach(ExecutorService::close);
         List.of(copying, lookups, slowLookups, slowReads, flushes, settingAside, upkeep)
                 .forEach(ExecutorService::close);
         negativeCache.close();
         database.close();
+        buffers.close();
     }
 
     /// Does now what is otherwise done about twice a minute.
     void reclaim() {
-        database.reclaimer().reclaim();
+        reclaimer.reclaim();
+    }
+
+    /// Does now what RocksDB does whenever its own buffers are full.
+    void flushRocksDbAlone() {
+        database.flush();
     }
 
     /// Whether the key is known to be absent without asking RocksDB.
@@ -288,8 +304,10 @@ public final class RocksStore implements Store {
     }
 
     /// Call in the group's lane.
-    private WriteBatchBuilder batchFor(KeyPrefix prefix) {
-        return batches.get(Math.floorMod(prefix.group(), lanes.size())).begin(prefix);
+    private PendingWrite beginWrite(int group) {
+        PendingWrite write = pending.get(Math.floorMod(group, lanes.size()));
+        write.clear();
+        return write;
     }
 
     private static CompletableFuture<Void> run(ExecutorService threads, Runnable task) {
@@ -361,14 +379,14 @@ public final class RocksStore implements Store {
         @Override
         public CompletableFuture<Void> add(byte[] page) {
             return step(() -> {
-                WriteBatchBuilder batch = batchFor(prefix);
+                PendingWrite write = beginWrite(prefix.group());
                 try {
-                    SnapshotPages.read(page, batch::put);
+                    SnapshotPages.read(page, write::put);
                 } catch (IllegalArgumentException e) {
                     discard();
                     throw e;
                 }
-                batch.write();
+                buffers.writeSpare(prefix, write.rows());
             });
         }
 
@@ -376,6 +394,7 @@ public final class RocksStore implements Store {
         public CompletableFuture<Void> finish() {
             return step(() -> {
                         ended = true;
+                        buffers.drain(prefix.group());
                         generations.makeLive(prefix);
                     })
                     .thenCompose(_ -> flush());

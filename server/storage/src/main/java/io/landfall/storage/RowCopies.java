@@ -21,9 +21,11 @@ final class RowCopies {
     record Copy(byte[] key, byte[] historyKey) {}
 
     private final Database database;
+    private final WriteBuffers buffers;
     private final Executor threads;
 
-    RowCopies(Database database, Executor threads) {
+    RowCopies(Database database, WriteBuffers buffers, Executor threads) {
+        this.buffers = buffers;
         this.database = database;
         this.threads = threads;
     }
@@ -41,21 +43,19 @@ final class RowCopies {
     }
 
     private void makeHere(KeyPrefix prefix, List<Copy> copies) {
-        WriteBatchBuilder batch = new WriteBatchBuilder(database).begin(prefix);
-        long bytes = 0;
+        PendingWrite write = new PendingWrite();
         for (Copy copy : copies) {
-            byte[] row = database.get(prefix, copy.key, length -> length);
+            byte[] row = buffers.get(prefix, copy.key, length -> length);
             if (row == null) {
                 String reason = "group " + prefix.group() + " failed to save: it lacks a row that it was to copy";
                 throw database.fail(new StoreFailure(StoreFailure.Kind.OTHER, reason, null));
             }
-            batch.put(Table.HISTORY, copy.historyKey, row);
-            bytes += row.length;
-            if (bytes >= WRITE_AFTER_BYTES) {
-                batch.write();
-                bytes = 0;
+            write.put(Table.HISTORY, copy.historyKey, row);
+            if (write.rows().size() >= WRITE_AFTER_BYTES) {
+                buffers.write(prefix.group(), write.rows());
+                write.clear();
             }
         }
-        batch.write();
+        buffers.write(prefix.group(), write.rows());
     }
 }

@@ -1,25 +1,14 @@
 package io.landfall.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import io.landfall.storage.Store.Table;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.IdentityHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.Range;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 import org.rocksdb.Status;
 
-/// Gives back the space of rows that a copy, a move or a retention has deleted.
+/// Gives back the space of rows that a transaction, a copy, a move or a retention has deleted.
 ///
 /// RocksDB would not by itself. It never rewrites the history's blob files, which mix all groups' rows, and it rewrites
 /// the oldest keys only once four times as many have been added. This does each when enough of it is dead.
@@ -39,42 +28,19 @@ final class SpaceReclaimer implements Runnable {
     private static final long LEAST_SLICE_BYTES = 1 << 30;
 
     private final Database database;
-    private final Path folder;
+    private final WriteBuffers buffers;
+    private final DeadSpace deadSpace;
     private final CompactRangeOptions everything;
-    private final Map<ColumnFamilyHandle, AtomicLong> deadKeyBytes = new IdentityHashMap<>();
     private final ColumnFamilyHandle history;
-    private final AtomicBoolean historyWasDeleted = new AtomicBoolean();
 
-    SpaceReclaimer(Database database, Path folder, CompactRangeOptions options) {
+    SpaceReclaimer(Database database, WriteBuffers buffers) {
         this.database = database;
-        this.folder = folder;
+        this.buffers = buffers;
+        deadSpace = database.deadSpace();
         history = database.families().of(Table.HISTORY).getFirst();
-        database.families().of(Table.KEYS).forEach(family -> deadKeyBytes.put(family, new AtomicLong()));
-        everything = options.setExclusiveManualCompaction(false)
+        everything = database.compacting()
+                .setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
-    }
-
-    /// Call for every range that is deleted, and for single rows of the history.
-    void deleted(Table table, int group, byte[] start, byte[] end) {
-        if (table == Table.HISTORY) {
-            historyWasDeleted.set(true);
-        } else if (table == Table.KEYS) {
-            ColumnFamilyHandle family = database.families().of(table, group);
-            try (Slice from = new Slice(start);
-                    Slice to = new Slice(end)) {
-                requireNonNull(deadKeyBytes.get(family))
-                        .addAndGet(database.call(rocks -> rocks.getApproximateSizes(
-                                        family, List.of(new Range(from, to)), SizeApproximationFlag.INCLUDE_FILES)[0]));
-            }
-        }
-    }
-
-    /// Finds out whether rows of the history were deleted before this start, and have not been compacted since.
-    void recallDeletedHistory() {
-        if (database.read(rocks -> rocks.getPropertiesOfAllTables(history)).values().stream()
-                .anyMatch(table -> table.getNumRangeDeletions() > 0)) {
-            historyWasDeleted.set(true);
-        }
     }
 
     @Override
@@ -91,21 +57,26 @@ final class SpaceReclaimer implements Runnable {
         }
     }
 
-    void reclaim() {
+    synchronized void reclaim() {
+        // A quiet node may not flush for days.
+        buffers.drainAll(WriteBuffer::holdsDeletion);
         // This rewrites only the keys, and so finds which blobs are dead. A file that holds no others goes at once.
-        if (historyWasDeleted.getAndSet(false)) {
+        if (deadSpace.takeDeletedHistory()) {
             compact(history);
         }
         for (int slice = 0; slice < SLICES && rewriteOldestHistory(); slice++) {}
-        deadKeyBytes.forEach((family, counted) -> {
-            long dead = counted.get();
+        for (ColumnFamilyHandle family : database.families().of(Table.KEYS)) {
+            long dead = deadSpace.of(family);
             long all = property(family, "live-sst-files-size");
             if (dead > Math.max(LEAST_DEAD_BYTES / ColumnFamilies.OF_KEYS, all * MOST_DEAD_KEYS)
                     && hasRoomFor(all - dead)) {
                 compact(family);
-                counted.addAndGet(-dead);
+                // One that was cancelled has given nothing back.
+                if (!everything.canceled()) {
+                    deadSpace.add(family, -dead);
+                }
             }
-        });
+        }
     }
 
     /// Ends the compaction that is running, and any later one.
@@ -149,7 +120,7 @@ final class SpaceReclaimer implements Runnable {
 
     /// Running out of space would stop the node.
     private boolean hasRoomFor(long bytes) {
-        return folder.toFile().getUsableSpace() > bytes + bytes / 2;
+        return database.folder().toFile().getUsableSpace() > bytes + bytes / 2;
     }
 
     private long property(ColumnFamilyHandle family, String name) {

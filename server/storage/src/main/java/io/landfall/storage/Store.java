@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/// The rows of every group on one node. It has no log of its own: a crash takes it back to some earlier moment, no
-/// earlier than the last flush, and never into the middle of a write.
+/// The rows of every group on one node. It has no log of its own: a crash takes each group back to some earlier
+/// moment of its own, no earlier than the last flush, and never into the middle of a write.
 ///
 /// Any thread may call. The work, and the functions passed in, run on the store's threads unless a method says
 /// otherwise. Corruption or a failed write stops the node.

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksIterator;
 
@@ -218,6 +219,42 @@ class RocksStoreTest {
         assertThat(rows(1)).hasSize(1);
     }
 
+    /// The small rows that stay are many more, so counting rows would not show that most of the space is dead.
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void theSpaceOfDeletedKeysIsGivenBack(boolean asARange, boolean afterARestart) throws IOException {
+        SplittableRandom random = new SplittableRandom(1);
+        putKeys(1, 0, 20_000);
+        store.write(
+                        1,
+                        rows -> IntStream.range(0, 1_000).forEach(i -> {
+                            byte[] noise = new byte[12_000];
+                            random.nextBytes(noise);
+                            rows.put(Table.KEYS, bytes("parcel " + i), noise);
+                        }))
+                .join();
+        store.flush().join();
+        store.write(1, rows -> {
+                    if (asARange) {
+                        rows.deleteRange(Table.KEYS, bytes("parcel "), bytes("parcels"));
+                    } else {
+                        IntStream.range(0, 1_000).forEach(i -> rows.delete(Table.KEYS, bytes("parcel " + i)));
+                    }
+                })
+                .join();
+        if (afterARestart) {
+            store.flush().join();
+            crash();
+        }
+        assertThat(bytesOnDisk()).isGreaterThan(12_000_000);
+
+        store.reclaim();
+
+        crash();
+        assertThat(bytesOnDisk()).isLessThan(2_000_000);
+        assertThat(rows(1)).hasSize(20_000);
+    }
+
     private long bytesOnDisk() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
             return files.mapToLong(file -> file.toFile().length()).sum();
@@ -228,7 +265,7 @@ class RocksStoreTest {
     @Timeout(60)
     void noKeyIsTakenForAbsentWhileItsFilterIsFilledOutgrownOrReplaced() {
         store.close();
-        store = RocksStore.open(folder, stopped::complete, 100_000);
+        store = RocksStore.open(folder, stopped::complete, 100_000, RocksOptions.WRITE_BUFFERS_BYTES);
         int written = putKeys(1, 0, 20_000);
         glimpseNewKeys(1);
         while (!store.rulesOut(1, bytes("never"))) {
@@ -257,7 +294,7 @@ class RocksStoreTest {
     @Timeout(60)
     void aFilterStillRulesOutMostKeysAfterManyTimesItsBudgetHaveComeAndGone() throws InterruptedException {
         store.close();
-        store = RocksStore.open(folder, stopped::complete, 100_000);
+        store = RocksStore.open(folder, stopped::complete, 100_000, RocksOptions.WRITE_BUFFERS_BYTES);
         glimpseNewKeys(1);
         for (int written = 0; written < 600_000 || newKeysRuledOut() < 800; Thread.sleep(5)) {
             store.write(1, rows -> rows.deleteRange(Table.KEYS, bytes("key"), bytes("kez")))

@@ -5,10 +5,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -51,7 +53,7 @@ final class Rows {
     /// @param value null for a row that is absent
     record Row(byte[] key, byte @Nullable [] value) {}
 
-    private record Undo(long number, Consumer<Rows> action) {}
+    private record Undo(long number, int group, Consumer<Rows> action) {}
 
     private final Map<Integer, Group> groups = new TreeMap<>();
     private final Deque<Undo> unflushed = new ArrayDeque<>();
@@ -67,6 +69,7 @@ final class Rows {
         changes.forEach(row -> before.add(new Row(row.key, rows.set(row.key, row.value))));
         unflushed.add(new Undo(
                 ++writes,
+                group,
                 all -> before.reversed().forEach(row -> all.group(group).set(row.key, row.value))));
     }
 
@@ -74,7 +77,7 @@ final class Rows {
     void replace(int group, Group rows) {
         Group before = group(group);
         groups.put(group, rows);
-        unflushed.add(new Undo(++writes, all -> all.groups.put(group, before.copy())));
+        unflushed.add(new Undo(++writes, group, all -> all.groups.put(group, before.copy())));
     }
 
     long writes() {
@@ -86,13 +89,19 @@ final class Rows {
         unflushed.removeIf(undo -> undo.number <= upToWrite);
     }
 
-    /// Goes back to the last flush, or to some moment since.
+    /// Takes each group back to the last flush, or to some moment of its own since.
     void loseUnflushed(RandomGenerator random) {
-        int kept = random.nextBoolean() ? 0 : random.nextInt(unflushed.size() + 1);
-        while (unflushed.size() > kept) {
-            unflushed.removeLast().action.accept(this);
+        int mostKept = random.nextBoolean() ? 0 : random.nextInt(unflushed.size() + 1);
+        RandomGenerator ofGroups = new SplittableRandom(writes + mostKept);
+        Map<Integer, Integer> kept = new HashMap<>();
+        while (!unflushed.isEmpty()) {
+            Undo undo = unflushed.removeLast();
+            int own = kept.computeIfAbsent(
+                    undo.group, _ -> ofGroups.nextBoolean() ? mostKept : ofGroups.nextInt(mostKept + 1));
+            if (unflushed.size() >= own) {
+                undo.action.accept(this);
+            }
         }
-        unflushed.clear();
     }
 
     /// Damages one row of one group, and says whether there was any. Now and then it damages every group, as a

@@ -185,7 +185,7 @@ class StoreContractTest {
         }
 
         @Test
-        void aCrashGoesBackToOneMomentThatIsNoEarlierThanTheLastFlush() {
+        void aCrashTakesEachGroupBackToOneMomentThatIsNoEarlierThanTheLastFlush() {
             for (int round = 0; round < 5; round++) {
                 int one = 2 * round;
                 int other = one + 1;
@@ -193,9 +193,12 @@ class StoreContractTest {
                 rig.await(rig.store().flush());
                 put(one, HISTORY, "a", "b");
                 put(other, KEYS, "c");
+                put(one, KEYS, "d");
+                put(other, HISTORY, "e", "f");
                 rig.crash();
                 assertThat(keys(one, STATE)).containsExactly("flushed");
-                assertThat(keys(one, HISTORY).toString() + keys(other, KEYS)).isIn("[][]", "[a, b][]", "[a, b][c]");
+                assertThat(keys(one, HISTORY).toString() + keys(one, KEYS)).isIn("[][]", "[a, b][]", "[a, b][d]");
+                assertThat(keys(other, KEYS).toString() + keys(other, HISTORY)).isIn("[][]", "[c][]", "[c][e, f]");
             }
         }
 
