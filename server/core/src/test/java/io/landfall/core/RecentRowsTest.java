@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RecentRowsTest {
@@ -27,14 +28,14 @@ class RecentRowsTest {
             // The two prefixes have the same hash code.
             Bytes key = Bytes.of((random.nextBoolean() ? "Aa" : "BB") + random.nextInt(1 + random.nextInt(2_000)));
             if (random.nextInt(20) == 0) {
-                scopes.get(scope).put(key, null, true);
+                put(scopes.get(scope), key, null, true);
                 truths.get(scope).remove(key);
             } else if (random.nextBoolean()) {
                 byte[] row = new byte[random.nextBoolean() ? 8 : random.nextInt(1_200)];
                 random.nextBytes(row);
-                scopes.get(scope).put(key, row, random.nextBoolean());
+                put(scopes.get(scope), key, row, random.nextBoolean());
                 truths.get(scope).put(key, row);
-            } else if (scopes.get(scope).get(key, WHOLE) instanceof byte[] found) {
+            } else if (get(scopes.get(scope), key, WHOLE) instanceof byte[] found) {
                 assertThat(found).isEqualTo(truths.get(scope).get(key));
                 hits++;
             }
@@ -45,9 +46,9 @@ class RecentRowsTest {
     @Test
     void aFloodOfInsertsLeavesTheRowsThatAreUsedAgain() {
         RecentRows.Scope scope = cache.newScope();
-        IntStream.range(0, 200).forEach(i -> scope.put(Bytes.of("lane/" + i), new byte[50], true));
-        IntStream.range(0, 20_000).forEach(i -> scope.put(Bytes.of("order/" + i), new byte[200], false));
-        assertThat(IntStream.range(0, 200).filter(i -> scope.get(Bytes.of("lane/" + i), WHOLE) != null))
+        IntStream.range(0, 200).forEach(i -> put(scope, Bytes.of("lane/" + i), new byte[50], true));
+        IntStream.range(0, 20_000).forEach(i -> put(scope, Bytes.of("order/" + i), new byte[200], false));
+        assertThat(IntStream.range(0, 200).filter(i -> get(scope, Bytes.of("lane/" + i), WHOLE) != null))
                 .hasSizeGreaterThan(190);
     }
 
@@ -55,11 +56,19 @@ class RecentRowsTest {
     void aRowThatKeepsBeingReadIsNeverOverwritten() {
         RecentRows.Scope scope = cache.newScope();
         Bytes hot = Bytes.of("hot");
-        scope.put(hot, new byte[] {1, 2, 3}, false);
+        put(scope, hot, new byte[] {1, 2, 3}, false);
         for (int i = 0; i < 20_000; i++) {
-            scope.put(Bytes.of("cold/" + i), new byte[200], true);
-            assertThat(scope.get(hot, 2)).containsExactly(1, 2);
+            put(scope, Bytes.of("cold/" + i), new byte[200], true);
+            assertThat(get(scope, hot, 2)).containsExactly(1, 2);
         }
-        assertThat(scope.get(hot, WHOLE)).containsExactly(1, 2, 3);
+        assertThat(get(scope, hot, WHOLE)).containsExactly(1, 2, 3);
+    }
+
+    private static void put(RecentRows.Scope scope, Bytes key, byte @Nullable [] row, boolean isReused) {
+        scope.put(key, key.hashCode(), row, isReused);
+    }
+
+    private static byte @Nullable [] get(RecentRows.Scope scope, Bytes key, int mostBytes) {
+        return scope.get(key, key.hashCode(), mostBytes);
     }
 }

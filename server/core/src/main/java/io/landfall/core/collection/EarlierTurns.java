@@ -16,6 +16,9 @@ final class EarlierTurns {
     private final GroupContext context;
     private final RecentReaders readers;
 
+    /// Most collections never have a reader that must try again, and so need not look for notes.
+    private boolean hasNoted;
+
     EarlierTurns(GroupContext context) {
         this.context = context;
         readers = context.recentReaders();
@@ -38,8 +41,7 @@ final class EarlierTurns {
         Note note = noteOf(turn.name);
         boolean keepsAge = note != null && !note.awaitsPart() && !turn.isLate();
         Note ofSameRun = note != null && isSameRun(note, turn) ? note : null;
-        readers.put(
-                context.group(),
+        put(
                 turn.name,
                 new Note(
                         keepsAge ? turn.sinceMicros : Long.MAX_VALUE,
@@ -65,7 +67,9 @@ final class EarlierTurns {
     }
 
     void forget(Bytes name) {
-        readers.remove(context.group(), name);
+        if (hasNoted) {
+            readers.remove(context.group(), name);
+        }
     }
 
     /// A function that reads further keys may outlast several turns. One that reads its first key again has restarted.
@@ -74,19 +78,22 @@ final class EarlierTurns {
     }
 
     private static int firstKeyHash(Turn turn) {
-        return turn.locks.isEmpty()
-                ? 0
-                : Arrays.hashCode(turn.locks.getFirst().key.array());
+        return turn.locks.length == 0 ? 0 : Arrays.hashCode(turn.locks[0].key.array());
     }
 
     private @Nullable Note noteOf(Bytes name) {
-        return readers.get(context.group(), name, context.nanoTime());
+        return hasNoted ? readers.get(context.group(), name, context.nanoTime()) : null;
+    }
+
+    private void put(Bytes name, Note note) {
+        hasNoted = true;
+        readers.put(context.group(), name, note);
     }
 
     /// It takes the part's age even if the turn's was greater. Only the part's is the same in all collections.
     private void note(LivePart part, long beganNanos) {
         long now = context.nanoTime();
         int attempts = Math.max(1, part.header.id().attempt());
-        readers.put(context.group(), part.name, new Note(part.sinceMicros, attempts, 0, now - beganNanos, now));
+        put(part.name, new Note(part.sinceMicros, attempts, 0, now - beganNanos, now));
     }
 }

@@ -3,22 +3,46 @@ package io.landfall.core.collection;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.Watermark;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/// A leader's index of how each finished part ended, until a watermark covers it.
+/// A leader's record of how each finished part ended, until a watermark covers it.
 ///
-/// A busy node holds tens of thousands, each for over a second, and nearly all say "committed at this revision". Those
-/// are kept as numbers in arrays, because the collector would copy every object in its next pause.
+/// A busy node holds tens of thousands, each for over a second. Nearly all say "committed at this revision", and only
+/// a repeated request looks for one. So those are only appended to an array. They are indexed when somebody asks, and
+/// the ones that a watermark covers are dropped when the array is full.
 final class FinishedParts {
     /// @param inherited whether it finished under an earlier leader
     record Receipt(PartState partState, boolean inherited) {}
 
-    private final Map<Integer, OfShard> byShard = new HashMap<>();
+    /// A commit is its ticket's shard and term, its sequence, and its revision, which is inverted if it is inherited.
+    private static final int WIDTH = 3;
+
+    private static final int LEAST_COMMITS = 8;
+    private static final long[] NO_COMMITS = {};
+    private static final int[] NO_INDEX = {};
+
+    private final Watermarks watermarks;
+    private long[] commits = NO_COMMITS;
+    private int end;
+    private boolean mayHoldForgotten;
+
+    /// Open addressing, at most half full, for the commits before [#indexed]. A slot is one's offset plus one, or 0.
+    private int[] index = NO_INDEX;
+
+    private int indexed;
+
+    /// The parts that were refused or dropped, by shard.
+    private final Map<Integer, Map<Ticket, Receipt>> others = new HashMap<>();
 
     /// The bodies of the parts that this leader has dropped. Its replica has, and counts, those of earlier leaders.
     private long bodyBytes;
+
+    FinishedParts(Watermarks watermarks) {
+        this.watermarks = watermarks;
+    }
 
     long bodyBytes() {
         return bodyBytes;
@@ -26,93 +50,104 @@ final class FinishedParts {
 
     @Nullable
     Receipt get(Ticket ticket) {
-        OfShard shard = byShard.get(ticket.shard());
-        return shard == null ? null : shard.get(ticket);
+        int at = find(ticket);
+        if (at < 0 || watermarks.cover(ticket)) {
+            return others.getOrDefault(ticket.shard(), Map.of()).get(ticket);
+        }
+        long revision = commits[at + 2];
+        return new Receipt(new PartState.Committed(revision < 0 ? ~revision : revision), revision < 0);
     }
 
-    /// A part finishes once.
+    /// A part finishes once. No watermark can cover one that has yet to commit, since its ticket is still open.
     void add(Ticket ticket, PartState partState, boolean inherited) {
-        OfShard shard = byShard.computeIfAbsent(ticket.shard(), _ -> new OfShard());
-        if (!inherited && partState instanceof PartState.Committed(long revision)) {
-            shard.addCommitted(ticket.term(), ticket.sequence(), revision);
+        if (partState instanceof PartState.Committed(long revision)) {
+            if (end == commits.length) {
+                dropForgotten();
+                resize(Math.max(WIDTH * LEAST_COMMITS, 2 * end));
+            }
+            commits[end] = shardAndTerm(ticket);
+            commits[end + 1] = ticket.sequence();
+            commits[end + 2] = inherited ? ~revision : revision;
+            end += WIDTH;
         } else {
-            shard.others.put(ticket, new Receipt(partState, inherited));
+            others.computeIfAbsent(ticket.shard(), _ -> new HashMap<>()).put(ticket, new Receipt(partState, inherited));
             bodyBytes += inherited ? 0 : partState.bodyBytes();
         }
     }
 
+    /// Call once the watermark has been raised.
     void forget(Watermark watermark) {
-        OfShard shard = byShard.get(watermark.floor().shard());
-        if (shard != null) {
-            shard.others.forEach((ticket, receipt) ->
+        mayHoldForgotten = true;
+        Map<Ticket, Receipt> ofShard = others.get(watermark.floor().shard());
+        if (ofShard != null) {
+            ofShard.forEach((ticket, receipt) ->
                     bodyBytes -= !receipt.inherited && watermark.covers(ticket) ? receipt.partState.bodyBytes() : 0);
-            shard.forget(watermark);
-            if (shard.committed == 0 && shard.others.isEmpty()) {
-                byShard.remove(watermark.floor().shard());
+            ofShard.keySet().removeIf(watermark::covers);
+            if (ofShard.isEmpty()) {
+                others.remove(watermark.floor().shard());
             }
         }
     }
 
-    private static final class OfShard {
-        /// A place in the table is a ticket's term plus one, or 0 if it is free, then its sequence, then the revision.
-        private static final int WIDTH = 3;
-
-        private static final int LEAST_PLACES = 4;
-
-        final Map<Ticket, Receipt> others = new HashMap<>();
-
-        /// Open addressing, and at most half full.
-        private long[] table = new long[WIDTH * LEAST_PLACES];
-
-        private int committed;
-
-        @Nullable
-        Receipt get(Ticket ticket) {
-            int at = find(ticket.term(), ticket.sequence());
-            return table[at] == 0 ? others.get(ticket) : new Receipt(new PartState.Committed(table[at + 2]), false);
+    void shrink() {
+        if (mayHoldForgotten) {
+            dropForgotten();
+            resize(2 * end);
         }
+    }
 
-        void addCommitted(int term, long sequence, long revision) {
-            if (2 * (committed + 1) > table.length / WIDTH) {
-                rebuild(null);
-            }
-            put(term, sequence, revision);
+    private void dropForgotten() {
+        if (!mayHoldForgotten) {
+            return;
         }
-
-        void forget(Watermark watermark) {
-            others.keySet().removeIf(watermark::covers);
-            rebuild(watermark);
-        }
-
-        private void rebuild(@Nullable Watermark without) {
-            long[] old = table;
-            table = new long[WIDTH * Math.max(LEAST_PLACES, 4 * Integer.highestOneBit(committed))];
-            committed = 0;
-            for (int at = 0; at < old.length; at += WIDTH) {
-                int term = (int) (old[at] - 1);
-                if (old[at] != 0 && (without == null || !without.covers(term, old[at + 1]))) {
-                    put(term, old[at + 1], old[at + 2]);
-                }
+        int kept = 0;
+        for (int at = 0; at < end; at += WIDTH) {
+            if (!watermarks.cover((int) (commits[at] >> Integer.SIZE), (int) commits[at], commits[at + 1])) {
+                commits[kept++] = commits[at];
+                commits[kept++] = commits[at + 1];
+                commits[kept++] = commits[at + 2];
             }
         }
+        end = kept;
+        mayHoldForgotten = false;
+        index = NO_INDEX;
+    }
 
-        private void put(int term, long sequence, long revision) {
-            int at = find(term, sequence);
-            committed += table[at] == 0 ? 1 : 0;
-            table[at] = term + 1L;
-            table[at + 1] = sequence;
-            table[at + 2] = revision;
+    /// An array that is up to twice as long will do.
+    private void resize(int length) {
+        if (commits.length < length || commits.length > 2 * length) {
+            commits = Arrays.copyOf(commits, length);
+            index = NO_INDEX;
         }
+    }
 
-        /// The ticket's place, or the free one where it belongs.
-        private int find(int term, long sequence) {
-            int mask = table.length / WIDTH - 1;
-            for (int place = (int) ((sequence * 0x9E3779B97F4A7C15L) >>> Integer.SIZE); ; place++) {
-                int at = WIDTH * (place & mask);
-                if (table[at] == 0 || (table[at] == term + 1L && table[at + 1] == sequence)) {
-                    return at;
-                }
+    /// The offset of the ticket's commit, or -1.
+    private int find(Ticket ticket) {
+        if (end == 0) {
+            return -1;
+        }
+        if (index.length == 0) {
+            index = new int[4 * Integer.highestOneBit(commits.length / WIDTH)];
+            indexed = 0;
+        }
+        for (; indexed < end; indexed += WIDTH) {
+            index[slotOf(commits[indexed], commits[indexed + 1])] = indexed + 1;
+        }
+        return index[slotOf(shardAndTerm(ticket), ticket.sequence())] - 1;
+    }
+
+    /// The ticket's slot, or the free one where it belongs.
+    private int slotOf(long shardAndTerm, long sequence) {
+        long hash = (shardAndTerm * 0x9E3779B97F4A7C15L + sequence) * 0x9E3779B97F4A7C15L;
+        for (int slot = (int) (hash >>> Integer.SIZE); ; slot++) {
+            int at = index[slot & (index.length - 1)] - 1;
+            if (at < 0 || (commits[at] == shardAndTerm && commits[at + 1] == sequence)) {
+                return slot & (index.length - 1);
             }
         }
+    }
+
+    private static long shardAndTerm(Ticket ticket) {
+        return (long) ticket.shard() << Integer.SIZE | ticket.term();
     }
 }

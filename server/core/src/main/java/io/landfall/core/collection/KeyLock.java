@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Reason;
+import io.landfall.core.model.Value;
 import io.landfall.core.runtime.CachedRow;
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -97,8 +99,19 @@ final class KeyLock extends CachedRow {
     }
 
     @Override
-    protected byte @Nullable [] encode() {
-        return KeyRows.row(key, state, holdsOnlyCopy);
+    protected boolean exists() {
+        return !(state.value() instanceof Value.Absent);
+    }
+
+    @Override
+    protected void encode(Encoder out) {
+        KeyRows.writeRow(key, state, holdsOnlyCopy, out);
+    }
+
+    /// A row cannot tell that a delete has yet to commit, what a reader was shown, or how fast the key's line moves.
+    @Override
+    protected boolean isOnlyItsBytes() {
+        return exists() && KeyRows.fitsInHead(state) && provisionalRevision == 0 && partQueue == null;
     }
 
     @Nullable

@@ -26,12 +26,15 @@ final class KeyRows {
     /// request needs follows from the number of its keys, whatever they hold.
     static final int HEAD_BYTES = 512;
 
+    /// What a row may have beside its ID and its value.
+    private static final int MOST_NUMBERS_BYTES = 32;
+
     /// Stands in for a value that was not loaded. Like it, it is not an integer.
     private static final Value NOT_LOADED = new Value.Binary(Bytes.EMPTY);
 
     private KeyRows() {}
 
-    /// Saves the write that `write` is at, as [#row] would encode it.
+    /// Saves the write that `write` is at, as [#writeRow] would encode it.
     ///
     /// @param idInKey where in the key the commit's ID is, or -1
     /// @param id that ID as [ShortIds] writes it by itself
@@ -50,12 +53,14 @@ final class KeyRows {
         rows.put(GroupRows.Table.KEYS, write.bytes, write.keyAt, write.keyBytes, scratch.buffer(), 0, scratch.size());
     }
 
-    /// Null for a key that does not exist.
-    static byte @Nullable [] row(Bytes key, KeyState state, boolean isOnlyCopy) {
-        if (state.value() instanceof Value.Absent) {
-            return null;
-        }
-        Encoder row = new Encoder(state.size() + 32).number(2 * state.revision() + (isOnlyCopy ? 1 : 0));
+    /// Whether [#stateOfHead] would load all of the state's row.
+    static boolean fitsInHead(KeyState state) {
+        return state.size() + MOST_NUMBERS_BYTES < HEAD_BYTES;
+    }
+
+    /// The key must exist.
+    static void writeRow(Bytes key, KeyState state, boolean isOnlyCopy, Encoder row) {
+        row.number(2 * state.revision() + (isOnlyCopy ? 1 : 0));
         byte[] id = state.transaction().array();
         int idInKey = ShortIds.find(id, 0, id.length, key.array(), 0, key.array().length);
         if (idInKey < 0) {
@@ -64,7 +69,6 @@ final class KeyRows {
             ShortIds.writeInKey(idInKey, id.length, row);
         }
         state.value().write(row);
-        return row.toArray();
     }
 
     static KeyState state(Bytes key, byte @Nullable [] row) {

@@ -8,7 +8,7 @@ import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.runtime.ProposalBatcher;
 import io.landfall.core.wire.Bytes;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,13 +30,19 @@ final class LockManager {
 
     private static final long NANOS_PER_WAITING_KEY = 2_000;
 
+    private static final LockWaiter[] NOBODY = {};
+
     private final GroupContext context;
     private final ProposalBatcher proposals;
     private final PartTable parts;
     private final TurnTable turns;
     private final TentativeValues tentative;
     private final long woundAfterNanos;
-    private final ArrayList<LockWaiter> queue = new ArrayList<>();
+    private LockWaiter[] queue = NOBODY;
+    private int queued;
+    /// Most waiters arrive oldest first.
+    private boolean isSorted = true;
+
     private long pass;
     private long nowNanos;
     private long nextPassNanos;
@@ -60,11 +66,11 @@ final class LockManager {
     }
 
     int size() {
-        return queue.size();
+        return queued;
     }
 
     void shrink() {
-        queue.trimToSize();
+        queue = queued == 0 ? NOBODY : queue;
     }
 
     /// Its slots must be loaded.
@@ -75,46 +81,54 @@ final class LockManager {
         }
         if (!waiter.listed) {
             waiter.listed = true;
-            queue.add(waiter);
+            isSorted &= queued == 0 || !waiter.isOlderThan(queue[queued - 1]);
+            queue = queued < queue.length ? queue : Arrays.copyOf(queue, 2 * queued + 8);
+            queue[queued++] = waiter;
         }
         proposals.request();
     }
 
     void admit() {
+        if (queued == 0) {
+            return;
+        }
         nowNanos = context.nanoTime();
         if (nowNanos - nextPassNanos < 0) {
             return; // The leader's tick asks for another round.
         }
-        queue.sort(LockWaiter.OLDEST_FIRST);
+        if (!isSorted) {
+            Arrays.sort(queue, 0, queued, LockWaiter.OLDEST_FIRST);
+            isSorted = true;
+        }
         if (hasLastPart()) {
             considerParts(true);
         }
         considerParts(false);
         tentative.afterPass(pass);
-        for (int i = 0; i < queue.size(); i++) {
-            if (queue.get(i) instanceof Turn turn && turn.waiting && !proposals.isFull()) {
+        for (int i = 0; i < queued; i++) {
+            if (queue[i] instanceof Turn turn && turn.waiting && !proposals.isFull()) {
                 consider(turn);
             }
         }
         long keysLeftWaiting = 0;
         int kept = 0;
-        for (int i = 0; i < queue.size(); i++) {
-            LockWaiter waiter = queue.get(i);
+        for (int i = 0; i < queued; i++) {
+            LockWaiter waiter = queue[i];
             waiter.listed = waiter.waiting;
             if (waiter.waiting) {
-                queue.set(kept++, waiter);
-                keysLeftWaiting +=
-                        waiter instanceof LivePart part ? part.lockRequests.size() : ((Turn) waiter).locks.size();
+                queue[kept++] = waiter;
+                keysLeftWaiting += waiter.keys();
             }
         }
-        queue.subList(kept, queue.size()).clear();
+        Arrays.fill(queue, kept, queued, null);
+        queued = kept;
         stagedByName = null;
         nextPassNanos = nowNanos + Math.max(0, keysLeftWaiting - UNPACED_KEYS) * NANOS_PER_WAITING_KEY;
     }
 
     private boolean hasLastPart() {
-        for (LockWaiter waiter : queue) {
-            if (waiter instanceof LivePart part && part.last && part.waiting) {
+        for (int i = 0; i < queued; i++) {
+            if (queue[i] instanceof LivePart part && part.last && part.waiting) {
                 return true;
             }
         }
@@ -125,8 +139,8 @@ final class LockManager {
     /// loses nothing by being staged behind them.
     private void considerParts(boolean onlyLast) {
         pass++;
-        for (int i = 0; i < queue.size(); i++) {
-            if (queue.get(i) instanceof LivePart part && part.waiting && !proposals.isFull()) {
+        for (int i = 0; i < queued; i++) {
+            if (queue[i] instanceof LivePart part && part.waiting && !proposals.isFull()) {
                 part.firstPass = part.firstPass == 0 ? pass : part.firstPass;
                 if (part.last || !onlyLast) {
                     consider(part);
@@ -155,7 +169,7 @@ final class LockManager {
         }
         for (LockRequest lockRequest : part.lockRequests) {
             if (blocked == null && lockRequest.failedAdd() != Reason.NONE) {
-                if (part.lockRequests.stream().noneMatch(LockRequest::mayGoStale)) {
+                if (Arrays.stream(part.lockRequests).noneMatch(LockRequest::mayGoStale)) {
                     bar(part, lockRequest.failedAdd(), lockRequest.lock.key);
                     return;
                 }
@@ -195,7 +209,9 @@ final class LockManager {
     }
 
     private void claim(LivePart part) {
-        part.lockRequests.forEach(lockRequest -> lockRequest.lock.claim(lockRequest, pass));
+        for (LockRequest lockRequest : part.lockRequests) {
+            lockRequest.lock.claim(lockRequest, pass);
+        }
     }
 
     private void consider(Turn turn) {

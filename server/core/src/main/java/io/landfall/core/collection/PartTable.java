@@ -13,16 +13,17 @@ import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.model.Value;
 import io.landfall.core.model.Watermark;
 import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.HashChains;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.runtime.ProposalBatcher;
 import io.landfall.core.runtime.RowCache;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,14 +41,21 @@ final class PartTable {
     private final ProposalBatcher proposals;
     private final RowCache<KeyLock> cache;
     private final KeyLock whole;
-    private Map<Ticket, LivePart> live = new LinkedHashMap<>();
-    private final FinishedParts receipts = new FinishedParts();
+    private final HashChains<LivePart> live = new HashChains<>();
     private RevokedParts revoked = new RevokedParts();
     private final Watermarks watermarks = new Watermarks();
+    private final FinishedParts receipts = new FinishedParts(watermarks);
+
+    /// Of all that is live, finished or forgotten.
+    private final NewestTickets newest = new NewestTickets();
+
     private final RecentDeletions deletions;
 
     /// Parts that were finished before their keys had been fetched.
     private final Set<LivePart> stillFetching = new HashSet<>();
+
+    /// Whether parts ask for the lock of the whole collection. See [#lockWholeFromNowOn].
+    private boolean locksWhole;
 
     private int open;
     private long chargedForBodies;
@@ -64,8 +72,11 @@ final class PartTable {
         this.cache = cache;
         this.whole = whole;
         deletions = new RecentDeletions(replica.revision());
-        replica.receipts().watermarks().forEach(watermarks::raise);
-        replica.receipts().forEach((ticket, partState) -> receipts.add(ticket, partState, true));
+        replica.receipts().watermarks().forEach(this::raise);
+        replica.receipts().forEach((ticket, partState) -> {
+            newest.note(ticket);
+            receipts.add(ticket, partState, true);
+        });
         open = replica.openParts().size();
         replica.openParts().entrySet().stream()
                 .sorted(Comparator.comparingLong(logged -> logged.getValue().place()))
@@ -75,7 +86,7 @@ final class PartTable {
     /// The parts that share a key must reserve it in the order in which they were staged.
     private void inherit(Ticket ticket, CollectionReplica.OpenPart logged) {
         LivePart part = add(ticket, logged.header(), logged.body());
-        context.memory().charge(part.client, Part.stagedBytes(part.body));
+        charge(part);
         part.inherited = true;
         part.partState = PartState.revoked();
         part.place = logged.place();
@@ -90,8 +101,13 @@ final class PartTable {
         }
     }
 
-    Collection<LivePart> live() {
-        return live.values();
+    /// No part may be added or finished meanwhile.
+    Iterable<LivePart> live() {
+        return live;
+    }
+
+    boolean isEmpty() {
+        return live.isEmpty();
     }
 
     /// How many are staged or revoked.
@@ -100,28 +116,34 @@ final class PartTable {
     }
 
     void shrink() {
+        receipts.shrink();
+        live.shrink();
         if (live.isEmpty()) {
-            live = new LinkedHashMap<>();
             revoked = new RevokedParts();
         }
     }
 
     /// For the end of the term.
     void releaseMemory() {
-        live.values().forEach(this::releaseMemory);
+        live.forEach(this::releaseMemory);
         stillFetching.forEach(this::releaseMemory);
         stillFetching.clear();
         chargeForBodies(0);
     }
 
+    private void charge(LivePart part) {
+        part.chargedBytes = Part.stagedBytes(part.body);
+        context.memory().charge(part.client, part.chargedBytes);
+    }
+
     private void releaseMemory(LivePart part) {
-        context.memory().release(part.client, Part.stagedBytes(part.body));
+        context.memory().release(part.client, part.chargedBytes);
     }
 
     /// A lookup cannot be taken back, and it keeps its part on the heap. Only this charge bounds the store's queue.
     private void releaseMemoryOnceFetched(LivePart part) {
         stillFetching.add(part);
-        cache.whenLoaded(part.locks, () -> {
+        cache.whenLoaded(part.locks(), () -> {
             if (stillFetching.remove(part)) {
                 releaseMemory(part);
             }
@@ -137,12 +159,20 @@ final class PartTable {
 
     @Nullable
     LivePart live(Ticket ticket) {
-        return live.get(ticket);
+        LivePart part = live.first(hash(ticket));
+        while (part != null && !part.ticket.equals(ticket)) {
+            part = live.next(part);
+        }
+        return part;
+    }
+
+    private static int hash(Ticket ticket) {
+        return (int) (ticket.hashCode() * 0x9E3779B97F4A7C15L >>> Integer.SIZE);
     }
 
     /// Where a part that is not live stands.
     PartState finished(Ticket ticket) {
-        FinishedParts.Receipt receipt = receipts.get(ticket);
+        FinishedParts.Receipt receipt = newest.areAllBefore(ticket) ? null : receipts.get(ticket);
         return receipt == null ? PartState.absent() : receipt.partState();
     }
 
@@ -152,17 +182,37 @@ final class PartTable {
     }
 
     boolean isForgotten(Ticket ticket) {
-        return watermarks.cover(ticket);
+        return !newest.areAllBefore(ticket) && watermarks.cover(ticket);
     }
 
     /// Nothing is logged until the part is staged or refused. The caller charges for its memory, and finishing it
     /// releases that.
     LivePart add(Ticket ticket, TransactionHeader header, byte[] body) {
-        LivePart part = new LivePart(ticket, header, body, whole, cache);
+        LivePart part = new LivePart(ticket, header, body, cache);
+        if (part.checksWhole()) {
+            lockWholeFromNowOn();
+        }
+        if (locksWhole) {
+            part.requestWhole(whole);
+        }
         part.lastContactNanos = context.nanoTime();
-        live.put(ticket, part);
-
+        live.add(part, hash(ticket));
+        newest.note(ticket);
         return part;
+    }
+
+    /// Call before anybody checks the whole collection, or takes a turn on it. Until then its lock would have only
+    /// writers, who all share it, so they need not ask for it.
+    void lockWholeFromNowOn() {
+        if (!locksWhole) {
+            locksWhole = true;
+            for (LivePart part : live) {
+                part.requestWhole(whole);
+                if (part.partState instanceof PartState.Revoked && part.overtakenAt == null) {
+                    revoked.add(part);
+                }
+            }
+        }
     }
 
     void stage(LivePart part) {
@@ -193,7 +243,7 @@ final class PartTable {
         if (part.checksProvisionally()) {
             releaseMemory(part);
             part.body = part.bodyWithRealRevisions();
-            context.memory().charge(part.client, Part.stagedBytes(part.body));
+            charge(part);
         }
     }
 
@@ -280,6 +330,7 @@ final class PartTable {
     PartState shutOut(Ticket ticket, Reason reason) {
         PartState refused = new PartState.Refused(reason, Bytes.EMPTY);
         refused.write(CollectionReplica.Decision.BAR.of(ticket, proposals));
+        newest.note(ticket);
         receipts.add(ticket, refused, false);
         return refused;
     }
@@ -288,9 +339,14 @@ final class PartTable {
     void forget(Watermark told) {
         Watermark watermark = watermarks.loweredToFit(told, context.sizes().listedTickets());
         watermark.write(proposals.decide().choice(CollectionReplica.Decision.FORGET));
-        watermarks.raise(watermark);
+        raise(watermark);
         receipts.forget(watermark);
         chargeForBodies(receipts.bodyBytes());
+    }
+
+    private void raise(Watermark watermark) {
+        newest.note(watermark.floor());
+        watermarks.raise(watermark);
     }
 
     /// For a standing that was decided earlier. Nothing records which writers were open then, so as the answer to a
@@ -309,6 +365,9 @@ final class PartTable {
         KeyLock lock = cache.pin(refused.key());
         List<KeyLock> locks = new ArrayList<>(List.of(lock));
         Part checks = request.checks();
+        if (checks.revision() != Part.UNCHECKED) {
+            lockWholeFromNowOn();
+        }
         checks.touches().forEach(check -> locks.add(cache.pin(check.key())));
         cache.whenLoaded(locks, () -> {
             boolean doubtful = Escrow.obstacle(lock.state.value(), request.add()) != refused.reason()
@@ -382,10 +441,9 @@ final class PartTable {
         part.release();
         part.waiting = false;
         part.partState = partState;
-        part.lockRequests.forEach(lockRequest -> lockRequest.lock.forget(lockRequest));
-        part.locks.forEach(cache::unpin);
-        live.remove(part.ticket);
-        if (wasNew) {
+        part.leaveLocks(cache);
+        live.remove(part);
+        if (wasNew && !part.isLoaded()) {
             releaseMemoryOnceFetched(part);
         } else {
             releaseMemory(part);
@@ -416,7 +474,7 @@ final class PartTable {
     private boolean mayGetRoom(LivePart part) {
         return part.partState instanceof PartState.Refused refused
                 && refused.reason().isFailedAdd()
-                && part.lockRequests.stream()
+                && Arrays.stream(part.lockRequests)
                         .anyMatch(lockRequest -> lockRequest.lock.key.equals(refused.key())
                                 && lockRequest.touch.action() instanceof Action.Add add
                                 && mayGetRoom(lockRequest.lock, add));

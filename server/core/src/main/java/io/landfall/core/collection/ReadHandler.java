@@ -13,6 +13,7 @@ import io.landfall.core.runtime.ProposalBatcher;
 import io.landfall.core.runtime.RowCache;
 import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -54,49 +55,62 @@ final class ReadHandler {
     /// Takes no lock, and never waits for a staged part. Without a turn nothing would keep the meaning of a provisional
     /// revision in memory, so a read that meets an uncommitted write waits for the round.
     void read(ReplyAddress from, ToCollection.Read request) {
-        List<KeyLock> locks = pin(request);
-        cache.whenLoaded(locks, () -> {
-            if (request.tentative() && locks.stream().allMatch(tentative::isCommitted)) {
-                answerNow(from, locks, lock -> lock.state, false);
-            } else {
-                answerOnceConfirmed(from, locks, false);
-            }
-        });
+        read(from, request, pin(request));
+    }
+
+    private void read(ReplyAddress from, ToCollection.Read request, KeyLock[] locks) {
+        if (!areLoaded(locks)) {
+            cache.whenLoaded(Arrays.asList(locks), () -> read(from, request, locks));
+        } else if (request.tentative() && areCommitted(locks)) {
+            answerNow(from, locks, null, false);
+        } else {
+            answerOnceConfirmed(from, locks, false);
+        }
+    }
+
+    void takeTurn(ReplyAddress from, ToCollection.TakeTurn request) {
+        takeTurn(request, context.nanoTime(), new ReadInTurn(from, pin(request.read()), request.shared()));
+    }
+
+    private void takeTurn(ToCollection.TakeTurn request, long askedNanos, Turn.Read read) {
+        if (!areLoaded(read.locks)) {
+            cache.whenLoaded(Arrays.asList(read.locks), () -> takeTurn(request, askedNanos, read));
+        } else if (turns.refusal(request, read.locks) instanceof ToGateway refusal) {
+            read.refuse(refusal);
+        } else if (turns.join(request, askedNanos, read) instanceof Turn turn) {
+            lockManager.enqueue(turn);
+        } else {
+            read.refuse(ToGateway.Declined.NO_ROOM);
+        }
     }
 
     /// A shared turn is for keys that are only checked, and promises real revisions as a read without a turn does.
-    void takeTurn(ReplyAddress from, ToCollection.TakeTurn request) {
-        List<KeyLock> locks = pin(request.read());
-        long askedNanos = context.nanoTime();
-        Turn.Read read = new Turn.Read() {
-            @Override
-            public void answer(Turn turn) {
-                if (turn.tentative
-                        && !request.shared()
-                        && locks.stream().noneMatch(tentative::showsUncommittedDelete)) {
-                    answerNow(from, locks, lock -> tentative.read(lock, turn), turn.blockedOnce);
-                } else if (turn.tentative && locks.stream().allMatch(tentative::isCommitted)) {
-                    answerNow(from, locks, lock -> lock.state, turn.blockedOnce);
-                } else {
-                    answerOnceConfirmed(from, locks, turn.blockedOnce);
-                }
-            }
+    private final class ReadInTurn extends Turn.Read {
+        private final boolean shared;
 
-            @Override
-            public void refuse(ToGateway refusal) {
-                locks.forEach(cache::unpin);
-                context.reply(from, refusal);
-            }
-        };
-        cache.whenLoaded(locks, () -> {
-            ToGateway refusal = turns.refusal(request, locks);
-            Turn turn = refusal == null ? turns.join(request, locks, from, askedNanos, read) : null;
-            if (turn != null) {
-                lockManager.enqueue(turn);
+        ReadInTurn(ReplyAddress from, KeyLock[] locks, boolean shared) {
+            super(from, locks);
+            this.shared = shared;
+        }
+
+        @Override
+        void answer(Turn turn) {
+            if (turn.tentative && !shared && !showUncommittedDelete(locks)) {
+                answerNow(from, locks, turn, turn.blockedOnce);
+            } else if (turn.tentative && areCommitted(locks)) {
+                answerNow(from, locks, null, turn.blockedOnce);
             } else {
-                read.refuse(refusal != null ? refusal : ToGateway.Declined.NO_ROOM);
+                answerOnceConfirmed(from, locks, turn.blockedOnce);
             }
-        });
+        }
+
+        @Override
+        void refuse(ToGateway refusal) {
+            for (KeyLock lock : locks) {
+                cache.unpin(lock);
+            }
+            context.reply(from, refusal);
+        }
     }
 
     void endTurn(ReplyAddress from, ToCollection.EndTurn request) {
@@ -112,34 +126,64 @@ final class ReadHandler {
         proposals.hold(() -> replica.answerChanges(from, request));
     }
 
-    private List<KeyLock> pin(ToCollection.Read request) {
-        List<KeyLock> locks = new ArrayList<>(request.keys().size());
-        request.keys().forEach(key -> locks.add(cache.pin(key)));
+    private KeyLock[] pin(ToCollection.Read request) {
+        KeyLock[] locks = new KeyLock[request.keys().size()];
+        for (int i = 0; i < locks.length; i++) {
+            locks[i] = cache.pin(request.keys().get(i));
+        }
         return locks;
     }
 
-    private void answerNow(ReplyAddress to, List<KeyLock> locks, Function<KeyLock, KeyState> view, boolean contended) {
-        answer(to, locks, view, ProvisionalRevisions.NONE, contended).run();
+    private static boolean areLoaded(KeyLock[] locks) {
+        for (KeyLock lock : locks) {
+            if (!lock.isLoaded()) {
+                return false;
+            }
+        }
+        return true;
     }
 
-    private void answerOnceConfirmed(ReplyAddress to, List<KeyLock> locks, boolean contended) {
-        proposals.hold(answer(to, locks, lock -> lock.state, whole.state.revision(), contended));
+    private boolean areCommitted(KeyLock[] locks) {
+        for (KeyLock lock : locks) {
+            if (!tentative.isCommitted(lock)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean showUncommittedDelete(KeyLock[] locks) {
+        for (KeyLock lock : locks) {
+            if (tentative.showsUncommittedDelete(lock)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /// @param turn given if the reader may be shown writes that have yet to commit
+    private void answerNow(ReplyAddress to, KeyLock[] locks, @Nullable Turn turn, boolean contended) {
+        answer(to, locks, turn, ProvisionalRevisions.NONE, contended).run();
+    }
+
+    private void answerOnceConfirmed(ReplyAddress to, KeyLock[] locks, boolean contended) {
+        proposals.hold(answer(to, locks, null, whole.state.revision(), contended));
     }
 
     /// Takes the states and unpins the slots now. The task sends the answer.
-    private Runnable answer(
-            ReplyAddress to, List<KeyLock> locks, Function<KeyLock, KeyState> view, long revision, boolean contended) {
-        List<KeyState> states = new ArrayList<>(locks.size());
+    private Runnable answer(ReplyAddress to, KeyLock[] locks, @Nullable Turn turn, long revision, boolean contended) {
+        List<KeyState> states = new ArrayList<>(locks.length);
         boolean anyElsewhere = false;
         for (KeyLock lock : locks) {
-            states.add(view.apply(lock));
-            anyElsewhere |= KeyRows.isElsewhere(states.getLast());
+            KeyState state = turn == null ? lock.state : tentative.read(lock, turn);
+            states.add(state);
+            anyElsewhere |= KeyRows.isElsewhere(state);
             cache.unpin(lock);
         }
         if (!anyElsewhere) {
             return () -> context.reply(to, withinLimit(revision, states, contended));
         }
-        List<Bytes> keys = locks.stream().map(lock -> lock.key).toList();
+        List<Bytes> keys = Arrays.stream(locks).map(lock -> lock.key).toList();
         return () -> answerWithLargeValues(to, revision, keys, states, contended);
     }
 

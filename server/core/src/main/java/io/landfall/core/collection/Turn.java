@@ -4,6 +4,7 @@ import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.wire.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,19 +13,41 @@ import org.jspecify.annotations.Nullable;
 /// A reader's place in line for keys that it is about to write. It lives only in the leader's memory, and gives
 /// fairness, never safety: a loser would otherwise read again and lose again to newcomers.
 final class Turn extends LockWaiter {
-    interface Read {
-        void answer(Turn turn);
+    /// One request of its reader. They are linked in the order in which they came.
+    abstract static class Read {
+        final ReplyAddress from;
+        final KeyLock[] locks;
 
-        void refuse(ToGateway refusal);
+        /// A turn keeps its slots after its reads are answered, so it is charged for them until it ends.
+        long chargedBytes;
+
+        boolean isCancelled;
+
+        @Nullable
+        Read next;
+
+        Read(ReplyAddress from, KeyLock[] locks) {
+            this.from = from;
+            this.locks = locks;
+        }
+
+        abstract void answer(Turn turn);
+
+        abstract void refuse(ToGateway refusal);
     }
 
-    /// The slots that it has pinned and may hold, which grow if the transaction reads again.
-    final List<KeyLock> locks = new ArrayList<>(2);
-    /// The reads that are waiting for it.
-    final List<Read> reads = new ArrayList<>(1);
+    private static final KeyLock[] NO_LOCKS = {};
 
-    /// Whose reads those are, without the ones that have been cancelled.
-    final List<ReplyAddress> askers = new ArrayList<>(1);
+    /// The slots that it has pinned and may hold, which grow if the transaction reads again. Never changed in place.
+    KeyLock[] locks = NO_LOCKS;
+
+    @Nullable
+    Read firstRead;
+
+    private @Nullable Read lastRead;
+
+    /// The first of the reads that are waiting for it.
+    private @Nullable Read firstWaiting;
 
     /// The slots in whose [ReaderQueue]s it stands.
     final List<KeyLock> inLineFor = new ArrayList<>(1);
@@ -32,11 +55,8 @@ final class Turn extends LockWaiter {
     /// However often the transaction reads, its turn ends by then. It is fixed once the turn has begun.
     long lastChanceNanos;
 
-    /// A turn keeps its slots after its reads are answered, so it is charged for them to the client that began it.
+    /// The client that began it, who is charged for it.
     final int client;
-
-    /// One for each of its reads.
-    final List<Long> charges = new ArrayList<>(1);
 
     boolean begun;
     boolean whole;
@@ -71,6 +91,56 @@ final class Turn extends LockWaiter {
         this.client = client;
         this.ageNanos = ageNanos;
         this.lastChanceNanos = lastChanceNanos;
+    }
+
+    @Override
+    int keys() {
+        return locks.length;
+    }
+
+    void addLocks(KeyLock... more) {
+        if (locks.length == 0) {
+            locks = more;
+        } else {
+            locks = Arrays.copyOf(locks, locks.length + more.length);
+            System.arraycopy(more, 0, locks, locks.length - more.length, more.length);
+        }
+    }
+
+    void add(Read read) {
+        if (lastRead == null) {
+            firstRead = read;
+        } else {
+            lastRead.next = read;
+        }
+        lastRead = read;
+        firstWaiting = firstWaiting == null ? read : firstWaiting;
+    }
+
+    boolean hasWaitingReads() {
+        return firstWaiting != null;
+    }
+
+    /// The caller must answer or refuse it.
+    @Nullable
+    Read takeWaitingRead() {
+        Read read = firstWaiting;
+        firstWaiting = read == null ? null : read.next;
+        return read;
+    }
+
+    /// Says whether that was the last of its waiting reads that anybody wanted.
+    boolean cancel(ReplyAddress from) {
+        boolean found = false;
+        boolean isWanted = false;
+        for (Read read = firstWaiting; read != null; read = read.next) {
+            if (!found && !read.isCancelled && read.from.equals(from)) {
+                read.isCancelled = true;
+                found = true;
+            }
+            isWanted |= !read.isCancelled;
+        }
+        return found && !isWanted;
     }
 
     /// Whether its function has already run twice in vain.

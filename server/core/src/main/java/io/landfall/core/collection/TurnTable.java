@@ -10,15 +10,16 @@ import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Part;
 import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.HashChains;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.runtime.RowCache;
 import io.landfall.core.runtime.RunningMedian;
+import io.landfall.core.runtime.SeededHash;
 import io.landfall.core.wire.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -53,12 +54,14 @@ final class TurnTable {
     private final RunningMedian usualTurn;
 
     private final EarlierTurns earlier;
-    private Map<Bytes, Turn> byName = new LinkedHashMap<>();
+    private final long seed;
+    private final HashChains<Turn> byName = new HashChains<>();
 
     TurnTable(GroupContext context, RowCache<KeyLock> cache, KeyLock whole) {
         this.context = context;
         this.cache = cache;
         this.whole = whole;
+        seed = SeededHash.seed(context);
         earlier = new EarlierTurns(context);
         turnNanos = context.settings().turn().toNanos();
         patienceNanos = context.settings().patience().toNanos();
@@ -68,12 +71,12 @@ final class TurnTable {
     /// Why the read may not join the lines of these slots, or null if it may. A transaction that holds a key's turn, or
     /// already stands in its line, is never refused by that key.
     @Nullable
-    ToGateway refusal(ToCollection.TakeTurn request, List<KeyLock> locks) {
-        long sinceMicros = earlier.sinceMicros(request.name(), request.sinceMicros());
+    ToGateway refusal(ToCollection.TakeTurn request, KeyLock[] locks) {
         Set<KeyLock> own = null;
-        for (int i = request.whole() ? -1 : 0; i < locks.size(); i++) {
-            KeyLock lock = i < 0 ? whole : locks.get(i);
-            long waitMillis = lock.queue == null ? 0 : NANOSECONDS.toMillis(lock.queue.expectedWaitNanos(sinceMicros));
+        for (int i = request.whole() ? -1 : 0; i < locks.length; i++) {
+            KeyLock lock = i < 0 ? whole : locks[i];
+            long waitMillis =
+                    lock.queue == null ? 0 : NANOSECONDS.toMillis(lock.queue.expectedWaitNanos(sinceMicros(request)));
             if (waitMillis > request.patienceMillis()) {
                 own = own == null ? slotsOf(request.name()) : own;
                 if (!own.contains(lock)) {
@@ -86,9 +89,21 @@ final class TurnTable {
         return null;
     }
 
+    private long sinceMicros(ToCollection.TakeTurn request) {
+        return earlier.sinceMicros(request.name(), request.sinceMicros());
+    }
+
+    private @Nullable Turn find(Bytes name) {
+        Turn turn = byName.isEmpty() ? null : byName.first(SeededHash.of(name, seed));
+        while (turn != null && !turn.name.equals(name)) {
+            turn = byName.next(turn);
+        }
+        return turn;
+    }
+
     private Set<KeyLock> slotsOf(Bytes name) {
-        Turn turn = byName.get(name);
-        return turn == null ? Set.of() : new HashSet<>(turn.locks);
+        Turn turn = find(name);
+        return turn == null ? Set.of() : new HashSet<>(Arrays.asList(turn.locks));
     }
 
     /// Refuses a waiting reader as soon as it is clear that it will not be served in time after all: retries have
@@ -108,8 +123,9 @@ final class TurnTable {
                 context.conflict(Metric.KEY_SATURATED, lock.key);
                 var refusal =
                         new ToGateway.Saturated(lock.key, NANOSECONDS.toMillis(turn.patienceNanos + lateNanos) + 1);
-                turn.reads.forEach(read -> read.refuse(refusal));
-                turn.reads.clear();
+                while (turn.takeWaitingRead() instanceof Turn.Read read) {
+                    read.refuse(refusal);
+                }
                 end(turn.name);
                 return true;
             }
@@ -132,32 +148,38 @@ final class TurnTable {
 
     /// Adds a read, whose slots are loaded, to its transaction's turn. Null if its client has no room for that.
     @Nullable
-    Turn join(ToCollection.TakeTurn request, List<KeyLock> locks, ReplyAddress from, long askedNanos, Turn.Read read) {
-        Turn turn = byName.computeIfAbsent(request.name(), _ -> newTurn(request, locks, from));
-        if (!tryChargeFor(turn, request.read().keys())) {
-            if (turn.reads.isEmpty() && !turn.begun) {
-                byName.remove(turn.name);
-            }
+    Turn join(ToCollection.TakeTurn request, long askedNanos, Turn.Read read) {
+        Turn turn = find(request.name());
+        for (KeyLock lock : read.locks) {
+            read.chargedBytes += Part.KEY_BYTES + lock.key.array().length;
+        }
+        if (!context.memory().tryCharge(turn == null ? read.from.client() : turn.client, read.chargedBytes)) {
             return null;
         }
-        for (Bytes key : request.read().keys()) {
-            KeyLock lock = cache.pin(key);
+        if (turn == null) {
+            turn = newTurn(request, read.locks, read.from);
+            byName.add(turn, SeededHash.of(turn.name, seed));
+        }
+        turn.addLocks(read.locks);
+        for (KeyLock lock : read.locks) {
+            cache.pinAgain(lock);
             turn.setShared(lock, request.shared());
             enterLine(turn, lock);
         }
         if (request.whole() && !turn.whole) {
             turn.whole = true;
+            turn.addLocks(whole);
             enterLine(turn, whole);
         }
-        turn.lastAskedNanos = turn.reads.isEmpty() ? askedNanos : Math.max(turn.lastAskedNanos, askedNanos);
-        turn.tentative = request.read().tentative() && !turn.whole && (turn.reads.isEmpty() || turn.tentative);
-        turn.reads.add(read);
-        turn.askers.add(from);
+        boolean isOnlyRead = !turn.hasWaitingReads();
+        turn.lastAskedNanos = isOnlyRead ? askedNanos : Math.max(turn.lastAskedNanos, askedNanos);
+        turn.tentative = request.read().tentative() && !turn.whole && (isOnlyRead || turn.tentative);
+        turn.add(read);
         return turn;
     }
 
-    private Turn newTurn(ToCollection.TakeTurn request, List<KeyLock> locks, ReplyAddress from) {
-        long sinceMicros = earlier.sinceMicros(request.name(), request.sinceMicros());
+    private Turn newTurn(ToCollection.TakeTurn request, KeyLock[] locks, ReplyAddress from) {
+        long sinceMicros = sinceMicros(request);
         long ageNanos = MILLISECONDS.toNanos(context.wallMillis() - sinceMicros / 1000);
         for (KeyLock lock : locks) {
             if (lock.queue != null) {
@@ -172,16 +194,7 @@ final class TurnTable {
         return turn;
     }
 
-    private boolean tryChargeFor(Turn turn, List<Bytes> keys) {
-        long bytes = 0;
-        for (Bytes key : keys) {
-            bytes += Part.KEY_BYTES + key.array().length;
-        }
-        return context.memory().tryCharge(turn.client, bytes) && turn.charges.add(bytes);
-    }
-
     private static void enterLine(Turn turn, KeyLock lock) {
-        turn.locks.add(lock);
         lock.queue = lock.queue == null ? new ReaderQueue() : lock.queue;
         if (lock.queue.add(turn)) {
             turn.inLineFor.add(lock);
@@ -204,34 +217,32 @@ final class TurnTable {
 
     /// A turn that nobody waits for leaves its lines. Its reader may have asked again through another gateway.
     void cancelled(Bytes name, ReplyAddress from) {
-        Turn turn = byName.get(name);
-        if (turn != null && turn.askers.remove(from) && turn.askers.isEmpty() && !turn.begun) {
+        Turn turn = find(name);
+        if (turn != null && turn.cancel(from) && !turn.begun) {
             end(name);
         }
     }
 
     void askedAgain(Bytes name) {
-        Turn turn = byName.get(name);
+        Turn turn = find(name);
         if (turn != null) {
             turn.lastAskedNanos = context.nanoTime();
         }
     }
 
     void shrink() {
-        if (byName.isEmpty()) {
-            byName = new LinkedHashMap<>();
-        }
+        byName.shrink();
     }
 
     void releaseMemory() {
-        byName.values().forEach(this::releaseMemory);
+        byName.forEach(this::releaseMemory);
     }
 
     private void releaseMemory(Turn turn) {
-        for (long bytes : turn.charges) {
-            context.memory().release(turn.client, bytes);
+        for (Turn.Read read = turn.firstRead; read != null; read = read.next) {
+            context.memory().release(turn.client, read.chargedBytes);
         }
-        turn.charges.clear();
+        turn.firstRead = null;
     }
 
     /// Gives the turn all its slots, or returns one that it must wait for. Readers come oldest first in each pass.
@@ -328,7 +339,6 @@ final class TurnTable {
     /// Answers its reads, and starts its clock.
     void begin(Turn turn) {
         leaveLines(turn, true);
-        turn.askers.clear();
         turn.waiting = false;
         long now = context.nanoTime();
         long extraNanos = Math.max(0, earnedNanos(turn) - turnNanos);
@@ -339,12 +349,13 @@ final class TurnTable {
         }
         turn.beganNanos = now;
         turn.expiresNanos = now + Math.min(turnNanos + extraNanos, turn.lastChanceNanos + turnNanos - now);
-        turn.reads.forEach(read -> read.answer(turn));
-        turn.reads.clear();
+        while (turn.takeWaitingRead() instanceof Turn.Read read) {
+            read.answer(turn);
+        }
     }
 
     void end(Bytes name) {
-        Turn turn = byName.isEmpty() ? null : byName.remove(name);
+        Turn turn = find(name);
         if (turn != null) {
             if (turn.begun) {
                 earlier.ranOut(turn);
@@ -365,7 +376,7 @@ final class TurnTable {
 
     /// The transaction's part has arrived, and holds or claims its keys from now on.
     void endFor(LivePart part) {
-        Turn turn = byName.isEmpty() ? null : byName.remove(part.name);
+        Turn turn = find(part.name);
         if (turn != null) {
             if (turn.begun) {
                 earlier.used(turn, part);
@@ -379,22 +390,26 @@ final class TurnTable {
 
     /// Ends the turns that have run out, and says whether any remain.
     boolean expire() {
+        if (byName.isEmpty()) {
+            return false;
+        }
         long now = context.nanoTime();
-        for (Iterator<Turn> turns = byName.values().iterator(); turns.hasNext(); ) {
-            Turn turn = turns.next();
+        List<Turn> expired = new ArrayList<>();
+        for (Turn turn : byName) {
             if (now - (turn.waiting ? turn.lastChanceNanos + turnNanos : turn.expiresNanos) >= 0) {
-                turns.remove();
-                if (turn.begun) {
-                    earlier.ranOut(turn);
-                }
-                release(turn);
-                context.mark(Metric.TURN_EXPIRED);
+                expired.add(turn);
             }
         }
+        for (Turn turn : expired) {
+            end(turn.name);
+            context.mark(Metric.TURN_EXPIRED);
+        }
+        byName.shrink();
         return !byName.isEmpty();
     }
 
     private void release(Turn turn) {
+        byName.remove(turn);
         leaveLines(turn, false);
         begin(turn);
         releaseMemory(turn);

@@ -89,14 +89,20 @@ final class IdRow extends CachedRow {
         }
     }
 
+    byte[] encode() {
+        Encoder out = new Encoder();
+        encode(out);
+        return out.toArray();
+    }
+
     @Override
-    protected byte[] encode() {
+    protected void encode(Encoder out) {
         boolean hasLosses = !laterLosses.listed().isEmpty();
         int flags = (closure == null ? 0 : HAS_CLOSURE)
                 | (request == 0 ? 0 : HAS_REQUEST)
                 | (hasLosses ? HAS_LOSSES : 0)
                 | (declined == null ? 0 : IS_DECLINED);
-        Encoder out = new Encoder().number((long) landedAttempt << FLAG_BITS | flags);
+        out.number((long) landedAttempt << FLAG_BITS | flags);
         if (closure != null) {
             closure.write(out);
         }
@@ -112,6 +118,5 @@ final class IdRow extends CachedRow {
         if (outcome != null) {
             outcome.write(out.fixed(fingerprint).number(sinceMicros).number(term));
         }
-        return out.toArray();
     }
 }

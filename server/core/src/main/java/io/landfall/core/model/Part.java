@@ -26,6 +26,10 @@ public record Part(long revision, List<Touch> touches) {
         public boolean writes() {
             return !(action instanceof Action.None);
         }
+
+        public static Touch read(Decoder in) {
+            return new Touch(in.bytes(), in.signed(), Action.read(in));
+        }
     }
 
     public boolean writes() {
@@ -85,6 +89,6 @@ public record Part(long revision, List<Touch> touches) {
     }
 
     public static Part read(Decoder in) {
-        return new Part(in.signed(), in.list(i -> new Touch(i.bytes(), i.signed(), Action.read(i))));
+        return new Part(in.signed(), in.list(Touch::read));
     }
 }

@@ -1,12 +1,12 @@
 package io.landfall.core.runtime;
 
 import io.landfall.core.wire.Bytes;
-import java.util.ArrayList;
+import io.landfall.core.wire.Encoder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// A leader's view of one row of [GroupRows.Table#KEYS], which includes what it has decided but not yet saved.
-public abstract class CachedRow {
+public abstract class CachedRow extends HashChains.Item {
     private static final int OVERHEAD_BYTES = 320;
 
     public final Bytes key;
@@ -16,12 +16,21 @@ public abstract class CachedRow {
     /// Whether the store had a row for it, or the leader has written it since.
     boolean existed;
 
-    /// Null once loaded.
+    /// Whether it existed before its last write.
+    boolean isReused;
+
+    boolean isLoaded;
+
+    /// The tasks that wait for it to be loaded, if any.
     @Nullable
-    List<Runnable> waiting = new ArrayList<>(1);
+    List<Runnable> waiting;
 
     protected CachedRow(Bytes key) {
         this.key = key;
+    }
+
+    public final boolean isLoaded() {
+        return isLoaded;
     }
 
     /// How much of the stored row is fetched at once. A request's charge to the memory budget must cover about this
@@ -44,6 +53,17 @@ public abstract class CachedRow {
     /// Takes in the stored row, or null if there is none.
     protected abstract void load(byte @Nullable [] row);
 
-    /// The row that the last write leaves in the store, or null if it leaves none.
-    protected abstract byte @Nullable [] encode();
+    /// Whether the last write leaves a row in the store.
+    protected boolean exists() {
+        return true;
+    }
+
+    /// Writes that row.
+    protected abstract void encode(Encoder out);
+
+    /// Whether, just after a write, [#load] would restore all of this object from that row, although the store does not
+    /// have it yet. The row must then exist, and be shorter than [#mostBytes].
+    protected boolean isOnlyItsBytes() {
+        return false;
+    }
 }

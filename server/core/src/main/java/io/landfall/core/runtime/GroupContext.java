@@ -45,6 +45,10 @@ public interface GroupContext {
     /// A monotonic clock. It decides when to act, never what is true.
     long nanoTime();
 
+    /// While the clock is held, [#nanoTime] may repeat its first reading, since each costs as much as a rule that
+    /// uses it. It is held for one message or one pass, so it never shows a time before a message came.
+    default void holdClock(boolean held) {}
+
     /// The wall clock by which transactions are dated. It may still be wrong by any amount, so it is only for the
     /// ages of rivals and the times that outcomes report.
     long wallMillis();

@@ -41,7 +41,9 @@ public final class LeaderRunner {
         if (proposals.isSwamped()) {
             return false; // Like any lost message, it will be sent again.
         }
+        context.holdClock(true);
         leader.receive(from, message);
+        context.holdClock(false);
         keepTicking();
         return true;
     }

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /// Packs a leader's decisions into log entries, and holds its answers until they are true.
 ///
@@ -26,14 +27,72 @@ public final class ProposalBatcher {
     private static final int MAX_SEALED = 32;
     private static final int MAX_HELD = 100_000;
 
-    private record Round(byte[] entry, List<Runnable> held) {}
+    /// What waits for a round, as a list linked through itself.
+    private abstract static class Held {
+        @Nullable
+        Held next;
+
+        abstract void release(GroupContext context);
+    }
+
+    private static final class HeldTask extends Held {
+        private final Runnable task;
+
+        HeldTask(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        void release(GroupContext context) {
+            task.run();
+        }
+    }
+
+    private static final class HeldAnswer extends Held {
+        private final ReplyAddress to;
+        private final Message message;
+
+        HeldAnswer(ReplyAddress to, Message message) {
+            this.to = to;
+            this.message = message;
+        }
+
+        @Override
+        void release(GroupContext context) {
+            context.reply(to, message);
+        }
+    }
+
+    /// Running it finishes it.
+    private final class Round implements Runnable {
+        final byte[] entry;
+        final @Nullable Held held;
+        long startNanos;
+
+        Round(byte[] entry, @Nullable Held held) {
+            this.entry = entry;
+            this.held = held;
+        }
+
+        @Override
+        public void run() {
+            finish(this);
+        }
+    }
 
     private final GroupContext context;
     private final Replica replica;
     private final LeaderLog log;
-    private final Queue<Round> sealed = new ArrayDeque<>();
+    private final int fullBytes;
+    private final int depth;
+
+    /// The rounds that were full before they could start, or null if there are none.
+    private @Nullable Queue<Round> sealed;
+
     private final Encoder decisions = new Encoder();
-    private List<Runnable> held = new ArrayList<>();
+    private @Nullable Held firstHeld;
+    private @Nullable Held lastHeld;
+    private int held;
     private final Runnable startIfDue = this::startIfDue;
     private Runnable beforeEach = () -> {};
     private final List<Runnable> atEnd = new ArrayList<>(1);
@@ -49,6 +108,8 @@ public final class ProposalBatcher {
         this.context = context;
         this.replica = replica;
         this.log = log;
+        fullBytes = context.sizes().fullBytes();
+        depth = context.settings().depth();
         sealedEntries = replica.appliedEntries();
     }
 
@@ -59,20 +120,31 @@ public final class ProposalBatcher {
     /// Where to write a decision. All that is written before the next call commits together or not at all, so
     /// its size must be bounded whatever clients do: with a full entry before it, by [#MOST_ENTRY_BYTES].
     public Encoder decide() {
-        if (decisions.size() >= context.sizes().fullBytes()) {
-            seal();
+        if (decisions.size() >= fullBytes) {
+            sealed = sealed == null ? new ArrayDeque<>() : sealed;
+            sealed.add(seal());
         }
         request();
         return decisions;
     }
 
     public void hold(Runnable task) {
-        held.add(task);
-        request();
+        hold(new HeldTask(task));
     }
 
     public void answer(ReplyAddress to, Message message) {
-        hold(() -> context.reply(to, message));
+        hold(new HeldAnswer(to, message));
+    }
+
+    private void hold(Held next) {
+        if (lastHeld == null) {
+            firstHeld = next;
+        } else {
+            lastHeld.next = next;
+        }
+        lastHeld = next;
+        held++;
+        request();
     }
 
     /// Asks for [LeaderRole#beforeRound] to be called.
@@ -84,7 +156,7 @@ public final class ProposalBatcher {
     /// Whether new work should wait, because more has been decided than the next round can carry or the store is
     /// behind.
     public boolean isFull() {
-        return !sealed.isEmpty() || replica.isBacklogged();
+        return sealed != null || replica.isBacklogged();
     }
 
     UnsavedWrites unsavedWrites() {
@@ -93,7 +165,7 @@ public final class ProposalBatcher {
 
     /// Whether rounds have been stuck for so long that taking any more in would exhaust memory.
     boolean isSwamped() {
-        return sealed.size() >= MAX_SEALED || held.size() >= MAX_HELD;
+        return (sealed != null && sealed.size() >= MAX_SEALED) || held >= MAX_HELD;
     }
 
     public boolean hasEnded() {
@@ -137,11 +209,11 @@ public final class ProposalBatcher {
     }
 
     private boolean hasRoom() {
-        return inFlight < context.settings().depth() && bytesInFlight < MAX_BYTES_IN_FLIGHT;
+        return inFlight < depth && bytesInFlight < MAX_BYTES_IN_FLIGHT;
     }
 
     private boolean isDue() {
-        return (wanted || !sealed.isEmpty()) && hasRoom();
+        return (wanted || sealed != null) && hasRoom();
     }
 
     private void startSoonIfWanted() {
@@ -164,39 +236,55 @@ public final class ProposalBatcher {
 
     private void start() {
         inFlight++;
-        if (sealed.isEmpty()) {
-            beforeEach.run();
-            seal();
-            wanted = sealed.size() > 1;
-        }
-        Round round = sealed.remove();
-        if (round.entry.length == 0 && round.held.isEmpty()) {
+        Round round = nextRound();
+        if (round.entry.length == 0 && round.held == null) {
             inFlight--;
             return;
         }
         context.mark(Metric.ROUND);
-        long startNanos = context.nanoTime();
+        round.startNanos = context.nanoTime();
         bytesInFlight += round.entry.length;
         if (round.entry.length > 0) {
-            log.append(round.entry, () -> finish(round, startNanos));
+            log.append(round.entry, round);
         } else {
-            log.confirm(() -> finish(round, startNanos));
+            log.confirm(round);
         }
     }
 
-    private void seal() {
+    private Round nextRound() {
+        if (sealed == null) {
+            context.holdClock(true);
+            beforeEach.run();
+            context.holdClock(false);
+            wanted = sealed != null;
+            if (sealed == null) {
+                return seal();
+            }
+            sealed.add(seal());
+        }
+        Round oldest = sealed.remove();
+        sealed = sealed.isEmpty() ? null : sealed;
+        return oldest;
+    }
+
+    private Round seal() {
         if (decisions.size() > MOST_ENTRY_BYTES) {
             throw new IllegalStateException("a log entry of " + decisions.size() + " bytes could not be replicated");
         }
-        sealed.add(new Round(decisions.toArray(), held));
+        Round round = new Round(decisions.toArray(), firstHeld);
         sealedEntries += decisions.size() > 0 ? 1 : 0;
         decisions.recycle();
-        held = new ArrayList<>();
+        firstHeld = null;
+        lastHeld = null;
+        held = 0;
+        return round;
     }
 
-    private void finish(Round round, long startNanos) {
-        context.mark(Metric.ROUND_MICROS, NANOSECONDS.toMicros(context.nanoTime() - startNanos));
-        round.held.forEach(Runnable::run);
+    private void finish(Round round) {
+        context.mark(Metric.ROUND_MICROS, NANOSECONDS.toMicros(context.nanoTime() - round.startNanos));
+        for (Held next = round.held; next != null; next = next.next) {
+            next.release(context);
+        }
         inFlight--;
         bytesInFlight -= round.entry.length;
         startSoonIfWanted();

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// nobody is charged for it. A note that is dropped, or taken for another name's, costs fairness and never safety.
 public final class RecentReaders {
     private static final int MOST_NOTES = 16_384;
+    private static final int ENDINGS = 4096;
     private static final long KEPT_NANOS = MINUTES.toNanos(1);
 
     /// @param attempts the number of the attempt whose part ended its last run, or 0 if no part has
@@ -23,30 +24,42 @@ public final class RecentReaders {
 
     private final LinkedHashMap<Long, Note> notes = new LinkedHashMap<>();
 
+    /// How many notes have each ending of a hash. Most names have no note, and this says so in one load.
+    private char[] byEnding = {};
+
     public @Nullable Note get(int group, Bytes name, long nowNanos) {
-        Note note = notes.isEmpty() ? null : notes.get(hash(group, name));
+        long hash = hash(group, name);
+        Note note = mayHave(hash) ? notes.get(hash) : null;
         return note != null && nowNanos - note.notedNanos < KEPT_NANOS ? note : null;
     }
 
     public void put(int group, Bytes name, Note note) {
-        notes.putLast(hash(group, name), note);
+        long hash = hash(group, name);
+        byEnding = byEnding.length == 0 ? new char[ENDINGS] : byEnding;
+        if (notes.putLast(hash, note) == null) {
+            byEnding[ending(hash)]++;
+        }
         if (notes.size() > MOST_NOTES) {
-            notes.pollFirstEntry();
+            byEnding[ending(notes.pollFirstEntry().getKey())]--;
         }
     }
 
     public void remove(int group, Bytes name) {
-        if (!notes.isEmpty()) {
-            notes.remove(hash(group, name));
+        long hash = hash(group, name);
+        if (mayHave(hash) && notes.remove(hash) != null) {
+            byEnding[ending(hash)]--;
         }
     }
 
-    /// FNV-1a.
+    private boolean mayHave(long hash) {
+        return byEnding.length > 0 && byEnding[ending(hash)] > 0;
+    }
+
+    private static int ending(long hash) {
+        return (int) hash & (ENDINGS - 1);
+    }
+
     private static long hash(int group, Bytes name) {
-        long hash = (0xCBF29CE484222325L ^ group) * 0x100000001B3L;
-        for (byte next : name.array()) {
-            hash = (hash ^ (next & 0xFF)) * 0x100000001B3L;
-        }
-        return hash;
+        return SeededHash.wide(name, group);
     }
 }

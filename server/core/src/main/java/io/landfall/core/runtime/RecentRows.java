@@ -43,6 +43,10 @@ public final class RecentRows {
     private final Ring reused;
     private int scopes;
 
+    /// Only keeps the compiler from leaving out the loads of [Scope#prefetch].
+    @SuppressWarnings("UnusedVariable")
+    private long prefetched;
+
     /// Allocates all the bytes at once.
     public RecentRows(int bytes) {
         tags = new char[bytes / BYTES_PER_WAY / WAYS * WAYS];
@@ -65,10 +69,11 @@ public final class RecentRows {
         }
 
         /// The row that was last put, cut to `mostBytes`, or null if it is no longer here.
-        public byte @Nullable [] get(Bytes key, int mostBytes) {
-            long hash = hash(key);
-            int way = find(hash);
-            int at = way < 0 ? -1 : rowAt(way, key);
+        ///
+        /// @param keyHash any hash of the key, but the same in every call
+        public byte @Nullable [] get(Bytes key, int keyHash, int mostBytes) {
+            int way = find(spread(keyHash));
+            int at = way < 0 ? -1 : ringOf(way).rowAt(places[way], id, key.array(), 0, key.array().length);
             if (at < 0) {
                 return null;
             }
@@ -76,45 +81,75 @@ public final class RecentRows {
             int length = ring.rowLength(places[way]);
             byte[] row = Arrays.copyOfRange(ring.bytes, at, at + Math.min(length, mostBytes));
             if (ring.age(places[way]) > 0.5 && length <= LARGE_ROW_BYTES) {
-                put(key, row.length == length ? row : Arrays.copyOfRange(ring.bytes, at, at + length), true);
+                put(key, keyHash, row.length == length ? row : Arrays.copyOfRange(ring.bytes, at, at + length), true);
             }
             return row;
         }
 
-        /// Whether a row of this length would be kept.
-        public boolean fits(Bytes key, int rowBytes) {
-            return (long) HEADER_BYTES + key.array().length + rowBytes <= probation.bytes.length / LARGEST_SHARE;
+        /// Whether a row would be kept, if it and its key together had this length.
+        public boolean fits(long bytes) {
+            return HEADER_BYTES + bytes <= probation.bytes.length / LARGEST_SHARE;
         }
 
         /// Replaces the key's row. One that is null or does not fit only removes the old one.
         ///
         /// @param isReused whether the key had a row before, so that this is at least its second use
-        public void put(Bytes key, byte @Nullable [] row, boolean isReused) {
-            long hash = hash(key);
+        public void put(Bytes key, int keyHash, byte @Nullable [] row, boolean isReused) {
+            if (row == null) {
+                remove(keyHash);
+            } else {
+                put(keyHash, key.array(), 0, key.array().length, row, 0, row.length, isReused);
+            }
+        }
+
+        /// The same, for a key that its row follows.
+        void put(int keyHash, byte[] bytes, int keyAt, int keyBytes, int rowBytes, boolean isReused) {
+            put(keyHash, bytes, keyAt, keyBytes, bytes, keyAt + keyBytes, rowBytes, isReused);
+        }
+
+        /// Loads what a put of this key will look at first. Nothing waits for that, so many loads overlap.
+        void prefetch(int keyHash) {
+            if (tags.length > 0) {
+                int first = firstWay(spread(keyHash));
+                prefetched += tags[first] + places[first] + places[first + WAYS - 1];
+            }
+        }
+
+        private void put(
+                int keyHash,
+                byte[] key,
+                int keyAt,
+                int keyBytes,
+                byte[] row,
+                int rowAt,
+                int rowBytes,
+                boolean isReused) {
+            if (!fits((long) keyBytes + rowBytes)) {
+                remove(keyHash);
+                return;
+            }
+            long hash = spread(keyHash);
             int way = find(hash);
-            if (row == null || !fits(key, row.length)) {
-                if (way >= 0) {
-                    tags[way] = EMPTY;
-                }
-                return;
+            int at = way < 0 ? -1 : ringOf(way).rowAt(places[way], id, key, keyAt, keyBytes);
+            if (at < 0 || ringOf(way).rowLength(places[way]) != rowBytes || age(way) > 0.5) {
+                way = way < 0 ? oldest(hash) : way;
+                Ring ring = isReused && rowBytes <= LARGE_ROW_BYTES ? reused : probation;
+                tags[way] = tag(hash);
+                places[way] = ring.append(id, key, keyAt, keyBytes, rowBytes);
+                at = ring.offset(places[way]) + HEADER_BYTES + keyBytes;
             }
-            int at = way < 0 ? -1 : rowAt(way, key);
-            if (at >= 0 && ringOf(way).rowLength(places[way]) == row.length && age(way) <= 0.5) {
-                System.arraycopy(row, 0, ringOf(way).bytes, at, row.length);
-                return;
-            }
-            way = way < 0 ? oldest(hash) : way;
-            tags[way] = tag(hash);
-            places[way] = (isReused && row.length <= LARGE_ROW_BYTES ? reused : probation).append(id, key.array(), row);
+            System.arraycopy(row, rowAt, ringOf(way).bytes, at, rowBytes);
         }
 
-        /// Where in its log the way's row starts, or -1 if that has been overwritten or is another key's.
-        private int rowAt(int way, Bytes key) {
-            return ringOf(way).rowAt(places[way], id, key.array());
+        private void remove(int keyHash) {
+            int way = find(spread(keyHash));
+            if (way >= 0) {
+                tags[way] = EMPTY;
+            }
         }
 
-        private long hash(Bytes key) {
-            long hash = (((long) id << Integer.SIZE) + key.hashCode()) * GOLDEN;
+        private long spread(int keyHash) {
+            long hash = (((long) id << Integer.SIZE) + keyHash) * GOLDEN;
             return (hash ^ (hash >>> 29)) * GOLDEN;
         }
     }
@@ -171,17 +206,16 @@ public final class RecentRows {
             this.mark = mark;
         }
 
-        /// Returns the entry's place.
-        long append(int scope, byte[] key, byte[] row) {
-            int size = HEADER_BYTES + key.length + row.length;
+        /// Returns the entry's place. The caller copies the row.
+        long append(int scope, byte[] key, int keyAt, int keyBytes, int rowBytes) {
+            int size = HEADER_BYTES + keyBytes + rowBytes;
             int left = bytes.length - (int) (end % bytes.length);
             long place = (size > left ? end + left : end) << 1 | mark;
             buffer.position(offset(place))
                     .putInt(scope)
-                    .putInt(key.length)
-                    .putInt(row.length)
-                    .put(key)
-                    .put(row);
+                    .putInt(keyBytes)
+                    .putInt(rowBytes)
+                    .put(key, keyAt, keyBytes);
             end = (place >>> 1) + size;
             return place;
         }
@@ -191,21 +225,22 @@ public final class RecentRows {
             return (double) (end - (place >>> 1)) / bytes.length;
         }
 
-        int rowAt(long place, int scope, byte[] key) {
+        /// Where the place's row starts, or -1 if that has been overwritten or is another key's.
+        int rowAt(long place, int scope, byte[] key, int keyAt, int keyBytes) {
             int at = offset(place);
-            int keyAt = at + HEADER_BYTES;
+            int ownAt = at + HEADER_BYTES;
             boolean matches = end - (place >>> 1) <= bytes.length
                     && buffer.getInt(at) == scope
-                    && buffer.getInt(at + Integer.BYTES) == key.length
-                    && Arrays.equals(bytes, keyAt, keyAt + key.length, key, 0, key.length);
-            return matches ? keyAt + key.length : -1;
+                    && buffer.getInt(at + Integer.BYTES) == keyBytes
+                    && Arrays.equals(bytes, ownAt, ownAt + keyBytes, key, keyAt, keyAt + keyBytes);
+            return matches ? ownAt + keyBytes : -1;
         }
 
         int rowLength(long place) {
             return buffer.getInt(offset(place) + 2 * Integer.BYTES);
         }
 
-        private int offset(long place) {
+        int offset(long place) {
             return (int) ((place >>> 1) % bytes.length);
         }
     }

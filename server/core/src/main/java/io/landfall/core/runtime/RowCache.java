@@ -3,34 +3,49 @@ package io.landfall.core.runtime;
 import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// The rows that a leader is working with.
 ///
-/// Invariant: a row stays here while it is pinned, and from any write until that write is saved. So a row that is not
-/// here is up to date in the store, and nothing can write it while it is being fetched.
+/// A row is an object only while it is pinned. From a write until that is saved it is among the [WrittenRows], or stays
+/// pinned if it is more than its bytes. After that, and when it has been fetched, it is put among the [RecentRows].
 ///
-/// A row is also put among the [RecentRows] when it has been fetched, and whenever it is written. Only this leader
-/// writes in its term, so what is found there for a row that is not here is what the store has.
+/// Invariant: the first of those three that has a key has its latest row. A key that is in neither of the first two is
+/// up to date in the store, and nothing can write it while it is being fetched. Only this leader writes in its term.
 public final class RowCache<R extends CachedRow> {
-    private record Unsaved<R>(R row, long entry, int bytes) {}
+    /// The writes of one tick. They are let go together, so no older write of a key outlasts a newer one.
+    private static final class Writes<R> {
+        /// The last log entry that has any of them.
+        long entry;
+
+        long heapBytes;
+
+        /// Where their records end among the [WrittenRows].
+        long end;
+
+        final List<R> pinned = new ArrayList<>(0);
+    }
 
     private static final int LARGE_BYTES_PER_ROUND = 1 << 20;
 
     private final GroupContext context;
     private final ProposalBatcher proposals;
+    private final UnsavedWrites unsavedWrites;
     private final Function<Bytes, R> newRow;
+    private final long seed;
+    private final HashChains<R> rows = new HashChains<>();
+    private final WrittenRows written = new WrittenRows();
     private final RecentRows.Scope recent;
-    private Map<Bytes, R> rows = new HashMap<>();
-    private Queue<Unsaved<R>> uncommitted = new ArrayDeque<>();
-    private Queue<Unsaved<R>> unsaved = new ArrayDeque<>();
+    private @Nullable Writes<R> latest;
+    private Queue<Writes<R>> uncommitted = new ArrayDeque<>(0);
+    private Queue<Writes<R>> unsaved = new ArrayDeque<>(0);
     /// Rows that are needed whole, and proved longer than their [CachedRow#mostBytes].
     private final Queue<R> large = new ArrayDeque<>();
 
@@ -43,34 +58,48 @@ public final class RowCache<R extends CachedRow> {
         this.context = context;
         this.proposals = proposals;
         this.newRow = newRow;
+        unsavedWrites = proposals.unsavedWrites();
+        seed = SeededHash.seed(context);
         proposals.atEnd(this::leavePlace);
     }
 
     /// The row may be used only once [#whenLoaded] says so.
     public R pin(Bytes key) {
-        R row = rows.get(key);
-        if (row == null) {
-            row = newRow.apply(key);
-            row.pins++;
-            rows.put(key, row);
-            fetch(row);
-        } else {
-            row.pins++;
+        return pin(key, false);
+    }
+
+    /// @param isLikelyNew the store rules out a new key by itself, so the [RecentRows] are not searched for one
+    public R pin(Bytes key, boolean isLikelyNew) {
+        int hash = SeededHash.of(key, seed);
+        for (R row = rows.first(hash); row != null; row = rows.next(row)) {
+            if (row.key.equals(key)) {
+                row.pins++;
+                return row;
+            }
         }
+        R row = newRow.apply(key);
+        row.pins++;
+        rows.add(row, hash);
+        fetch(row, isLikelyNew);
         return row;
+    }
+
+    /// The row must be pinned already.
+    public void pinAgain(R row) {
+        row.pins++;
     }
 
     public void unpin(R row) {
         if (--row.pins == 0) {
-            rows.remove(row.key);
+            rows.remove(row);
         }
     }
 
-    /// The whole of a row as it was last fetched or written, or null.
+    /// The whole of a row as it was last fetched or saved, or null.
     ///
     /// @param headBytes its [CachedRow#mostBytes]. A row of exactly that length may have been cut
     public byte @Nullable [] recall(Bytes key, int headBytes) {
-        byte[] found = recent.get(key, Integer.MAX_VALUE);
+        byte[] found = recent.get(key, SeededHash.of(key, seed), Integer.MAX_VALUE);
         return found == null || found.length == headBytes ? null : found;
     }
 
@@ -81,51 +110,91 @@ public final class RowCache<R extends CachedRow> {
 
     /// Call just after logging a decision that writes the row.
     public void written(R row) {
-        row.pins++;
-        row.unsavedWrites++;
-        if (recent.fits(row.key, 0)) {
-            remember(row, row.encode(), row.existed);
-        }
+        Writes<R> writes = latest == null ? new Writes<>() : latest;
+        latest = writes;
+        row.isReused = row.existed;
         row.existed = true;
-        int bytes = row.heapBytes();
-        uncommitted.add(new Unsaved<>(row, proposals.openEntry(), bytes));
-        proposals.unsavedWrites().rowDecided(bytes);
+        int bytes;
+        if (row.isOnlyItsBytes()) {
+            bytes = written.add(row);
+        } else {
+            bytes = row.heapBytes();
+            row.pins++;
+            row.unsavedWrites++;
+            writes.pinned.add(row);
+        }
+        writes.entry = proposals.openEntry();
+        writes.heapBytes += bytes;
+        unsavedWrites.rowDecided(bytes);
     }
 
     /// Lets go of rows whose writes are saved, and says whether any rows remain.
     public boolean trim() {
+        if (latest != null) {
+            latest.end = written.end();
+            uncommitted.add(latest);
+            latest = null;
+        }
         while (!uncommitted.isEmpty() && proposals.isApplied(uncommitted.element().entry)) {
-            proposals.unsavedWrites().rowCommitted(uncommitted.element().bytes);
+            unsavedWrites.rowCommitted(uncommitted.element().heapBytes);
             unsaved.add(uncommitted.remove());
         }
-        while (!unsaved.isEmpty() && proposals.isSaved(unsaved.element().entry)) {
-            Unsaved<R> saved = unsaved.remove();
-            unpin(saved.row);
-            proposals.unsavedWrites().rowSaved(saved.bytes);
-            if (--saved.row.unsavedWrites == 0) {
-                saved.row.saved();
-            }
+        if (!unsaved.isEmpty() && proposals.isSaved(unsaved.element().entry)) {
+            releaseSaved();
         }
-        proposals.unsavedWrites().report();
-        return !rows.isEmpty();
+        unsavedWrites.report();
+        return !rows.isEmpty() || !uncommitted.isEmpty() || !unsaved.isEmpty();
     }
 
     /// See [LeaderRole#shrink].
     public void shrink() {
-        if (rows.isEmpty()) {
-            // Each unsaved write pins its row, so the queues are empty too.
-            rows = new HashMap<>();
-            uncommitted = new ArrayDeque<>();
-            unsaved = new ArrayDeque<>();
+        rows.shrink();
+        if (uncommitted.isEmpty() && unsaved.isEmpty()) {
+            written.shrink();
+            uncommitted = new ArrayDeque<>(0);
+            unsaved = new ArrayDeque<>(0);
         }
+    }
+
+    /// A pinned row is at least as new as any record of its key, so it goes last.
+    private void releaseSaved() {
+        List<R> pinned = new ArrayList<>();
+        long end = 0;
+        while (!unsaved.isEmpty() && proposals.isSaved(unsaved.element().entry)) {
+            Writes<R> saved = unsaved.remove();
+            end = saved.end;
+            pinned.addAll(saved.pinned);
+            unsavedWrites.rowSaved(saved.heapBytes);
+        }
+        written.moveTo(recent, end);
+        for (R row : pinned) {
+            if (--row.unsavedWrites == 0) {
+                if (recent.fits(row.key.array().length)) {
+                    remember(row, encode(row), row.isReused);
+                }
+                row.saved();
+            }
+            unpin(row);
+        }
+        rows.shrink();
+    }
+
+    private static byte @Nullable [] encode(CachedRow row) {
+        if (!row.exists()) {
+            return null;
+        }
+        Encoder out = new Encoder(row.heapBytes());
+        row.encode(out);
+        return out.toArray();
     }
 
     private void whenLoaded(List<R> needed, int from, Runnable task) {
         for (int i = from; i < needed.size(); i++) {
-            List<Runnable> waiting = needed.get(i).waiting;
-            if (waiting != null) {
+            R row = needed.get(i);
+            if (!row.isLoaded) {
                 int next = i + 1;
-                waiting.add(() -> whenLoaded(needed, next, task));
+                row.waiting = row.waiting == null ? new ArrayList<>(1) : row.waiting;
+                row.waiting.add(() -> whenLoaded(needed, next, task));
                 return;
             }
         }
@@ -134,12 +203,18 @@ public final class RowCache<R extends CachedRow> {
 
     /// Of a row that is too large, the head is kept. That is enough to check it or overwrite it.
     private void remember(R row, byte @Nullable [] stored, boolean isReused) {
-        boolean isCut = stored != null && stored.length > row.mostBytes() && !recent.fits(row.key, stored.length);
-        recent.put(row.key, isCut ? Arrays.copyOf(requireNonNull(stored), row.mostBytes()) : stored, isReused);
+        boolean isCut = stored != null
+                && stored.length > row.mostBytes()
+                && !recent.fits((long) row.key.array().length + stored.length);
+        byte[] kept = isCut ? Arrays.copyOf(requireNonNull(stored), row.mostBytes()) : stored;
+        recent.put(row.key, row.hash, kept, isReused);
     }
 
-    private void fetch(R row) {
-        byte[] cached = recent.get(row.key, row.mostBytes());
+    private void fetch(R row, boolean isLikelyNew) {
+        byte[] cached = written.get(row.key.array(), row.hash);
+        if (cached == null && !isLikelyNew) {
+            cached = recent.get(row.key, row.hash, row.mostBytes());
+        }
         if (cached != null) {
             context.mark(Metric.CACHE_HIT);
             take(row, cached);
@@ -210,10 +285,13 @@ public final class RowCache<R extends CachedRow> {
     }
 
     private void load(R row, byte @Nullable [] stored) {
-        List<Runnable> waiting = requireNonNull(row.waiting);
+        List<Runnable> waiting = row.waiting;
         row.waiting = null;
+        row.isLoaded = true;
         row.existed = stored != null;
         row.load(stored);
-        waiting.forEach(Runnable::run);
+        if (waiting != null) {
+            waiting.forEach(Runnable::run);
+        }
     }
 }

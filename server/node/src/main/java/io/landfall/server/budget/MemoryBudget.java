@@ -96,20 +96,29 @@ public final class MemoryBudget implements MemoryAccount {
 
     /// Threads that race here can each pass the limit by one charge, which the rest of the heap absorbs.
     private boolean tryCharge(int client, Use use, long bytes, int heldPerFreeByte) {
-        // All but small calls may hold only half of what they leave free, so that together they leave a fifth.
-        long ofTenant = byTenant.get(tenantIndex(client, use));
-        long held = ofTenant * (use == Use.SMALL_CALLS ? 1 : 2) + byConnection.get(connectionIndex(client, use)) / 2;
-        if (use == Use.SMALL_CALLS) {
-            activeTenants.note(client);
-        }
-        if (bytes + held / heldPerFreeByte > forClients - used.get()
-                || (bytes + ofTenant / heldPerFreeByte > MOST_IN_COMPANY && activeTenants.isPresent())) {
+        if (!hasRoom(client, use, bytes, heldPerFreeByte)) {
             refusals.incrementAndGet();
             throttles.note(Throttle.Kind.OUT_OF_MEMORY, client);
             return false;
         }
         add(client, use, bytes);
         return true;
+    }
+
+    /// Whether [#tryChargeAdmitted] would take so many bytes of small calls. It charges nothing, and counts no refusal.
+    public boolean hasRoomForSmallWork(int client, long bytes) {
+        return hasRoom(client, Use.SMALL_CALLS, bytes, RESERVE_FACTOR);
+    }
+
+    private boolean hasRoom(int client, Use use, long bytes, int heldPerFreeByte) {
+        // All but small calls may hold only half of what they leave free, so that together they leave a fifth.
+        long ofTenant = byTenant.get(tenantIndex(client, use));
+        long held = ofTenant * (use == Use.SMALL_CALLS ? 1 : 2) + byConnection.get(connectionIndex(client, use)) / 2;
+        if (use == Use.SMALL_CALLS) {
+            activeTenants.note(client);
+        }
+        return bytes + held / heldPerFreeByte <= forClients - used.get()
+                && (bytes + ofTenant / heldPerFreeByte <= MOST_IN_COMPANY || !activeTenants.isPresent());
     }
 
     /// Charges without asking, or releases if `bytes` is negative.

@@ -32,8 +32,12 @@ public final class Reservation implements AutoCloseable {
     }
 
     /// For a call that a gateway has admitted, or its answer.
-    public static Reservation forAdmittedCall(MemoryBudget budget, int client) {
-        return new Reservation(budget, client, Use.SMALL_CALLS, Use.BULK_CALLS, true);
+    ///
+    /// @param chargedBytes what the budget has been charged for it so far, which this takes over
+    public static Reservation forAdmittedCall(MemoryBudget budget, int client, long chargedBytes) {
+        Reservation reservation = new Reservation(budget, client, Use.SMALL_CALLS, Use.BULK_CALLS, true);
+        reservation.bytes = chargedBytes;
+        return reservation;
     }
 
     /// For what something that has been admitted holds, whatever its size.

@@ -33,6 +33,7 @@ public final class LocalGroups implements StateMachine.Factory {
 
     private final List<LoopServices> loops;
     private final List<KeyLookups> lookups;
+    private final List<LoopMemory> memories;
     private final List<RecentRows> recentRows;
     private final List<SpareBuffers> spareBuffers;
     private final Store store;
@@ -56,6 +57,9 @@ public final class LocalGroups implements StateMachine.Factory {
         this.lookups = loops.stream()
                 .map(services -> new KeyLookups(services.loop(), store, services.metrics()))
                 .toList();
+        memories = loops.stream()
+                .map(services -> new LoopMemory(services.budget(), services.loop()))
+                .toList();
         int cacheBytes = (int) Math.min(store.rowCacheBytes() / loops.size(), 1 << 30);
         recentRows = loops.stream().map(_ -> new RecentRows(cacheBytes)).toList();
         spareBuffers = loops.stream().map(_ -> new SpareBuffers(cacheBytes / 2)).toList();
@@ -70,10 +74,18 @@ public final class LocalGroups implements StateMachine.Factory {
     public StateMachine open(int group) {
         int loop = group % loops.size();
         LoopServices services = loops.get(loop);
-        OpenRequests requests = new OpenRequests(group, services);
+        OpenRequests requests = new OpenRequests(group, services, memories.get(loop));
         StoredRows rows = new StoredRows(group, services.loop(), store, lookups.get(loop), reads, requests);
         LoopGroupContext host = new LoopGroupContext(
-                group, services, rows, recentRows.get(loop), spareBuffers.get(loop), requests, settings, wallMicros);
+                group,
+                services,
+                rows,
+                recentRows.get(loop),
+                spareBuffers.get(loop),
+                memories.get(loop),
+                requests,
+                settings,
+                wallMicros);
         Replica replica = store.readNow(group, view -> load(host, StoredRows.view(view)));
         // A member that has left its group would otherwise keep its open parts for ever, and uncharged.
         GroupStateMachine member = new GroupStateMachine(group, services, host, replica, () -> byGroup.remove(group));

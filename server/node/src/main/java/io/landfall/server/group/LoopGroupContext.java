@@ -31,12 +31,17 @@ final class LoopGroupContext implements GroupContext {
     private final RecentReaders recentReaders;
     private final SpareBuffers spareBuffers;
     private final OpenRequests requests;
-    private final MemoryBudget memory;
+    private final MemoryBudget budget;
+    private final LoopMemory memory;
     private final ProtocolSettings settings;
     private final SizeLimits sizes;
     private final LongSupplier wallMicros;
     private final ReplyAddress address;
     private final ContentionStats contention = new ContentionStats();
+
+    private boolean isClockHeld;
+    private boolean hasHeldReading;
+    private long heldNanos;
 
     LoopGroupContext(
             int group,
@@ -44,6 +49,7 @@ final class LoopGroupContext implements GroupContext {
             GroupRows rows,
             RecentRows recentRows,
             SpareBuffers spareBuffers,
+            LoopMemory memory,
             OpenRequests requests,
             ProtocolSettings settings,
             LongSupplier wallMicros) {
@@ -57,7 +63,8 @@ final class LoopGroupContext implements GroupContext {
         recentReaders = services.readers();
         this.spareBuffers = spareBuffers;
         this.requests = requests;
-        memory = services.budget();
+        budget = services.budget();
+        this.memory = memory;
         this.settings = settings;
         sizes = new SizeLimits(bus.maxMessageBytes());
         address = new ReplyAddress(bus.self(), group, 0);
@@ -105,12 +112,22 @@ final class LoopGroupContext implements GroupContext {
 
     @Override
     public void whenLongRowsFit(Consumer<Runnable> task) {
-        memory.whenLongRowsFit(permit -> bus.loop().execute(() -> task.accept(permit::release)));
+        budget.whenLongRowsFit(permit -> bus.loop().execute(() -> task.accept(permit::release)));
     }
 
     @Override
     public long nanoTime() {
-        return bus.loop().nanoTime();
+        if (!hasHeldReading) {
+            heldNanos = bus.loop().nanoTime();
+            hasHeldReading = isClockHeld;
+        }
+        return heldNanos;
+    }
+
+    @Override
+    public void holdClock(boolean held) {
+        isClockHeld = held;
+        hasHeldReading = false;
     }
 
     @Override

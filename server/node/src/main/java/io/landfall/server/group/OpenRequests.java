@@ -5,16 +5,16 @@ import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.runtime.HashChains;
 import io.landfall.core.runtime.Metric;
 import io.landfall.server.budget.FairScheduler;
 import io.landfall.server.budget.HeapFootprints;
-import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.budget.Reservation;
 import io.landfall.server.messaging.LoopServices;
 import io.landfall.server.messaging.MessageBus;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// The work that one member has taken on for clients: gateways' requests until they are answered, and large PENDs
@@ -33,28 +33,44 @@ final class OpenRequests {
     }
 
     /// One open request.
-    record Request(Object key, Message message, Requester requester, Reservation memory) {}
+    static final class Request extends HashChains.Item {
+        private final Object key;
+        private final Message message;
+        private final Requester requester;
+        private final long bytes;
+
+        /// Null while its charge has never had to change.
+        private @Nullable Reservation memory;
+
+        private boolean isClosed;
+
+        private Request(Object key, Message message, int client, long bytes) {
+            this.key = key;
+            this.message = message;
+            this.bytes = bytes;
+            requester = new Requester(client);
+        }
+
+        Requester requester() {
+            return requester;
+        }
+    }
 
     /// A request or an answer that is smaller costs less to handle than to schedule.
     private static final long SCHEDULED_BYTES = 16 << 10;
 
-    private static final int FEW_REQUESTS = 64;
-
     private final int group;
     private final LoopServices services;
-    private final MemoryBudget budget;
+    private final LoopMemory memory;
     private final FairScheduler scheduler;
 
     /// A gateway's request is filed under its address, and a PEND under its ticket.
-    private Map<Object, Request> open = new HashMap<>();
+    private final HashChains<Request> open = new HashChains<>();
 
-    /// Whether the table has grown, which it would never undo by itself.
-    private boolean hasGrown;
-
-    OpenRequests(int group, LoopServices services) {
+    OpenRequests(int group, LoopServices services, LoopMemory memory) {
+        this.memory = memory;
         this.group = group;
         this.services = services;
-        budget = services.budget();
         scheduler = services.scheduler();
     }
 
@@ -71,7 +87,7 @@ final class OpenRequests {
             return;
         }
         ReplyAddress from = letter.from();
-        if (open.containsKey(from)) {
+        if (find(from) != null) {
             services.metrics().count(Metric.RESEND_JOINED, 1);
             handler.askedAgain(letter);
             return;
@@ -102,7 +118,7 @@ final class OpenRequests {
             var _ = handler.handle(letter);
             return;
         }
-        Request request = open.containsKey(pend.ticket())
+        Request request = find(pend.ticket()) != null
                 ? null
                 : tryOpen(pend.ticket(), pend, pend.client(), HeapFootprints.of(pend));
         if (request != null) {
@@ -114,14 +130,31 @@ final class OpenRequests {
     }
 
     @Nullable
-    Request find(ReplyAddress from) {
-        return open.get(from);
+    Request find(Object key) {
+        Request request = open.isEmpty() ? null : open.first(hash(key));
+        while (request != null && !request.key.equals(key)) {
+            request = open.next(request);
+        }
+        return request;
+    }
+
+    private static int hash(Object key) {
+        return (int) (key.hashCode() * 0x9E3779B97F4A7C15L >>> Integer.SIZE);
+    }
+
+    /// The charge of an open request, in a form that any thread may resize.
+    Reservation memoryOf(Request request) {
+        if (request.memory == null) {
+            memory.tell();
+            request.memory = Reservation.forAdmittedCall(services.budget(), request.requester.client(), request.bytes);
+        }
+        return request.memory;
     }
 
     /// Returns the request, if it is open. It stays charged until whatever holds it lets go.
     @Nullable
     Message cancel(ReplyAddress from) {
-        Request request = open.get(from);
+        Request request = find(from);
         if (request == null) {
             return null;
         }
@@ -132,7 +165,7 @@ final class OpenRequests {
 
     /// Sends an answer. A large one is charged, and takes its client's turn on the loop.
     void answer(ReplyAddress to, Message answer) {
-        Request request = to.inbox() < 0 ? open.get(to) : null;
+        Request request = to.inbox() < 0 ? find(to) : null;
         if (request == null) {
             services.bus().reply(to, group, answer);
             return;
@@ -140,7 +173,7 @@ final class OpenRequests {
         long bytes = HeapFootprints.of(answer);
         if (bytes < SCHEDULED_BYTES || request.requester.isGone()) {
             send(request, to, answer);
-        } else if (request.memory.tryResize(bytes)) {
+        } else if (memoryOf(request).tryResize(bytes)) {
             scheduler.run(to.client(), bytes, () -> send(request, to, answer));
         } else if (answer instanceof ToGateway.OutcomeReply) {
             close(request); // A refusal would say that the submit had no effect. The gateway will ask again.
@@ -159,21 +192,20 @@ final class OpenRequests {
 
     /// Drops all that is open, because the term that would have answered is over.
     void clear() {
-        for (Request request : open.values()) {
+        List<Request> all = new ArrayList<>();
+        open.forEach(all::add);
+        for (Request request : all) {
             request.requester.leave();
-            request.memory.close();
+            close(request);
         }
-        open = new HashMap<>();
     }
 
     private @Nullable Request tryOpen(Object key, Message message, int client, long bytes) {
-        Reservation memory = Reservation.forAdmittedCall(budget, client);
-        if (!memory.tryResize(bytes)) {
+        if (!memory.tryCharge(client, bytes)) {
             return null;
         }
-        Request request = new Request(key, message, new Requester(client), memory);
-        open.put(key, request);
-        hasGrown |= open.size() > FEW_REQUESTS;
+        Request request = new Request(key, message, client, bytes);
+        open.add(request, hash(key));
         return request;
     }
 
@@ -185,12 +217,19 @@ final class OpenRequests {
     }
 
     private void close(Request request) {
-        open.remove(request.key, request);
-        if (hasGrown && open.isEmpty()) {
-            open = new HashMap<>();
-            hasGrown = false;
+        if (request.isClosed) {
+            return;
         }
-        request.memory.close();
+        request.isClosed = true;
+        open.remove(request);
+        if (open.isEmpty()) {
+            open.shrink();
+        }
+        if (request.memory == null) {
+            memory.release(request.requester.client(), request.bytes);
+        } else {
+            request.memory.close();
+        }
     }
 
     private void decline(ReplyAddress to) {

@@ -5,6 +5,7 @@ import io.landfall.core.runtime.GroupRows;
 import io.landfall.server.budget.FairSemaphore;
 import io.landfall.server.budget.HeapFootprints;
 import io.landfall.server.budget.Requester;
+import io.landfall.server.budget.Reservation;
 import io.landfall.storage.Store;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,12 +42,12 @@ final class StoreReads {
     }
 
     CompletableFuture<Result> read(
-            int group, OpenRequests.Request request, Function<GroupRows.View, Optional<Message>> reader) {
+            int group, Requester requester, Reservation memory, Function<GroupRows.View, Optional<Message>> reader) {
         CompletableFuture<Result> done = new CompletableFuture<>();
-        var _ = threads.acquire(request.requester().client(), 1, permit -> {
-            CompletableFuture<Result> reading = request.requester().isGone()
+        var _ = threads.acquire(requester.client(), 1, permit -> {
+            CompletableFuture<Result> reading = requester.isGone()
                     ? CompletableFuture.completedFuture(new Abandoned())
-                    : store.read(group, rows -> run(request, reader, new Stoppable(rows, request.requester())));
+                    : store.read(group, rows -> run(memory, reader, new Stoppable(rows, requester)));
             var _ = reading.whenComplete((result, failure) -> {
                 try {
                     permit.release();
@@ -59,10 +60,10 @@ final class StoreReads {
     }
 
     private static Result run(
-            OpenRequests.Request request, Function<GroupRows.View, Optional<Message>> reader, GroupRows.View rows) {
+            Reservation memory, Function<GroupRows.View, Optional<Message>> reader, GroupRows.View rows) {
         try {
             Optional<Message> answer = reader.apply(rows);
-            return answer.isEmpty() || request.memory().tryResize(HeapFootprints.of(answer.get()))
+            return answer.isEmpty() || memory.tryResize(HeapFootprints.of(answer.get()))
                     ? new Read(answer)
                     : new Abandoned();
         } catch (Stop _) {

@@ -53,7 +53,7 @@ public final class StoredRows implements GroupRows {
         if (request == null) {
             return; // The term that took it is over.
         }
-        then(reads.read(group, request, reader), loop, outcome -> {
+        then(reads.read(group, request.requester(), requests.memoryOf(request), reader), loop, outcome -> {
             if (outcome instanceof StoreReads.Read(Optional<Message> answer)) {
                 result.accept(answer);
             } else {
