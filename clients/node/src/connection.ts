@@ -4,6 +4,8 @@ import { ChannelCredentials, Client } from "@grpc/grpc-js";
 const CHANNEL_OPTIONS = {
   "grpc.enable_http_proxy": 0,
   "grpc.max_reconnect_backoff_ms": 1000,
+  // A node may come back under its name at a new address.
+  "grpc.dns_min_time_between_resolutions_ms": 1000,
   // Or a new channel would take over the old one's connection.
   "grpc.use_local_subchannel_pool": 1,
   "grpc.max_receive_message_length": 256 << 20,

@@ -15,13 +15,13 @@ export class Failure extends Error {
   }
 }
 
-/** GET, or POST if there is a body. */
+/** GET, or POST if there is a body. A proxy may serve the node under a prefix, which the path leaves out. */
 export async function call(path, body) {
   for (;;) {
     await asking;
     const token = sessionStorage.getItem(TOKEN);
     forget.hidden = !token;
-    const response = await fetch(path, {
+    const response = await fetch(new URL(`..${path}`, import.meta.url), {
       method: body ? 'POST' : 'GET',
       headers: {
         'grpc-timeout': NODE_PATIENCE,

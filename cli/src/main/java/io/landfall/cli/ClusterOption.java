@@ -14,6 +14,7 @@ final class ClusterOption {
     @Option(
             names = "--cluster",
             split = ",",
+            converter = Address.class,
             paramLabel = "HOST:PORT",
             defaultValue = "127.0.0.1:7400",
             description = "Any of the cluster's nodes (default: ${DEFAULT-VALUE}).")

@@ -112,10 +112,16 @@ record ExportFile(Path path, Origin origin, long keys, String sha256) {
 
     /// Looks at the start before it reads a line, since some other file may have no newline for gigabytes.
     private static String readHeader(Path path, BufferedReader in) throws IOException {
+        in.mark(1);
+        if (in.read() != '\uFEFF') {
+            in.reset();
+        }
         char[] start = new char[FIRST_LINE.length()];
         String found = new String(start, 0, Math.max(0, in.read(start)));
         if (!FIRST_LINE.startsWith(found)) {
-            throw new IOException(path + " is not a file that `landfall export --to` wrote, or its start is damaged");
+            throw new IOException(
+                    path
+                            + " is not a file that `landfall export --to` wrote, or its start is damaged, or it is no longer in UTF-8");
         }
         String rest = in.readLine();
         if (rest == null || !in.ready()) {

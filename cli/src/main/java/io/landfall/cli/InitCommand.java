@@ -21,10 +21,19 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "init", description = "Forms a cluster from running, empty nodes. Harmless to repeat.")
 final class InitCommand implements Callable<Integer> {
-    @Parameters(split = ",", paramLabel = "HOST:PORT", description = "Every node's API address.")
+    @Parameters(
+            split = ",",
+            converter = Address.class,
+            paramLabel = "HOST:PORT",
+            description = "Every node's API address.")
     List<String> listed = new ArrayList<>();
 
-    @Option(names = "--cluster", split = ",", paramLabel = "HOST:PORT", description = "The same, as an option.")
+    @Option(
+            names = "--cluster",
+            split = ",",
+            converter = Address.class,
+            paramLabel = "HOST:PORT",
+            description = "The same, as an option.")
     List<String> named = new ArrayList<>();
 
     @Option(names = "--hosts", paramLabel = "FILE", description = "The same, from the file of `landfall host up`.")

@@ -32,6 +32,7 @@ final class JoiningNodeCommand extends NodeCommand {
     @Option(
             names = "--join",
             split = ",",
+            converter = Address.class,
             paramLabel = "HOST:PORT",
             description = "If this node is empty, it joins the cluster of any of these nodes.")
     List<String> seeds = new ArrayList<>();

@@ -13,13 +13,15 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.NotSslRecordException;
 import io.grpc.stub.MetadataUtils;
 import io.landfall.api.ClusterHeader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How a client knows its cluster, and proves who it is. A token is only ever sent over TLS. */
 public final class Credentials {
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
     private static final Pattern TOKEN = Pattern.compile("\\uFEFF?\\s*([!-~]+)\\s*");
     private static final Pattern SECRET = Pattern.compile("eyJ[\\w-]+\\.eyJ|-----BEGIN");
     private static final Credentials NONE = new Credentials(InsecureChannelCredentials.create());
@@ -144,13 +147,21 @@ public final class Credentials {
         if (ca == null) {
             return TlsChannelCredentials.create();
         }
-        try (InputStream in = Files.newInputStream(ca)) {
-            CertificateFactory.getInstance("X.509").generateCertificate(in);
-            return TlsChannelCredentials.newBuilder().trustManager(ca.toFile()).build();
+        try (PushbackInputStream in = new PushbackInputStream(Files.newInputStream(ca), BYTE_ORDER_MARK.length)) {
+            byte[] start = in.readNBytes(BYTE_ORDER_MARK.length);
+            if (!Arrays.equals(start, BYTE_ORDER_MARK)) {
+                in.unread(start);
+            }
+            byte[] content = in.readAllBytes();
+            CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(content));
+            return TlsChannelCredentials.newBuilder()
+                    .trustManager(new ByteArrayInputStream(content))
+                    .build();
         } catch (IOException e) {
             throw unreadable(ca, e);
         } catch (CertificateException e) {
-            throw new IllegalArgumentException(ca + " is not a certificate: give the cluster's ca.crt", e);
+            throw new IllegalArgumentException(
+                    ca + " is not a certificate, or not in UTF-8: give the cluster's ca.crt", e);
         }
     }
 

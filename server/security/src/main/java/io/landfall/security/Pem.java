@@ -1,6 +1,6 @@
 package io.landfall.security;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.StringReader;
@@ -61,7 +61,7 @@ final class Pem {
 
     private static <T> List<T> read(Path file, String type, Parser<T> parser) throws IOException {
         List<T> found = new ArrayList<>();
-        String text = Files.readString(file, ISO_8859_1);
+        String text = new String(Files.readAllBytes(file), UTF_8).replace("\uFEFF", "");
         try (PemReader reader = new PemReader(new StringReader(text))) {
             for (PemObject next = reader.readPemObject(); next != null; next = reader.readPemObject()) {
                 if (next.getType().equals(type)) {
@@ -72,7 +72,7 @@ final class Pem {
             found.clear();
         }
         if (found.isEmpty()) {
-            throw new IOException(file + " is damaged, or holds no " + type + " in PEM form");
+            throw new IOException(file + " is damaged, or holds no " + type + " in PEM form and UTF-8");
         }
         return found;
     }

@@ -1,5 +1,7 @@
 package io.landfall.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,7 +40,8 @@ public record Hosts(List<Host> all) {
 
     public static Hosts read(Path file) {
         try {
-            return parse(Files.readAllLines(file));
+            // Only comments may go beyond ASCII, so their encoding does not matter.
+            return parse(new String(Files.readAllBytes(file), UTF_8).lines().toList());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -48,7 +51,7 @@ public record Hosts(List<Host> all) {
         List<Host> hosts = new ArrayList<>();
         Set<String> names = new HashSet<>();
         for (int number = 1; number <= lines.size(); number++) {
-            String line = lines.get(number - 1).replaceFirst("#.*", "").strip();
+            String line = lines.get(number - 1).replaceAll("^\uFEFF|#.*", "").strip();
             if (line.isEmpty()) {
                 continue;
             }
@@ -65,7 +68,7 @@ public record Hosts(List<Host> all) {
     private static Host parseHost(String[] words) {
         require(
                 words.length <= 3 && words[0].matches("[\\w.\\-]+(:\\d{1,5})?"),
-                "write HOST[:FIRST-PORT] [ZONE [NODES]]");
+                "write HOST[:FIRST-PORT] [ZONE [NODES]], in UTF-8");
         require(words.length < 3 || words[2].matches("[1-9]\\d?|100"), "a host runs 1 to 100 nodes");
         String[] address = words[0].split(":", -1);
         int port = address.length > 1 ? Integer.parseInt(address[1]) : USUAL_PORT;

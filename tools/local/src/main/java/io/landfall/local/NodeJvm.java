@@ -30,9 +30,12 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
         return new NodeJvm(Runtime.getRuntime().availableProcessors(), bytes >> 20, jvms);
     }
 
-    /// Prints the flags of a node that has the machine to itself, for `./landfall node`.
+    /// Prints the flags of a node that has the machine to itself, for `./landfall node`. The JVM and its agents
+    /// print to the same output, so the line is marked.
     public static void main(String[] args) {
-        System.out.println(String.join(" ", onThisMachine(1).flags()));
+        System.out.print("\nlandfall-flags " + String.join(" ", onThisMachine(1).flags()) + "\n");
+        // An agent may have started threads.
+        System.exit(0);
     }
 
     public int cores() {
@@ -67,13 +70,18 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
 
     /// @param last added after `LANDFALL_NODE_JAVA_OPTS`
     List<String> flagsWith(List<String> last) {
-        String given = System.getenv("LANDFALL_NODE_JAVA_OPTS");
-        List<String> all = new ArrayList<>(
-                given == null || given.isBlank()
-                        ? List.of()
-                        : List.of(given.strip().split("\\s+", -1)));
+        List<String> all = new ArrayList<>(flagsIn("LANDFALL_NODE_JAVA_OPTS"));
         all.addAll(last);
+        // The JVM lets that variable override the command line, and would not start with a heap below its -Xms.
+        flagsIn("_JAVA_OPTIONS").stream().filter(MAX_HEAP.asMatchPredicate()).forEach(all::add);
         return flags(all);
+    }
+
+    private static List<String> flagsIn(String variable) {
+        String given = System.getenv(variable);
+        return given == null || given.isBlank()
+                ? List.of()
+                : List.of(given.strip().split("\\s+", -1));
     }
 
     /// The heap that the last `-Xmx` among the flags asks for, or else this node's share of the machine.

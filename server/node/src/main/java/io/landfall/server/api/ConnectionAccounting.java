@@ -12,7 +12,6 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.landfall.server.budget.ClientIds;
 import io.landfall.server.budget.FairScheduler;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.MemoryBudget.Use;
@@ -124,7 +123,8 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
     private void accept(Channel channel) {
         String address = channel.remoteAddress() instanceof InetSocketAddress from ? from.getHostString() : "";
         int number = nextNumber.incrementAndGet();
-        int client = ClientIds.of(address, number);
+        int client = budget.tenants().acquire(address, number);
+        channel.closeFuture().addListener(_ -> budget.tenants().release(address));
         UnreadInput unread = new UnreadInput(budget);
         AtomicInteger exchanges = new AtomicInteger();
         FairInput turns = new FairInput(schedulerOf(channel.eventLoop()), budget, client);

@@ -30,6 +30,7 @@ import io.landfall.api.AdminGrpc;
 import io.landfall.api.Answers;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
+import io.landfall.api.ReadResponse;
 import io.landfall.api.SlowTransfers;
 import io.landfall.server.CallRunner;
 import io.landfall.server.auth.Authenticator;
@@ -44,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 /// The two services over gRPC, with health and reflection.
 final class GrpcApi {
     static final String SESSION_PATH = "/" + LandfallGrpc.getSessionMethod().getFullMethodName();
+
+    /// What a generated stub accepts. It would report more as `RESOURCE_EXHAUSTED`, and its caller would try again.
+    private static final int MOST_STOCK_ANSWER_BYTES = 4 << 20;
 
     /// For health checks and reflection.
     private static final int MOST_PLAIN_MESSAGE_BYTES = 4 << 10;
@@ -164,7 +168,7 @@ final class GrpcApi {
                             waited -> methods.invoke(
                                     method, decode(prototype, bytes), headers, exchange.requester, waited));
                 })
-                .thenApply(found -> Failures.unlessNoRoom(found, exchange.call))
+                .thenApply(found -> Failures.unlessNoRoom(unlessTooLong(found), exchange.call))
                 .thenAcceptAsync(
                         response -> {
                             if (response instanceof Failure failure) {
@@ -176,6 +180,14 @@ final class GrpcApi {
                             }
                         },
                         context.eventLoop());
+    }
+
+    /// Pages end well before this limit. A read's keys and values have their own, which together can pass it.
+    private static Message unlessTooLong(Message answer) {
+        return answer instanceof ReadResponse && answer.getSerializedSize() > MOST_STOCK_ANSWER_BYTES
+                ? ApiException.invalid("with their keys, these values take more than 4 MiB; read fewer at a time")
+                        .toFailure()
+                : answer;
     }
 
     private void follow(Message prototype, RawMessage request, StreamObserver<RawMessage> caller) {

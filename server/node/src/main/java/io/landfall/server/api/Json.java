@@ -53,12 +53,11 @@ public final class Json {
     /// An empty body sets nothing.
     public static void merge(byte[] body, Message.Builder into) {
         try {
-            merge(
-                    StandardCharsets.UTF_8
-                            .newDecoder()
-                            .decode(ByteBuffer.wrap(body))
-                            .toString(),
-                    into);
+            String text = StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(body))
+                    .toString();
+            merge(text.startsWith("\uFEFF") ? text.substring(1) : text, into);
         } catch (CharacterCodingException _) {
             throw ApiException.invalid("the body must be JSON in UTF-8");
         }

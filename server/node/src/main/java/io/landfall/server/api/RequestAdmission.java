@@ -10,7 +10,6 @@ import com.linecorp.armeria.server.DecoratingHttpServiceFunction;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.health.v1.HealthGrpc;
-import io.landfall.server.budget.ClientIds;
 import io.landfall.server.budget.FairScheduler;
 import io.landfall.server.budget.FairSemaphore;
 import io.landfall.server.budget.MemoryBudget;
@@ -96,7 +95,7 @@ final class RequestAdmission implements DecoratingHttpServiceFunction, AutoClose
         }
         ConnectionAccounting.Connection connection = ConnectionAccounting.of(context);
         String token = RequestFilter.tokenIdOf(context);
-        int client = token.isEmpty() ? connection.client() : ClientIds.of(token, connection.number());
+        int client = token.isEmpty() ? connection.client() : numberUntilComplete(token, connection, context);
         budget.throttles().name(client, token.isEmpty() ? connection.address() : token);
         // Thrice what the connection was charged, so that a client is told to wait before it would be disconnected.
         long bytes = 3 * ConnectionAccounting.heapBytes(request);
@@ -120,6 +119,13 @@ final class RequestAdmission implements DecoratingHttpServiceFunction, AutoClose
         HttpRequest charged = isCall ? request.mapData(exchange::receive) : request;
         context.updateRequest(charged);
         return new WatchedResponse(route.serve(context, charged), exchange);
+    }
+
+    private int numberUntilComplete(
+            String token, ConnectionAccounting.Connection connection, ServiceRequestContext context) {
+        int client = budget.tenants().acquire(token, connection.number());
+        var _ = context.log().whenComplete().thenRun(() -> budget.tenants().release(token));
+        return client;
     }
 
     FairScheduler schedulerOf(ScheduledExecutorService thread) {

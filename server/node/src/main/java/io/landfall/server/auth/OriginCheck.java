@@ -33,7 +33,10 @@ public final class OriginCheck {
         }
         String origin = headers.get(HttpHeaderNames.ORIGIN);
         String own = (protocol.isTls() ? "https://" : "http://") + authority;
-        if ((origin != null && !origin.equalsIgnoreCase(own)) || (isFromElsewhere(headers) && !isLink(headers))) {
+        // A proxy may end TLS or change the Host, so the browser's own word counts first. No page can set that header.
+        boolean isOwnPage = "same-origin".equals(headers.get(HttpHeaderNames.SEC_FETCH_SITE));
+        if ((origin != null && !isOwnPage && !origin.equalsIgnoreCase(own))
+                || (isFromElsewhere(headers) && !isLink(headers))) {
             throw refusal("a web page from another origin may not call this node: call it from your server");
         }
     }

@@ -3,8 +3,8 @@ package io.landfall.server.budget;
 /// Numbers the clients that a node's resources are shared between. An ID names a *tenant*, which is a token or else a
 /// source address, and one of its connections. It travels with a request, so that leaders can be fair too.
 ///
-/// Tenants and connections are hashed into tables of a fixed size, as in stochastic fair queueing. So nothing is
-/// allocated or cleaned up for a client, and two that collide merely have one share between them.
+/// Both numbers index tables of a fixed size, so a leader allocates nothing for a client. [TenantNumbers] keeps a
+/// gateway's tenants apart.
 public final class ClientIds {
     public static final int TENANTS = 1 << 12;
     public static final int CONNECTIONS = 1 << 14;
@@ -13,10 +13,18 @@ public final class ClientIds {
 
     private ClientIds() {}
 
-    /// The same tenant gets the same number at every node. It is never 0, which is kept for the node's own work.
+    /// The ID that the client has unless another tenant was first to its number.
     public static int of(String tenant, int connection) {
-        int number = 1 + Math.floorMod((tenant.hashCode() * GOLDEN_RATIO) >>> 8, TENANTS - 1);
-        return number * CONNECTIONS + Math.floorMod(connection, CONNECTIONS);
+        return of(hashOf(tenant), connection);
+    }
+
+    static int of(int tenant, int connection) {
+        return tenant * CONNECTIONS + Math.floorMod(connection, CONNECTIONS);
+    }
+
+    /// Never 0, which is kept for the node's own work.
+    static int hashOf(String tenant) {
+        return 1 + Math.floorMod((tenant.hashCode() * GOLDEN_RATIO) >>> 8, TENANTS - 1);
     }
 
     /// Below [#TENANTS].

@@ -59,6 +59,7 @@ public final class MemoryBudget implements MemoryAccount {
     private final AtomicLongArray byTenant = new AtomicLongArray(USES * ClientIds.TENANTS);
     private final AtomicLongArray byConnection = new AtomicLongArray(USES * ClientIds.CONNECTIONS);
     private final AtomicLong refusals = new AtomicLong();
+    private final TenantNumbers tenants = new TenantNumbers();
     private final ActiveTenants activeTenants = new ActiveTenants(System::nanoTime);
     private final ThrottleReporter throttles = new ThrottleReporter(System::nanoTime);
 
@@ -183,6 +184,10 @@ public final class MemoryBudget implements MemoryAccount {
     /// How many charges have been refused.
     public long refusals() {
         return refusals.get();
+    }
+
+    public TenantNumbers tenants() {
+        return tenants;
     }
 
     /// The node's record of whom it slows or refuses, for lack of memory or for any other reason.

@@ -1,11 +1,18 @@
 package io.landfall.server.process;
 
+import java.security.Security;
+
 /// Settings that libraries read when they load. An operator's own `-D` wins.
 final class Libraries {
     private Libraries() {}
 
     static void configure(boolean usesTls) {
         var properties = System.getProperties();
+        // A node that comes back under its name at a new address would be unreachable for 30 s. A name is looked up
+        // only to connect, and the system's resolver has the proper cache.
+        Security.setProperty("networkaddress.cache.ttl", properties.getProperty("sun.net.inetaddr.ttl", "1"));
+        Security.setProperty(
+                "networkaddress.cache.negative.ttl", properties.getProperty("sun.net.inetaddr.negative.ttl", "1"));
         properties.putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
         properties.putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         properties.putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.landfall.replication.loop.Halt;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -39,11 +40,13 @@ final class Restart {
         return wasHealthy ? 0 : Integer.getInteger(COUNT, 0);
     }
 
-    /// Returns only if it cannot restart, and says why. The process must then end.
+    /// Returns only if it cannot restart, and says why. The process must then end. After too many restarts it stops
+    /// the node itself.
     static String because(String reason) {
         int inARow = inARow();
         if (inARow >= MOST_IN_A_ROW) {
-            return "it has restarted " + inARow + " times in a row, so check its disk";
+            throw Halt.andStayDown("%s, and it has restarted %d times in a row. Check its disk, and start it again"
+                    .formatted(reason, inARow));
         }
         System.err.println("landfall: this node is restarting: " + reason);
         try {

@@ -27,7 +27,6 @@ final class ThreadPinning {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadPinning.class);
 
     private static final Path NODES = Path.of("/dev/shm/landfall-nodes");
-    private static final Path FIRST_KERNEL_THREAD = Path.of("/proc/2");
     private static final Path THREADS = Path.of("/proc/self/task");
     private static final Duration PERIOD = Duration.ofSeconds(1);
 
@@ -56,8 +55,7 @@ final class ThreadPinning {
     private static void run(int loops) {
         try (ColocatedNodes neighbours = new ColocatedNodes(NODES)) {
             ThreadPinning pinning = new ThreadPinning(neighbours, loops);
-            // A container sees neither the kernel's threads nor the nodes in other containers.
-            boolean seesTheMachine = nameOf(FIRST_KERNEL_THREAD).equals("kthreadd");
+            boolean seesTheMachine = ColocatedNodes.areVisible();
             while (true) {
                 Thread.sleep(PERIOD);
                 if (seesTheMachine) {

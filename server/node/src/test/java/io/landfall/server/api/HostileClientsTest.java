@@ -55,6 +55,21 @@ class HostileClientsTest {
     }
 
     @Test
+    void itsOwnPageWorksThroughAProxyAndNoOtherDoes() throws IOException {
+        try (ScriptedNode node = new ScriptedNode()) {
+            for (String host : List.of("Host: localhost", "Host: 127.0.0.1:" + node.port())) {
+                String origin = "Origin: https://localhost:8443";
+                assertThat(statusOf(node, SUBMIT, host, origin, "Sec-Fetch-Site: same-origin"))
+                        .isEqualTo(200);
+                assertThat(statusOf(node, SUBMIT, host, origin, "Sec-Fetch-Site: same-site"))
+                        .isEqualTo(403);
+            }
+            assertThat(statusOf(node, SUBMIT, "Host: evil.example", "Sec-Fetch-Site: same-origin"))
+                    .isEqualTo(403);
+        }
+    }
+
+    @Test
     void aPageWhoseNameWasReboundToTheNodeGetsNothing() throws IOException {
         try (ScriptedNode node = new ScriptedNode()) {
             for (String name : List.of("evil.example", "127.0.0.1.evil.example", "localhost.evil.example")) {

@@ -146,7 +146,7 @@ class HttpApiTest {
         assertThat(send("GET", "/healthz", "").statusCode()).isEqualTo(200);
         assertThat(send("GET", "/metrics", "").body())
                 .contains("landfall_groups_led 7", "landfall_events_total{event=\"parts revoked\"} 3");
-        assertThat(send("GET", "/", "").body()).contains("/console/main.js");
+        assertThat(send("GET", "/", "").body()).contains("/console/main.js").doesNotContain("=\"/");
         node.status = NodeStatus.newBuilder().setState(NodeStatus.State.WAITING).build();
         assertThat(send("GET", "/healthz", "").statusCode()).isEqualTo(503);
     }

@@ -2,6 +2,7 @@ package io.landfall.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.landfall.replication.loop.Halt;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -19,8 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class RestartTest {
     @Test
-    void aRestartKeepsThePidArgumentsAndCoresLetsGoOfSocketsAndTheLockAndDoesNotLoop(@TempDir Path data)
-            throws Exception {
+    void aRestartKeepsThePidArgumentsAndCoresLetsGoOfSocketsAndTheLockAndDoesNotLoop(
+            @TempDir Path data, @TempDir Path temp) throws Exception {
+        Path errors = temp.resolve("errors");
         Process child = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
@@ -30,15 +32,20 @@ class RestartTest {
                         data.toString(),
                         "two words",
                         "")
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(errors.toFile())
                 .start();
         try {
             List<String> lines = child.inputReader().lines().limit(20).toList();
 
-            assertThat(lines.subList(0, lines.size() - 1))
+            assertThat(lines)
                     .isEqualTo(Collections.nCopies(
                             Restart.MOST_IN_A_ROW + 1, child.pid() + " [two words, ] 0 " + CpuAffinity.ofProcess()));
-            assertThat(lines.getLast()).contains("3 times in a row");
+            assertThat(Files.readAllLines(errors).getLast()).contains("3 times in a row");
+            assertThat(Path.of("../../tools/release/src/main/systemd/landfall.service"))
+                    .content()
+                    .as("systemd leaves it stopped, but not after other stops")
+                    .contains("\nRestartPreventExitStatus=2 " + child.waitFor() + "\n");
+            assertThat(child.exitValue()).isNotEqualTo(Halt.EXIT_CODE);
         } finally {
             child.destroyForcibly();
         }
