@@ -99,7 +99,7 @@ public final class Node implements NodeService {
                 ? SoloGroups.start(
                         first.loop(),
                         platform.log(),
-                        new StateStoreAdapter(platform.store()),
+                        new StateStoreAdapter(platform.store(), catalog),
                         members,
                         settings.raft().checkpointBytes())
                 : RaftGroups.start(
@@ -108,7 +108,7 @@ public final class Node implements NodeService {
                         platform.loops(),
                         platform.network(),
                         platform.log(),
-                        new StateStoreAdapter(platform.store()),
+                        new StateStoreAdapter(platform.store(), catalog),
                         members,
                         settings.raft(),
                         platform.random(),

@@ -2,20 +2,24 @@ package io.landfall.server;
 
 import io.landfall.core.runtime.Replica;
 import io.landfall.replication.StateStore;
+import io.landfall.server.catalog.CatalogCache;
 import io.landfall.storage.Store;
 import java.util.concurrent.CompletableFuture;
 
 /// The node's [Store], as replication sees it.
 final class StateStoreAdapter implements StateStore {
     private final Store store;
+    private final CatalogCache catalog;
 
-    StateStoreAdapter(Store store) {
+    StateStoreAdapter(Store store, CatalogCache catalog) {
+        this.catalog = catalog;
         this.store = store;
     }
 
+    /// Through the catalog, which then needs no flush of its own.
     @Override
     public CompletableFuture<Void> flush() {
-        return store.flush();
+        return catalog.saveNow();
     }
 
     @Override

@@ -51,23 +51,14 @@ public final class CatalogCache {
     /// The rows are kept as if they were this group's.
     public static final int ROWS = Integer.MAX_VALUE;
 
-    private static final byte[] ANSWERED_ROW = {'r'};
     private static final int PEERS_ASKED_AT_ONCE = 3;
     private static final int ENOUGH_PEERS = 2;
-    /// A write is buffered whole. A crash between two leaves a true prefix, as a peer that is behind could have given.
-    private static final int MOST_EVENTS_IN_A_WRITE = 50_000;
-
     private static final long POLL_NANOS = SECONDS.toNanos(5);
     private static final long FRESH_NANOS = 2 * POLL_NANOS;
     private static final long FETCH_NANOS = SECONDS.toNanos(2);
 
-    /// The directory answers after a round that waits for its logs. If those are slow, a move must still get its
-    /// answer.
-    private static final long PLACEMENT_NANOS = SECONDS.toNanos(15);
-
     private static final long RECORD_POLL_NANOS = MILLISECONDS.toNanos(20);
     private static final long PROBE_WAIT_NANOS = MILLISECONDS.toNanos(50);
-    private static final long FLUSH_AFTER_NANOS = MILLISECONDS.toNanos(200);
 
     private final int self;
     private final Platform platform;
@@ -91,10 +82,8 @@ public final class CatalogCache {
     private final CatalogHistory history;
     private final SplitBrainGuard rivals;
     private final DirectoryLease contact;
+    private final SavedCatalog saved;
     private final CatalogFreshness opinions;
-
-    private boolean unflushed;
-    private final AtomicInteger savedVersion = new AtomicInteger();
 
     /// The run in which the directory last answered. It is saved after the events that came with that answer.
     private volatile long answeredRun;
@@ -124,7 +113,7 @@ public final class CatalogCache {
         this.check = check;
         this.self = identity.node();
         this.platform = platform;
-        contact = new DirectoryLease(platform, replaceAfter);
+        contact = new DirectoryLease(platform, replaceAfter, SavedCatalog.phaseOf(self));
         opinions = new CatalogFreshness(platform.loops().getFirst()::nanoTime);
         founded = founded(identity);
         wasFormedAsThisProcess = self < identity.founders().size()
@@ -136,14 +125,13 @@ public final class CatalogCache {
         rivals = new SplitBrainGuard(this, history, platform);
         catalog = founded.with(events);
         check.accept(catalog);
-        savedVersion.set(catalog.version());
+        saved = new SavedCatalog(self, platform.store(), contact, catalog.version());
         ties = new PlacementCounts(self);
         ties.note(founded.groups());
         ties.note(events);
         formerVoters.note(events, founded);
         directoryVoters = findDirectoryVoters();
-        byte[] run = platform.store().readNow(ROWS, rows -> rows.get(Store.Table.STATE, ANSWERED_ROW));
-        answeredRun = run == null ? 0 : Longs.fromByteArray(run);
+        answeredRun = saved.answeredRun();
         platform.network().inviteIf(this::mayInvite);
         catalog.nodes().forEach(node -> platform.network().locate(node.id(), node.peer()));
     }
@@ -206,7 +194,6 @@ public final class CatalogCache {
     /// Call once this node's logs are known to show all the moves that were on record at that time.
     public synchronized void renewLease(DirectoryLease.Grant grant, Loop loop) {
         if (contact.renew(grant, requireNonNull(groups))) {
-            unflushed = false;
             StoredRows.then(saveNow(), loop, _ -> owesFirstLease = false);
         }
     }
@@ -255,7 +242,7 @@ public final class CatalogCache {
 
     /// The version that this copy would have after a power cut.
     public int savedVersion() {
-        return savedVersion.get();
+        return saved.version();
     }
 
     /// Whether the directory has lately confirmed this copy. Call on the gateway's loop.
@@ -283,9 +270,10 @@ public final class CatalogCache {
         groups = started;
         gateway = own;
         started.loggedLease().ifPresent(contact::resume);
-        started.consult(new GroupsDirectory(own));
+        started.consult(new GroupsDirectory(this, contact, own));
         catalog.groups().forEach(this::place);
         own.loop().execute(() -> poll(own));
+        own.loop().execute(() -> saved.start(own.loop()));
     }
 
     /// Calls back on the gateway's loop, with a catalog that is at least as new as the directory's is now.
@@ -368,10 +356,7 @@ public final class CatalogCache {
         directoryCompared = true;
         if (run != answeredRun && run == requireNonNull(groups).run()) {
             answeredRun = run;
-            var _ = platform.store()
-                    .write(ROWS, rows -> rows.put(Store.Table.STATE, ANSWERED_ROW, Longs.toByteArray(run)));
-            unflushed = true;
-            flushOnceQuiet(loop);
+            saved.writeAnsweredRun(run, loop);
         }
     }
 
@@ -411,7 +396,6 @@ public final class CatalogCache {
     private void poll(Gateway own) {
         fetch(own);
         repeatWarning(own.bus());
-        flushIfChanged(own.loop());
         own.loop().schedule(POLL_NANOS, () -> poll(own));
     }
 
@@ -507,14 +491,14 @@ public final class CatalogCache {
         if (history.isLastPage(events)) {
             Collection<Catalog.Event> news = history.from(catalog.version());
             if (!news.isEmpty()) {
-                apply(catalog.version(), news, catalog.with(news), loop);
+                apply(news, catalog.with(news), loop);
             }
             compared = true;
         }
         return true;
     }
 
-    private void apply(int version, Collection<Catalog.Event> news, Catalog next, Loop loop) {
+    private void apply(Collection<Catalog.Event> news, Catalog next, Loop loop) {
         check.accept(next);
         Catalog before = catalog;
         catalog = next;
@@ -529,33 +513,10 @@ public final class CatalogCache {
                 case Catalog.Group group -> changed(group, before);
             }
         }
-        for (int saved = version; saved < next.version(); saved += MOST_EVENTS_IN_A_WRITE) {
-            Consumer<GroupRows.Writer> writes =
-                    EventRows.save(saved, Iterables.limit(history.from(saved), MOST_EVENTS_IN_A_WRITE));
-            var _ = platform.store().write(ROWS, rows -> writes.accept(StoredRows.writer(rows)));
-        }
-        unflushed = true;
-        if (news.stream().anyMatch(Catalog.Revocation.class::isInstance)) {
-            flushIfChanged(loop);
-        } else if (!news.stream().allMatch(event -> isPartOfAMove(event, before))) {
-            // A move can wait for the poll's flush. There is one every second while a node fills.
-            flushOnceQuiet(loop);
-        }
+        saved.write(history, before, loop);
     }
 
-    private boolean isPartOfAMove(Catalog.Event event, Catalog before) {
-        return switch (event) {
-            case Catalog.Settled _, Catalog.Term _ -> true;
-            // Witnesses stay until this node has saved a record that names it.
-            case Catalog.Missed missed -> !missed.keepsWitnessesFor(self);
-            case Catalog.Group group ->
-                before.group(group.id()) instanceof Catalog.Group old
-                        && old.birth().equals(group.birth());
-            default -> false;
-        };
-    }
-
-    private synchronized Groups.Whereabouts whereabouts(int group, boolean byDirectory) {
+    synchronized Groups.Whereabouts whereabouts(int group, boolean byDirectory) {
         return formerVoters.whereabouts(group, catalog, byDirectory);
     }
 
@@ -581,7 +542,7 @@ public final class CatalogCache {
         requireNonNull(groups).place(group.id(), placement(group));
     }
 
-    private synchronized Optional<Groups.Placement> placementOf(int group) {
+    synchronized Optional<Groups.Placement> placementOf(int group) {
         return Optional.ofNullable(catalog.group(group)).map(this::placement);
     }
 
@@ -595,101 +556,8 @@ public final class CatalogCache {
                 isArriving(group.id()) ? Groups.Tie.ARRIVING : ties.to(group.id()));
     }
 
-    /// A flush is of the whole store, so a burst of changes shares one. If they never pause, the poll flushes.
-    private void flushOnceQuiet(Loop loop) {
-        int version = catalog.version();
-        loop.schedule(FLUSH_AFTER_NANOS, () -> {
-            if (catalog.version() == version) {
-                flushIfChanged(loop);
-            }
-        });
-    }
-
-    private synchronized void flushIfChanged(Loop loop) {
-        if (unflushed) {
-            unflushed = false;
-            StoredRows.then(saveNow(), loop, _ -> {});
-        }
-    }
-
-    /// Completes once this copy, as it is now, would survive a power cut.
+    /// Flushes the whole store. Completes once this copy, as it is now, would survive a power cut.
     public synchronized CompletableFuture<Void> saveNow() {
-        int version = catalog.version();
-        return platform.store()
-                .write(ROWS, _ -> {})
-                .thenCompose(_ -> platform.store().flush())
-                .thenRun(() -> savedVersion.accumulateAndGet(version, Math::max));
-    }
-
-    private final class GroupsDirectory implements Groups.Directory {
-        private final Gateway own;
-        private final CatalogSearch search;
-        /// These belong to the gateway's loop.
-        private final List<Runnable> waiting = new ArrayList<>();
-
-        private boolean isFetching;
-
-        GroupsDirectory(Gateway own) {
-            this.own = own;
-            search = new CatalogSearch(CatalogCache.this, own);
-        }
-
-        @Override
-        public void fetch(int group, Consumer<Groups.Placement> fetched) {
-            own.loop().execute(() -> {
-                waiting.add(() -> placementOf(group).ifPresent(fetched));
-                fetchForThoseWaiting();
-            });
-        }
-
-        /// Thousands of groups may ask at once, so they share a fetch. It must begin after they have asked.
-        private void fetchForThoseWaiting() {
-            if (isFetching || waiting.isEmpty()) {
-                return;
-            }
-            isFetching = true;
-            List<Runnable> served = List.copyOf(waiting);
-            waiting.clear();
-            Runnable next = () -> {
-                isFetching = false;
-                fetchForThoseWaiting();
-            };
-            Consumer<Catalog> answered = _ -> {
-                served.forEach(Runnable::run);
-                next.run();
-            };
-            refresh(own, own.loop().nanoTime() + PLACEMENT_NANOS, answered, next);
-        }
-
-        @Override
-        public void search(int group, Consumer<Groups.Whereabouts> found) {
-            own.loop().execute(() -> search.run(byDirectory -> found.accept(whereabouts(group, byDirectory))));
-        }
-
-        @Override
-        public boolean hasRecordedAsUnaware(int group, List<Integer> unaware, List<Integer> voters) {
-            return catalog.moves().hasRecorded(group, unaware, voters);
-        }
-
-        @Override
-        public Groups.Witnesses witnesses(int group) {
-            Catalog.Missed missed = catalog.moves().missed(group);
-            return new Groups.Witnesses(missed.kept(), missed.unaware());
-        }
-
-        @Override
-        public boolean wouldCrowdAZone(List<Integer> voters, int newcomer) {
-            return catalog.wouldCrowdAZone(voters, newcomer);
-        }
-
-        @Override
-        public boolean isUnused() {
-            return catalog.collections().isEmpty();
-        }
-
-        @Override
-        public Groups.Lease lease() {
-            return contact.lease();
-        }
+        return saved.flush();
     }
 }

@@ -33,22 +33,25 @@ public final class DirectoryLease {
 
     private static final byte[] OWN_ROW = {'t'};
     private static final byte[] OLDEST_ROW = {'u'};
-    private static final int SAVES_WITHIN_LIMIT = 10;
+    private static final int LEAST_SAVES_WITHIN_LIMIT = 10;
 
     private record Dates(long ownMicros, long oldestMicros) {}
 
     private final Platform platform;
     private final long limitMicros;
     private final long shortLimitMicros;
+    private final long mostUnsavedMicros;
     private volatile Dates dates;
     private volatile long shortMicros;
     private Dates saved;
 
-    DirectoryLease(Platform platform, Duration replaceAfter) {
+    /// @param phase from 0 to 1. It shortens the time between flushes by up to a quarter, so that nodes take turns
+    DirectoryLease(Platform platform, Duration replaceAfter, double phase) {
         this.platform = platform;
         limitMicros = NANOSECONDS.toMicros(BalancingSettings.lease(replaceAfter).toNanos());
         shortLimitMicros =
                 NANOSECONDS.toMicros(BalancingSettings.shortLease(replaceAfter).toNanos());
+        mostUnsavedMicros = (long) ((1 - phase / 4) * limitMicros / LEAST_SAVES_WITHIN_LIMIT);
         saved = new Dates(read(OWN_ROW), read(OLDEST_ROW));
         dates = saved;
         shortMicros = saved.ownMicros;
@@ -63,25 +66,28 @@ public final class DirectoryLease {
         shortMicros = loggedMicros;
     }
 
-    /// Returns whether it has written rows, which the caller must flush.
+    /// Returns whether the caller must flush. Every renewal is written, so a busy node's checkpoints make that needless.
     synchronized boolean renew(Grant grant, Groups groups) {
         long own = grant.asked.earliestMicros();
         long oldest = own - MILLISECONDS.toMicros(grant.oldestLeaseMillis);
         Dates next = new Dates(renewed(dates.ownMicros, own, grant), renewed(dates.oldestMicros, oldest, grant));
+        if (!next.equals(dates)) {
+            var _ = platform.store().write(CatalogCache.ROWS, rows -> {
+                rows.put(Store.Table.STATE, OWN_ROW, Longs.toByteArray(next.ownMicros));
+                rows.put(Store.Table.STATE, OLDEST_ROW, Longs.toByteArray(next.oldestMicros));
+            });
+        }
         dates = next;
         shortMicros = next.ownMicros;
         if (shortLimitMicros < limitMicros) {
             groups.logLease(next.ownMicros);
         }
-        if (isClose(next.ownMicros, saved.ownMicros) && isClose(next.oldestMicros, saved.oldestMicros)) {
-            return false;
-        }
-        saved = next;
-        var _ = platform.store().write(CatalogCache.ROWS, rows -> {
-            rows.put(Store.Table.STATE, OWN_ROW, Longs.toByteArray(next.ownMicros));
-            rows.put(Store.Table.STATE, OLDEST_ROW, Longs.toByteArray(next.oldestMicros));
-        });
-        return true;
+        return !isClose(next.ownMicros, saved.ownMicros) || !isClose(next.oldestMicros, saved.oldestMicros);
+    }
+
+    /// A flush begins that will cover every renewal so far.
+    synchronized void noteFlush() {
+        saved = dates;
     }
 
     /// A date goes back only if most clocks have.
@@ -90,7 +96,7 @@ public final class DirectoryLease {
     }
 
     private boolean isClose(long date, long other) {
-        return Math.abs(date - other) < limitMicros / SAVES_WITHIN_LIMIT;
+        return Math.abs(date - other) < mostUnsavedMicros;
     }
 
     boolean hasHadALease() {

@@ -178,6 +178,11 @@ public final class Machine {
         return folder;
     }
 
+    /// How often its store has been flushed.
+    public long flushes() {
+        return rows().flushes();
+    }
+
     Rows rows() {
         return folder.rowsAt(SimulatedFolder.STATE);
     }

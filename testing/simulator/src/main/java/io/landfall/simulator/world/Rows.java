@@ -58,6 +58,7 @@ final class Rows {
     private final Map<Integer, Group> groups = new TreeMap<>();
     private final Deque<Undo> unflushed = new ArrayDeque<>();
     private long writes;
+    private long flushes;
 
     Group group(int group) {
         return groups.computeIfAbsent(group, _ -> new Group());
@@ -84,8 +85,13 @@ final class Rows {
         return writes;
     }
 
+    long flushes() {
+        return flushes;
+    }
+
     /// Makes that many writes durable.
     void flush(long upToWrite) {
+        flushes++;
         unflushed.removeIf(undo -> undo.number <= upToWrite);
     }
 
