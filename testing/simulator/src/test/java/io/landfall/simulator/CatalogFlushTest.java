@@ -3,6 +3,7 @@ package io.landfall.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.server.common.NodeSettings;
+import io.landfall.simulator.NodeRecoveryTest.Scene;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,6 +35,8 @@ class CatalogFlushTest {
     }
 
     private List<Long> flushes() {
-        return scene.cluster.members().stream().map(host -> host.machine.flushes()).toList();
+        return scene.cluster.members().stream()
+                .map(host -> host.machine.flushes())
+                .toList();
     }
 }

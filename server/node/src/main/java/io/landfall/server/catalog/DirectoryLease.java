@@ -66,7 +66,8 @@ public final class DirectoryLease {
         shortMicros = loggedMicros;
     }
 
-    /// Returns whether the caller must flush. Every renewal is written, so a busy node's checkpoints make that needless.
+    /// Returns whether the caller must flush. Every renewal is written, so a busy node's checkpoints make that
+    /// needless.
     synchronized boolean renew(Grant grant, Groups groups) {
         long own = grant.asked.earliestMicros();
         long oldest = own - MILLISECONDS.toMicros(grant.oldestLeaseMillis);

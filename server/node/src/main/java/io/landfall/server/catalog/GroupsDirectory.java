@@ -1,46 +1,13 @@
 package io.landfall.server.catalog;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Iterables;
-import com.google.common.primitives.Longs;
 import io.landfall.core.directory.Catalog;
-import io.landfall.core.directory.CatalogHistory;
-import io.landfall.core.directory.EventRows;
-import io.landfall.core.message.ReplyAddress;
-import io.landfall.core.message.ToDirectory;
-import io.landfall.core.message.ToGateway;
-import io.landfall.core.runtime.GroupRows;
-import io.landfall.core.runtime.SizeLimits;
 import io.landfall.replication.Groups;
-import io.landfall.replication.loop.Loop;
-import io.landfall.server.budget.Requester;
-import io.landfall.server.clock.AgeSource;
-import io.landfall.server.common.NodeIdentity;
-import io.landfall.server.common.NodeInfos;
-import io.landfall.server.common.Platform;
 import io.landfall.server.gateway.Gateway;
-import io.landfall.server.group.StoredRows;
-import io.landfall.server.messaging.MessageBus;
-import io.landfall.storage.Store;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /// Answers the groups' questions about where they live, from this node's cache.get().
 final class GroupsDirectory implements Groups.Directory {
@@ -50,75 +17,75 @@ final class GroupsDirectory implements Groups.Directory {
 
     private final CatalogCache cache;
     private final DirectoryLease lease;
-        private final Gateway own;
-        private final CatalogSearch search;
-        /// These belong to the gateway's loop.
-        private final List<Runnable> waiting = new ArrayList<>();
+    private final Gateway own;
+    private final CatalogSearch search;
+    /// These belong to the gateway's loop.
+    private final List<Runnable> waiting = new ArrayList<>();
 
-        private boolean isFetching;
+    private boolean isFetching;
 
-        GroupsDirectory(CatalogCache cache, DirectoryLease lease, Gateway own) {
-this.cache = cache;
-this.lease = lease;
-            this.own = own;
-            search = new CatalogSearch(cache, own);
-        }
-
-        @Override
-        public void fetch(int group, Consumer<Groups.Placement> fetched) {
-            own.loop().execute(() -> {
-                waiting.add(() -> cache.placementOf(group).ifPresent(fetched));
-                fetchForThoseWaiting();
-            });
-        }
-
-        /// Thousands of groups may ask at once, so they share a fetch. It must begin after they have asked.
-        private void fetchForThoseWaiting() {
-            if (isFetching || waiting.isEmpty()) {
-                return;
-            }
-            isFetching = true;
-            List<Runnable> served = List.copyOf(waiting);
-            waiting.clear();
-            Runnable next = () -> {
-                isFetching = false;
-                fetchForThoseWaiting();
-            };
-            Consumer<Catalog> answered = _ -> {
-                served.forEach(Runnable::run);
-                next.run();
-            };
-            cache.refresh(own, own.loop().nanoTime() + PLACEMENT_NANOS, answered, next);
-        }
-
-        @Override
-        public void search(int group, Consumer<Groups.Whereabouts> found) {
-            own.loop().execute(() -> search.run(byDirectory -> found.accept(cache.whereabouts(group, byDirectory))));
-        }
-
-        @Override
-        public boolean hasRecordedAsUnaware(int group, List<Integer> unaware, List<Integer> voters) {
-            return cache.get().moves().hasRecorded(group, unaware, voters);
-        }
-
-        @Override
-        public Groups.Witnesses witnesses(int group) {
-            Catalog.Missed missed = cache.get().moves().missed(group);
-            return new Groups.Witnesses(missed.kept(), missed.unaware());
-        }
-
-        @Override
-        public boolean wouldCrowdAZone(List<Integer> voters, int newcomer) {
-            return cache.get().wouldCrowdAZone(voters, newcomer);
-        }
-
-        @Override
-        public boolean isUnused() {
-            return cache.get().collections().isEmpty();
-        }
-
-        @Override
-        public Groups.Lease lease() {
-            return lease.lease();
-        }
+    GroupsDirectory(CatalogCache cache, DirectoryLease lease, Gateway own) {
+        this.cache = cache;
+        this.lease = lease;
+        this.own = own;
+        search = new CatalogSearch(cache, own);
     }
+
+    @Override
+    public void fetch(int group, Consumer<Groups.Placement> fetched) {
+        own.loop().execute(() -> {
+            waiting.add(() -> cache.placementOf(group).ifPresent(fetched));
+            fetchForThoseWaiting();
+        });
+    }
+
+    /// Thousands of groups may ask at once, so they share a fetch. It must begin after they have asked.
+    private void fetchForThoseWaiting() {
+        if (isFetching || waiting.isEmpty()) {
+            return;
+        }
+        isFetching = true;
+        List<Runnable> served = List.copyOf(waiting);
+        waiting.clear();
+        Runnable next = () -> {
+            isFetching = false;
+            fetchForThoseWaiting();
+        };
+        Consumer<Catalog> answered = _ -> {
+            served.forEach(Runnable::run);
+            next.run();
+        };
+        cache.refresh(own, own.loop().nanoTime() + PLACEMENT_NANOS, answered, next);
+    }
+
+    @Override
+    public void search(int group, Consumer<Groups.Whereabouts> found) {
+        own.loop().execute(() -> search.run(byDirectory -> found.accept(cache.whereabouts(group, byDirectory))));
+    }
+
+    @Override
+    public boolean hasRecordedAsUnaware(int group, List<Integer> unaware, List<Integer> voters) {
+        return cache.get().moves().hasRecorded(group, unaware, voters);
+    }
+
+    @Override
+    public Groups.Witnesses witnesses(int group) {
+        Catalog.Missed missed = cache.get().moves().missed(group);
+        return new Groups.Witnesses(missed.kept(), missed.unaware());
+    }
+
+    @Override
+    public boolean wouldCrowdAZone(List<Integer> voters, int newcomer) {
+        return cache.get().wouldCrowdAZone(voters, newcomer);
+    }
+
+    @Override
+    public boolean isUnused() {
+        return cache.get().collections().isEmpty();
+    }
+
+    @Override
+    public Groups.Lease lease() {
+        return lease.lease();
+    }
+}

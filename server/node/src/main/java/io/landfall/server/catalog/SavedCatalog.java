@@ -1,6 +1,5 @@
 package io.landfall.server.catalog;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,39 +8,15 @@ import com.google.common.primitives.Longs;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.directory.CatalogHistory;
 import io.landfall.core.directory.EventRows;
-import io.landfall.core.message.ReplyAddress;
-import io.landfall.core.message.ToDirectory;
-import io.landfall.core.message.ToGateway;
 import io.landfall.core.runtime.GroupRows;
-import io.landfall.core.runtime.SizeLimits;
-import io.landfall.replication.Groups;
 import io.landfall.replication.loop.Loop;
-import io.landfall.server.budget.Requester;
-import io.landfall.server.clock.AgeSource;
-import io.landfall.server.common.NodeIdentity;
-import io.landfall.server.common.NodeInfos;
-import io.landfall.server.common.Platform;
-import io.landfall.server.gateway.Gateway;
 import io.landfall.server.group.StoredRows;
-import io.landfall.server.messaging.MessageBus;
 import io.landfall.storage.Store;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /// Writes this node's catalog to its store, and decides when that needs a flush. Any thread may call.
 ///
@@ -105,7 +80,8 @@ final class SavedCatalog {
     }
 
     synchronized void writeAnsweredRun(long run, Loop loop) {
-        var _ = store.write(CatalogCache.ROWS, rows -> rows.put(Store.Table.STATE, ANSWERED_ROW, Longs.toByteArray(run)));
+        var _ = store.write(
+                CatalogCache.ROWS, rows -> rows.put(Store.Table.STATE, ANSWERED_ROW, Longs.toByteArray(run)));
         flush(Haste.ONCE_QUIET, loop);
     }
 
@@ -118,7 +94,10 @@ final class SavedCatalog {
                     EventRows.save(from, Iterables.limit(history.from(from), MOST_EVENTS_IN_A_WRITE));
             var _ = store.write(CatalogCache.ROWS, rows -> writes.accept(StoredRows.writer(rows)));
         }
-        news.stream().map(event -> hasteOf(event, before)).max(Comparator.naturalOrder()).ifPresent(haste -> flush(haste, loop));
+        news.stream()
+                .map(event -> hasteOf(event, before))
+                .max(Comparator.naturalOrder())
+                .ifPresent(haste -> flush(haste, loop));
     }
 
     private Haste hasteOf(Catalog.Event event, Catalog before) {
@@ -127,7 +106,8 @@ final class SavedCatalog {
             case Catalog.Settled _, Catalog.Term _ -> Haste.WITHIN_A_PERIOD;
             // Witnesses stay until this node has saved a record that names it.
             case Catalog.Missed missed -> missed.keepsWitnessesFor(self) ? Haste.ONCE_QUIET : Haste.WITHIN_A_PERIOD;
-            case Catalog.Group group when before.group(group.id()) instanceof Catalog.Group old
+            case Catalog.Group group
+            when before.group(group.id()) instanceof Catalog.Group old
                     && old.birth().equals(group.birth()) ->
                 old.members().equals(group.members()) ? Haste.WITH_THE_NEXT_FLUSH : Haste.WITHIN_A_PERIOD;
             case Catalog.Group _, Catalog.Node _, Catalog.Run _ -> Haste.ONCE_QUIET;

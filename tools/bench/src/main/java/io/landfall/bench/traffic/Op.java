@@ -2,7 +2,9 @@ package io.landfall.bench.traffic;
 
 /// One operation of a booking, as docs/reference/trace-format.md defines it. A bound that is not given is the extreme
 /// of `long`.
-public record Op(Kind kind, String key, int bytes, long delta, long min, long max) {
+///
+/// @param keyHash taken while the key is in the cache of the core that made it
+public record Op(Kind kind, String key, long keyHash, int bytes, long delta, long min, long max) {
     public enum Kind {
         PUT,
         INSERT,
@@ -10,6 +12,10 @@ public record Op(Kind kind, String key, int bytes, long delta, long min, long ma
         ADD,
         RMW,
         CHECK
+    }
+
+    Op(Kind kind, String key, int bytes, long delta, long min, long max) {
+        this(kind, key, Values.hash(key), bytes, delta, min, max);
     }
 
     public static Op insert(String key, int bytes) {

@@ -9,8 +9,12 @@ public final class Values {
     private Values() {}
 
     public static byte[] of(String booking, String key, int size) {
+        return of(hash(booking), hash(key), size);
+    }
+
+    static byte[] of(long bookingHash, long keyHash, int size) {
         ByteBuffer value = ByteBuffer.allocate(size);
-        long state = hash(hash(booking), hash(key));
+        long state = hash(bookingHash, keyHash);
         while (value.remaining() >= Long.BYTES) {
             state += GOLDEN;
             value.putLong(mix(state));

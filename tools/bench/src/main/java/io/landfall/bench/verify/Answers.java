@@ -220,10 +220,11 @@ final class Answers implements Witness {
             }
             require(outcome.parts().size() == parts.size(), outcome, "does not list the parts that were submitted");
             int landed = 0;
+            long idHash = hash(outcome.id());
             for (PartOutcome reported : outcome.parts()) {
                 int index = indexOf(reported.getCollection());
                 require(index >= 0, outcome, "lists a part that was not submitted");
-                if (index >= 0 && partLanded(outcome, reported, index)) {
+                if (index >= 0 && partLanded(outcome, idHash, reported, index)) {
                     landed++;
                 }
             }
@@ -256,7 +257,7 @@ final class Answers implements Witness {
             }
         }
 
-        private boolean partLanded(Outcome outcome, PartOutcome reported, int index) {
+        private boolean partLanded(Outcome outcome, long idHash, PartOutcome reported, int index) {
             Part part = parts.get(index);
             int actions = part.actions();
             if (reported.getState() != PartOutcome.State.LANDED) {
@@ -265,7 +266,7 @@ final class Answers implements Witness {
                 return false;
             }
             if (actions > 0) {
-                claimsOn(part.collection()).landed(outcome.id(), reported.getRevision(), part.ops());
+                claimsOn(part.collection()).landed(outcome.id(), idHash, reported.getRevision(), part.ops());
             }
             return true;
         }

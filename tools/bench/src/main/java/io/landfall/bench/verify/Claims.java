@@ -45,20 +45,20 @@ final class Claims {
         this.problems = problems;
     }
 
-    void landed(String transaction, long revision, List<Op> ops) {
-        long fingerprint = Fingerprint.of(transaction, ops);
+    void landed(String transaction, long transactionHash, long revision, List<Op> ops) {
+        long fingerprint = Fingerprint.of(transactionHash, ops);
         if (!claim(revision, fingerprint)) {
             problems.add(transaction + " claims revision " + revision + " of " + collection + ", which is not free");
             return;
         }
         synchronized (this) {
-            totals.landed(transaction, revision, ops);
+            totals.landed(transactionHash, revision, ops);
         }
         for (Op op : ops) {
             if (op.kind() == Op.Kind.ADD && op.isBounded()) {
-                require(revision, Kind.WITHIN, op.key(), op.min(), op.max());
+                require(revision, Kind.WITHIN, op.keyHash(), op.min(), op.max());
             } else if (op.kind() == Op.Kind.INSERT && !Fingerprint.onlyInserts(fingerprint)) {
-                require(revision - 1, Kind.ABSENT, op.key(), 0, 0);
+                require(revision - 1, Kind.ABSENT, op.keyHash(), 0, 0);
             }
         }
     }
@@ -78,14 +78,14 @@ final class Claims {
         require(
                 revision,
                 entry.getProvisional() ? Kind.COMMITTED_SINCE : kind,
-                entry.getKey(),
+                hash(entry.getKey()),
                 Stored.of(entry).digest(),
                 0);
     }
 
     /// The key held this entry at some revision from this one on.
     void sawSince(long since, Entry entry) {
-        require(since, Kind.EVER_HELD, entry.getKey(), Stored.of(entry).digest(), 0);
+        require(since, Kind.EVER_HELD, hash(entry.getKey()), Stored.of(entry).digest(), 0);
     }
 
     synchronized void mayHold(String name) {
@@ -113,12 +113,12 @@ final class Claims {
     /// The operation was impossible at some revision from this one on.
     void refused(long since, Op op) {
         Kind kind = op.kind() == Op.Kind.INSERT ? Kind.EVER_PRESENT : Kind.EVER_OUTSIDE;
-        require(since, kind, op.key(), op.leastBefore(), op.greatestBefore());
+        require(since, kind, op.keyHash(), op.leastBefore(), op.greatestBefore());
     }
 
-    private synchronized void require(long revision, Kind kind, String key, long low, long high) {
+    private synchronized void require(long revision, Kind kind, long keyHash, long low, long high) {
         conditions.add((revision << 8) | kind.ordinal());
-        conditions.add(hash(key));
+        conditions.add(keyHash);
         conditions.add(low);
         conditions.add(high);
     }

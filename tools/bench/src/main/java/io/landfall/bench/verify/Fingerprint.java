@@ -23,14 +23,14 @@ final class Fingerprint {
         this.sum = sum;
     }
 
-    static long of(String transaction, List<Op> ops) {
-        Fingerprint fingerprint = new Fingerprint(transaction);
+    static long of(long transactionHash, List<Op> ops) {
+        Fingerprint fingerprint = new Fingerprint(transactionHash);
         long flag = ONLY_INSERTS;
         for (Op op : ops) {
             switch (op.kind()) {
-                case PUT, INSERT -> fingerprint.bytes(hash(op.key()), op.bytes());
-                case ADD, RMW -> fingerprint.delta(hash(op.key()), op.delta());
-                case DELETE -> fingerprint.deleted(hash(op.key()));
+                case PUT, INSERT -> fingerprint.bytes(op.keyHash(), op.bytes());
+                case ADD, RMW -> fingerprint.delta(op.keyHash(), op.delta());
+                case DELETE -> fingerprint.deleted(op.keyHash());
                 case CHECK -> {}
             }
             flag = op.kind() == Op.Kind.PUT ? 0 : flag;

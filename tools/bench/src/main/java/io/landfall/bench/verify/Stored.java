@@ -30,7 +30,11 @@ record Stored(long value, long digest) {
 
     /// Stands for the change that wrote a key.
     static long writer(long revision, String transaction) {
-        return (hash(transaction) & ~REVISION_BITS) | (revision & REVISION_BITS);
+        return writer(revision, hash(transaction));
+    }
+
+    static long writer(long revision, long transactionHash) {
+        return (transactionHash & ~REVISION_BITS) | (revision & REVISION_BITS);
     }
 
     static Stored integer(long writer, long value) {

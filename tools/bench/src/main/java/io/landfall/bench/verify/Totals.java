@@ -22,11 +22,11 @@ final class Totals {
         return totals;
     }
 
-    void landed(String transaction, long revision, List<Op> ops) {
+    void landed(long transactionHash, long revision, List<Op> ops) {
         for (Op op : ops) {
             switch (op.kind()) {
-                case INSERT -> inserted(hash(op.key()), op.bytes(), Stored.writer(revision, transaction));
-                case ADD, RMW -> counted(hash(op.key()), op.delta());
+                case INSERT -> inserted(op.keyHash(), op.bytes(), Stored.writer(revision, transactionHash));
+                case ADD, RMW -> counted(op.keyHash(), op.delta());
                 case PUT, DELETE -> replaces = true;
                 case CHECK -> {}
             }
