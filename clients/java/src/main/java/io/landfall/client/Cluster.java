@@ -170,6 +170,12 @@ final class Cluster implements Window.Host, AutoCloseable {
                 Integer.MAX_VALUE, links.stream().mapToLong(Link::allowance).sum());
     }
 
+    @Override
+    public boolean isSwamped() {
+        return 2 * links.stream().filter(Link::isSwamped).count()
+                > links.stream().filter(Link::isUp).count();
+    }
+
     /** Grows with the links, so that an idle client sends about as many pings to a large cluster as to a small one. */
     int idleTicksBetweenPings() {
         return links.size() / 4;

@@ -19,12 +19,28 @@ final class Limit {
     /** A delay counts for at most this many targets, so that one slow node in five slows nobody's other work. */
     private static final int MOST_LOAD = 2;
 
+    /** Swamped nodes are given as many calls as they have ended in this time, which is that of one try. */
+    private static final double MOST_WORK_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final double BLIND_GROWTH = 1.0 / 16;
+
     private int size = FIRST_SIZE;
+
+    /** Calls that have lately ended, fading so that it is their rate times {@link #MOST_WORK_NANOS}. */
+    private double ended;
+
+    /** An allowance suits nodes with cores of their own. For others it can be more work than a deadline has room for. */
+    private double mostFloor = Integer.MAX_VALUE;
+
     private long delayNanos;
     private int samples;
 
     int size() {
         return size;
+    }
+
+    void countEnd() {
+        ended++;
     }
 
     void observe(long nanos, int count) {
@@ -37,13 +53,20 @@ final class Limit {
      *
      * @param peak the most calls that ran in that time
      * @param floor this many calls are too few to be the cause of a delay
+     * @param swamped whether the nodes are short of CPU. Their answers then come only to resends, which are not timed
+     * @param nanos the time since the last review
      */
-    boolean review(int running, int peak, int floor) {
-        int least = Math.max(1, floor);
-        double load = samples == 0 ? 0 : (double) delayNanos / TARGET_NANOS / samples;
+    boolean review(int running, int peak, int floor, boolean swamped, long nanos) {
+        ended *= Math.exp(-nanos / MOST_WORK_NANOS);
+        // It recovers slowly, or each pause in the swamping would let a whole allowance in.
+        double recovered = swamped ? 0 : Math.min(Integer.MAX_VALUE, mostFloor * (1 + BLIND_GROWTH));
+        mostFloor = Math.max(FIRST_SIZE, Math.max(ended, recovered));
+        int least = (int) Math.max(1, Math.min(floor, mostFloor));
+        double untimedLoad = swamped ? MOST_LOAD : 0;
+        double load = samples == 0 ? untimedLoad : (double) delayNanos / TARGET_NANOS / samples;
         if (load <= 1) {
             // Calls that wait for a key or a dead collection give no samples, and must not shut the others out.
-            double growth = samples == 0 ? 1.0 / 16 : (1 - load) * (1 - load);
+            double growth = samples == 0 ? BLIND_GROWTH : (1 - load) * (1 - load);
             size = (int) Math.min(size + 1 + size * growth, Math.max(FIRST_SIZE, (double) HEADROOM * peak));
         } else if (running <= size) {
             // While more are running than it allows, the last cut has yet to take effect.

@@ -35,6 +35,9 @@ final class Link implements Session.Listener {
 
     private static final int AVOIDED_TICKS = 100;
 
+    /** A commit crosses the nodes' threads a dozen times, so it then takes over a second. */
+    private static final int SWAMPED_MICROS = 100_000;
+
     /** The shortest transit is forgotten by a millisecond in each second, in case the path has grown longer. */
     private static final int NANOS_PER_DRIFT = 1_000;
 
@@ -71,6 +74,7 @@ final class Link implements Session.Listener {
     private volatile boolean up;
     private volatile int node = -1;
     private volatile int allowance;
+    private volatile int queuedMicros;
     private volatile int silentTicks;
     private volatile int avoidedTicks;
     private volatile String problem;
@@ -182,6 +186,7 @@ final class Link implements Session.Listener {
         if (answer.hasRoute()) {
             node = answer.getRoute().getNode();
             cluster.chooser().reached(node, this);
+            queuedMicros = answer.getRoute().getQueuedMicros();
             fitness.onSaid(answer.getRoute().getUnfit());
         }
     }
@@ -393,6 +398,11 @@ final class Link implements Session.Listener {
 
     boolean isFit() {
         return up && fitness.isFit();
+    }
+
+    /** Whether its latest ping waited long inside the node. Distance, disks and keys do not count towards that. */
+    boolean isSwamped() {
+        return up && queuedMicros > SWAMPED_MICROS;
     }
 
     /** Whether its last try to connect failed on the credentials. */

@@ -35,6 +35,9 @@ final class Window {
 
         /** How many calls the nodes say are too few to be the cause of a delay. */
         int allowance();
+
+        /** Whether most nodes say that they are short of CPU. */
+        boolean isSwamped();
     }
 
     private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -164,6 +167,7 @@ final class Window {
         Waiter next;
         synchronized (this) {
             running--;
+            limit.countEnd();
             next = admitNext();
         }
         if (next != null) {
@@ -230,7 +234,7 @@ final class Window {
             return false;
         }
         allowance = host.allowance();
-        boolean overloaded = limit.review(running, peak, allowance);
+        boolean overloaded = limit.review(running, peak, allowance, host.isSwamped(), nowNanos - reviewedNanos);
         reviewedNanos = nowNanos;
         peak = running;
         samples = 0;

@@ -1,7 +1,6 @@
 package io.landfall.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status.Code;
 import java.util.ArrayList;
@@ -11,6 +10,8 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Time is counted, not measured. The cluster is one queue that serves 10,000 calls a second, some distance away. */
 class WindowTest {
@@ -67,6 +68,11 @@ class WindowTest {
         }
 
         @Override
+        public boolean isSwamped() {
+            return busyUntilNanos - nowNanos > swampedFromNanos;
+        }
+
+        @Override
         public boolean waitsOutOverload() {
             return true;
         }
@@ -83,6 +89,9 @@ class WindowTest {
 
     private long busyUntilNanos;
 
+    /** A ping crosses the queue once, and a call a dozen times. */
+    private final long swampedFromNanos = 1_200 * MS;
+
     @Test
     void anOverloadIsServedNearTheCeilingAndEndsWithItsCause() {
         overloadAndRecover(List.of(window));
@@ -97,27 +106,39 @@ class WindowTest {
         overloadAndRecover(windows);
     }
 
-    /** See "Nodes that are very short of CPU" among the known issues. */
-    @Test
-    void knownIssueNothingIsInTimeIfTheAllowanceTakesLongerThanTheDeadline() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void swampedNodesGoOnServingThoughTheirAllowanceTakesLongerThanTheDeadline(boolean lateAnswersAreTimed) {
         int ceiling = 200;
         allowance = 2_560;
         for (int i = 0; i < 10 * ceiling * 40; i++) {
-            enter(window, 10 * SECOND, call -> serveUntilTheDeadline(call, ceiling));
+            enter(window, 10 * SECOND, call -> serveUntilTheDeadline(call, ceiling, lateAnswersAreTimed));
             pass(SECOND / (10 * ceiling));
         }
 
-        long served = succeededIn(35);
-        assertThatThrownBy(() -> assertThat(served).isGreaterThan(ceiling / 2)).isInstanceOf(AssertionError.class);
+        for (int second = 20; second < 40; second++) {
+            assertThat(succeededIn(second)).as("second %d", second).isGreaterThan(ceiling / 2);
+        }
     }
 
-    private void serveUntilTheDeadline(Call call, int ceiling) {
+    /** All its calls are late, but only their own nodes can tell a long queue from a slow disk. */
+    @Test
+    void slowAnswersOfNodesThatAreNotSwampedLeaveTheWholeAllowance() {
+        foreignDelayNanos = 4 * SECOND;
+        offer(List.of(window), 200, 30);
+        pass(5 * SECOND);
+        assertThat(calls).allMatch(call -> call.succeeded() && call.startNanos - call.dueNanos < SECOND);
+    }
+
+    private void serveUntilTheDeadline(Call call, int ceiling, boolean lateAnswersAreTimed) {
         busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + SECOND / ceiling;
         long delayNanos = busyUntilNanos - nowNanos;
         long leftNanos = call.dueNanos + 10 * SECOND - nowNanos;
         host.after(Math.min(delayNanos, leftNanos), () -> {
             call.endNanos = nowNanos;
-            window.observe(1, delayNanos, delayNanos);
+            if (lateAnswersAreTimed || delayNanos < 2 * SECOND) {
+                window.observe(1, delayNanos, delayNanos);
+            }
             if (delayNanos < leftNanos) {
                 call.result.complete(null);
             } else {

@@ -107,7 +107,9 @@ final class Driver {
 
     private void book(Booking booking, long due, Consumer<BookingFate> ended) {
         long lag = tally.now() - due;
-        if (inFlight.get() >= maxInFlight || lag >= PATIENCE.toNanos()) {
+        // As in the client's window. Or a generator that falls behind would begin every booking just too late to
+        // finish.
+        if (inFlight.get() >= maxInFlight || lag >= PATIENCE.toNanos() / 4 * 3) {
             BookingFate fate = lag >= PATIENCE.toNanos() ? BookingFate.STARVED : BookingFate.SHED;
             tally.booking(booking, fate, 0, due, lag);
             ended.accept(fate);

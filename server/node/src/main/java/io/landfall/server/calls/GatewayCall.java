@@ -94,7 +94,10 @@ final class GatewayCall {
                 .toFailure();
         answer(Answer.newBuilder()
                 .setFailure(empty)
-                .setRoute(routeTo(gateway.bus().self()).toBuilder().setWallMicros(wallMicros)));
+                .setRoute(routeTo(gateway.bus().self()).toBuilder()
+                        .setWallMicros(wallMicros)
+                        .setQueuedMicros(
+                                (int) NANOSECONDS.toMicros(gateway.loop().nanoTime() - startNanos))));
     }
 
     private Route routeTo(int node) {
