@@ -3,7 +3,6 @@ package io.landfall.core.collection;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Change;
-import io.landfall.core.model.TransactionId;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.PageBudget;
 import io.landfall.core.runtime.SizeLimits;
@@ -54,18 +53,14 @@ final class CommitHistory {
         return revision;
     }
 
-    /// Copies what the three have yet to read.
-    ///
-    /// @param header a transaction's header
-    /// @param body its part's body, as an array
     /// @param notes its [WriteMetadata], as an array
-    void append(long nextRevision, Decoder header, Decoder body, Decoder notes) {
+    void append(long nextRevision, LoggedStage stage, Decoder notes) {
         if (nextRevision != revision + 1) {
             throw new IllegalStateException("revision " + nextRevision + " cannot follow " + revision);
         }
         revision = nextRevision;
-        Encoder commit = unsaved.add(header.remaining() + body.remaining() + notes.remaining());
-        TransactionId.copyAsText(header, commit.number(revision)).rest(body).rest(notes);
+        stage.writeIdAndBody(unsaved.add(stage.size() + notes.remaining()).number(revision))
+                .rest(notes);
     }
 
     Consumer<GroupRows.Writer> takeUnsaved(long prunedThrough) {

@@ -229,7 +229,7 @@ final class PartTable {
                 context.mark(Metric.STAGED_BEHIND);
             }
             takeRealRevisions(part);
-            part.header.write(decision).array(part.body);
+            LoggedStage.write(part.header, part.body, decision);
         } else {
             CollectionReplica.Decision.RESTAGE.of(part.ticket, proposals);
             context.mark(Metric.RESTAGED);

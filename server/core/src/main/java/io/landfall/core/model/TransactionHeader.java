@@ -20,6 +20,10 @@ public record TransactionHeader(TransactionId id, long fingerprint, long sinceMi
 
     public static void skip(Decoder in) {
         TransactionId.skip(in);
+        skipAfterId(in);
+    }
+
+    public static void skipAfterId(Decoder in) {
         in.skip(Long.BYTES);
         in.skipNumbers(2);
     }

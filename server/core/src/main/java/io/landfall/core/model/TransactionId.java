@@ -49,16 +49,6 @@ public record TransactionId(Bytes name, int attempt) {
         return out.bytes(name).number(attempt);
     }
 
-    /// Reads an ID, and writes its [#bytes] as an array.
-    public static Encoder copyAsText(Decoder in, Encoder out) {
-        int start = in.position();
-        in.skipArray();
-        int end = in.position();
-        return in.integer() == 1
-                ? out.raw(in.buffer(), start, end - start)
-                : out.bytes(read(new Decoder(in.buffer(), start, in.position())).bytes());
-    }
-
     public static void skip(Decoder in) {
         in.skipArray();
         in.skipNumbers(1);
