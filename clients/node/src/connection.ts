@@ -1,4 +1,5 @@
-import type { Socket } from "node:net";
+import { isIP, type Socket } from "node:net";
+import type { ConnectionOptions } from "node:tls";
 import { ChannelCredentials, Client } from "@grpc/grpc-js";
 
 const CHANNEL_OPTIONS = {
@@ -83,8 +84,17 @@ class Watched extends ChannelCredentials {
 
   override _createSecureConnector(...args: Parameters<ChannelCredentials["_createSecureConnector"]>) {
     const connector = this.inner._createSecureConnector(...args);
+    keepAddressOutOfServerName((connector as { connectionOptions?: ConnectionOptions }).connectionOptions ?? {});
     const connect = connector.connect.bind(connector);
     connector.connect = (socket) => connect(socket).then((secured) => (this.onSocket(socket), secured));
     return connector;
+  }
+}
+
+/** gRPC sends any host as the TLS server name. Node 25 refuses an IP address there. As `host`, it is still verified. */
+function keepAddressOutOfServerName(options: ConnectionOptions): void {
+  if (options.servername && isIP(options.servername)) {
+    options.host = options.servername;
+    delete options.servername;
   }
 }

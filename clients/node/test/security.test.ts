@@ -1,8 +1,11 @@
 // Against a secured cluster: `./landfall cluster up --dir D --secure`, and LANDFALL_TEST_DIR=D. D/reader.token must
 // grant `read`, and D/stranger must be another authority.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { type AddressInfo, connect as dial, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
+import tls from "node:tls";
 import { inspect } from "node:util";
 import { status } from "@grpc/grpc-js";
 import { Kind, Landfall, type Options } from "../src/index.js";
@@ -31,6 +34,25 @@ test("a token works over TLS, within its grants, and is asked for at each call",
     landfall.transact("second", (tx) => tx.put("orders", "k", 2n)),
     { code: status.PERMISSION_DENIED },
   );
+});
+
+test("an IP address is not sent as a server name, which Node 25 refuses", async (t) => {
+  const handshakes = t.mock.method(tls, "connect");
+  await connect(t, { ca, token }).listCollections();
+  const names = handshakes.mock.calls.map((call) => (call.arguments[0] as tls.ConnectionOptions).servername);
+  assert.deepEqual(names, [undefined]);
+});
+
+test("a certificate for another address is refused", async (t) => {
+  const proxy = createServer((near) => {
+    const far = dial(port, "127.0.0.1").on("error", () => near.destroy());
+    near.on("error", () => far.destroy());
+    near.pipe(far).pipe(near);
+  }).listen(0, "127.0.0.2");
+  await once(proxy, "listening");
+  const landfall = new Landfall(`127.0.0.2:${(proxy.address() as AddressInfo).port}`, { ca, token });
+  t.after(() => (landfall.close(), proxy.close()));
+  await assert.rejects(landfall.listCollections(), { code: status.UNAUTHENTICATED, message: /TLS failed/ });
 });
 
 test("credentials come from the environment by default", async (t) => {
