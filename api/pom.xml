@@ -31,6 +31,13 @@
   <build>
     <plugins>
       <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>flatten-maven-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <artifactId>maven-source-plugin</artifactId>
+      </plugin>
+      <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
         <version>3.10.3</version>
@@ -57,4 +64,35 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- For clients/python/generate. -->
+    <profile>
+      <id>python-client</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>io.github.ascopes</groupId>
+            <artifactId>protobuf-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>python</id>
+                <goals><goal>generate</goal></goals>
+                <configuration combine.self="override">
+                  <protocVersion>${protobuf.version}</protocVersion>
+                  <javaEnabled>false</javaEnabled>
+                  <pythonEnabled>true</pythonEnabled>
+                  <pythonStubsEnabled>true</pythonStubsEnabled>
+                  <includes><include>landfall/v1/landfall.proto</include></includes>
+                  <outputDirectory>${project.basedir}/../clients/python/src</outputDirectory>
+                  <registerAsCompilationRoot>false</registerAsCompilationRoot>
+                  <incrementalCompilation>false</incrementalCompilation>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -1,0 +1,154 @@
+// The Node.js client's driver, which clients/conformance.md describes.
+import { readFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { status } from "@grpc/grpc-js";
+import {
+  type Change,
+  type Entry,
+  FateState,
+  Kind,
+  Landfall,
+  LandfallError,
+  type Outcome,
+  Reason,
+  State,
+  type Tx,
+  type Value,
+  type Write,
+} from "../src/index.js";
+
+interface Request {
+  tag: number;
+  client: { nodes: string; deadlineMillis: number; caFile?: string; token?: string };
+  call: string;
+  args: string[];
+}
+
+const RAISED = new Error("RAISED");
+const clients = new Map<string, Landfall>();
+
+for await (const line of createInterface(process.stdin)) {
+  const { tag, client, call, args }: Request = JSON.parse(line);
+  void perform(connect(client), call, args)
+    .then(
+      (result) => ({ tag, result }),
+      (error) => ({ tag, error: (error instanceof LandfallError ? `${status[error.code]}: ` : "") + error.message }),
+    )
+    .then((answer) => console.log(JSON.stringify(answer)));
+}
+clients.forEach((client) => client.close());
+
+function connect(settings: Request["client"]): Landfall {
+  const { nodes, deadlineMillis: deadlineMs, caFile, token } = settings;
+  const ca = caFile === undefined ? undefined : readFileSync(caFile);
+  const client = clients.get(JSON.stringify(settings)) ?? new Landfall(nodes, { deadlineMs, ca, token });
+  clients.set(JSON.stringify(settings), client);
+  return client;
+}
+
+async function perform(client: Landfall, call: string, [first = "", ...rest]: string[]): Promise<unknown> {
+  const [second = "", third = ""] = rest;
+  switch (call) {
+    case "create":
+      await client.createCollection(first);
+      return (await client.listCollections()).map(({ name }) => name);
+    case "transact":
+      return showOutcome(await client.transact(first, (tx) => run(tx, rest.slice(1)), { fingerprint: second }));
+    case "repair": {
+      const partial = (await client.lookup(first))!;
+      return showOutcome(await client.repair(partial, (tx) => run(tx, rest, partial)));
+    }
+    case "lookup":
+    case "resolve":
+      return showOutcome(await client[call](first));
+    case "decline":
+    case "acknowledge":
+      return showOutcome(await client[call](first, second));
+    case "fate": {
+      const fate = await client.fate(first);
+      return fate ? `${FateState[fate.state]} ${fate.attempt}` : "unknown";
+    }
+    case "read":
+      return (await client.read(first, rest)).entries.map(showEntry);
+    case "scan":
+      return (await until(client.scan(first, { prefix: second }))).map(showEntry);
+    case "changes":
+      return (await until(client.changes(first, BigInt(second)))).map(showChange);
+    case "followChanges": {
+      const changes = await until(client.followChanges(first, BigInt(second)), (_, count) => count === Number(third));
+      return changes.map(showChange);
+    }
+    case "partials":
+      return (await until(client.partials())).map(({ id }) => id);
+    case "followPartials": {
+      const events = await until(client.followPartials(first), ({ partial }) => partial.id === second);
+      return events.map(({ partial, cursor }) => `${partial.id} ${cursor}`);
+    }
+    default:
+      throw new Error(`no such call: ${call}`);
+  }
+}
+
+async function run(tx: Tx, steps: string[], partial?: Outcome): Promise<void> {
+  for (const step of steps) {
+    const [verb, collection = "", key = "", value = "", min = ""] = step.split(" ");
+    if (verb === "put" || verb === "insert") {
+      tx[verb](collection, key, parse(value));
+    } else if (verb === "delete") {
+      tx.delete(collection, key);
+    } else if (verb === "add") {
+      tx.add(collection, key, BigInt(value), BigInt(min));
+    } else if (verb === "take") {
+      const left = (await tx.readInt(collection, key)) - BigInt(value);
+      if (left < 0n) {
+        return tx.giveUp("sold out");
+      }
+      tx.put(collection, key, left);
+    } else if (verb === "redo") {
+      partial!.parts.filter((part) => part.state !== State.LANDED).forEach((part) => tx.redo(part));
+    } else {
+      throw RAISED;
+    }
+  }
+}
+
+async function until<T>(stream: AsyncIterable<T>, isLast?: (item: T, count: number) => boolean): Promise<T[]> {
+  const items: T[] = [];
+  for await (const item of stream) {
+    items.push(item);
+    if (isLast?.(item, items.length)) {
+      break;
+    }
+  }
+  return items;
+}
+
+function parse(value: string): Value {
+  const text = value.slice(value.indexOf(":") + 1);
+  return value.startsWith("int:") ? BigInt(text) : value.startsWith("bytes:") ? Buffer.from(text, "hex") : text;
+}
+
+function show({ key, value }: Entry | Write): string {
+  if (value.case === undefined || value.case === "deleted") {
+    return `${key}=absent`;
+  }
+  return `${key}=${value.case}:${value.case === "bytes" ? Buffer.from(value.value).toString("hex") : value.value}`;
+}
+
+function showEntry(entry: Entry): string {
+  return `${show(entry)}@${entry.revision}`;
+}
+
+function showChange({ revision, transaction, writes }: Change): string {
+  return [revision, transaction, ...writes.map(show)].join(" ");
+}
+
+function showOutcome(outcome: Outcome | undefined): unknown {
+  if (!outcome) {
+    return "unknown";
+  }
+  const { id, replay, message } = outcome;
+  const reason = outcome.outcome === Kind.LOST ? Reason[outcome.reason] : "";
+  const parts = outcome.parts.map((part) => `${part.collection} ${State[part.state]}`);
+  return { kind: Kind[outcome.outcome], id, reason, replay, message, parts };
+}

@@ -1,0 +1,53 @@
+"""A typed client for Landfall, with safe retry: `Landfall` blocks, and `AsyncLandfall` is for asyncio."""
+
+from landfall._asyncio import AsyncLandfall, AsyncTx
+from landfall._blocking import Landfall, Tx
+from landfall._draft import Draft
+from landfall._errors import Code, LandfallError
+from landfall._outcomes import (
+    Add,
+    Attempt,
+    Committed,
+    Delete,
+    Fate,
+    FateState,
+    FollowedPartial,
+    Lost,
+    Outcome,
+    Partial,
+    PartOutcome,
+    PartState,
+    Pending,
+    Put,
+    Reason,
+)
+from landfall._values import Change, Entry, Reading, Value
+
+__all__ = [
+    "Add",
+    "AsyncLandfall",
+    "AsyncTx",
+    "Attempt",
+    "Change",
+    "Code",
+    "Committed",
+    "Delete",
+    "Draft",
+    "Entry",
+    "Fate",
+    "FateState",
+    "FollowedPartial",
+    "Landfall",
+    "LandfallError",
+    "Lost",
+    "Outcome",
+    "PartOutcome",
+    "PartState",
+    "Partial",
+    "Pending",
+    "Put",
+    "Reading",
+    "Reason",
+    "Tx",
+    "Value",
+]

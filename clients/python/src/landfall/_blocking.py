@@ -1,0 +1,157 @@
+"""The client whose calls block. Threads may share one."""
+
+import inspect
+from collections.abc import Callable, Iterable, Iterator
+from typing import TypeVar
+
+from landfall._client import BaseClient, Pages
+from landfall._draft import Draft
+from landfall._outcomes import Fate, FollowedPartial, Outcome, Partial
+from landfall._run import BaseTx
+from landfall._values import Change, Entry, Reading, Value, as_int, as_text
+from landfall._waiting import BlockingMailbox, Mailboxes, finish
+
+T = TypeVar("T")
+
+
+class Tx(BaseTx):
+    """What a `transact` function reads and writes through. Reads see the function's own writes.
+
+    The writes land only if every key that was read is still unchanged. Reads are tentative: they may be out of date,
+    or show a write that has yet to commit. A run that saw such a value counts only if the value proves right, and
+    otherwise the function runs again. That holds too if it gives up or raises.
+    """
+
+    def read(self, collection: str, key: str) -> Value | None:
+        """None if the key is absent."""
+        return self.read_many(collection, (key,))[0]
+
+    def read_int(self, collection: str, key: str) -> int:
+        """An absent key is 0. Raises TypeError if the key holds text or bytes."""
+        return as_int(key, self.read(collection, key))
+
+    def read_text(self, collection: str, key: str) -> str | None:
+        """None if the key is absent. Raises TypeError if it holds an integer or bytes."""
+        return as_text(key, self.read(collection, key))
+
+    def read_many(self, collection: str, keys: Iterable[str]) -> list[Value | None]:
+        """Reads several keys in one call."""
+        return finish(self._read(collection, keys, lambda values: values))
+
+
+class Landfall(BaseClient):
+    """A client of a Landfall cluster. Make one, and share it between threads.
+
+    Every call moves to another of the given nodes when one fails, falls silent or cannot serve, and is sent again
+    until its deadline. A call that is refused, or a read with no answer by then, raises `LandfallError`.
+    """
+
+    def __enter__(self) -> "Landfall":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def transact(self, name: str, function: Callable[[Tx], object], *, fingerprint: str = "") -> Outcome:
+        """Runs the function and submits what it wrote, until that commits, is refused for good, or time runs out.
+
+        The function may run several times, and should have no other effects. A partial is never tried again.
+
+        A name lands at most once. After a crash, an exception or a pending outcome, call again with the same name: if
+        the earlier call landed or gave up, that is the outcome, and its `replay` is true. That holds even if the
+        function now raises: the error is passed on only once the ledger has said that nothing holds the name.
+
+        The fingerprint stands for the request, in 1,024 bytes at most. A name that was used with another one is an
+        ALREADY_EXISTS error instead of a replay.
+        """
+
+        async def run(tx: Tx) -> None:
+            if inspect.iscoroutine(result := function(tx)):
+                result.close()
+                raise TypeError("Landfall cannot run an async function. Use AsyncLandfall.")
+
+        return finish(self._transact(name, fingerprint, Tx, run))
+
+    def repair(self, partial: Partial, function: Callable[[Tx], object]) -> Outcome:
+        """As `transact`, for the one transaction that repairs this partial and so closes it.
+
+        At most one repair lands, and every caller gets that one's outcome. After a loss, call again with the same plan
+        or another; but a loss for PARTIAL_CLOSED means that it was acknowledged.
+        """
+        return self.transact(partial.repair_name, function)
+
+    def submit(self, id: str, draft: Draft, *, fingerprint: str = "") -> Outcome:
+        """Submits exactly this transaction. It is pending only if the deadline comes first. Safe to call again."""
+        return finish(self._submit(id, draft, fingerprint))
+
+    def get(self, collection: str, key: str) -> Value | None:
+        """A key's up-to-date value. None if it is absent."""
+        return self.read(collection, (key,)).entries[0].value
+
+    def read(self, collection: str, keys: Iterable[str]) -> Reading:
+        """An up-to-date read of these keys, all at one revision."""
+        return finish(self._read(collection, keys))
+
+    def scan(self, collection: str, *, prefix: str = "", start: str = "", end: str = "") -> Iterator[Entry]:
+        """Keys in order, from `start` and before `end`. Each page is fetched when it is needed, at its own revision."""
+        return _items(self._scan(collection, prefix, start, end))
+
+    def changes(self, collection: str, after: int = 0) -> Iterator[Change]:
+        """The commit order, from the revision after this one until it has caught up."""
+        return _items(self._changes(collection, after, follow=False))
+
+    def follow_changes(self, collection: str, after: int = 0) -> Iterator[Change]:
+        """The same without end, and with no gap or repeat whichever nodes fail.
+
+        It raises if the client is closed, or nothing answers for a whole deadline. Follow again after the last
+        revision seen.
+        """
+        return _items(self._changes(collection, after, follow=True))
+
+    def partials(self) -> Iterator[Partial]:
+        """Every partial that has been neither acknowledged nor repaired."""
+        return _items(self._partials())
+
+    def follow_partials(self, cursor: str = "") -> Iterator[FollowedPartial]:
+        """Every partial after the cursor, open or closed, without end. Save a cursor once its partial is dealt with."""
+        return _items(self._follow_partials(cursor))
+
+    def acknowledge(self, id: str, note: str = "") -> Partial:
+        """Closes a partial without a repair, and shuts out any later one. The result says what closed it first."""
+        return finish(self._acknowledge(id, note))
+
+    def fate(self, name: str) -> Fate | None:
+        """What has become of a name so far, whichever attempt decided it. None if the ledger has seen none of it."""
+        return finish(self._fate(name))
+
+    def decline(self, name: str, why: str) -> Outcome:
+        """Ends a name for good. The result is a loss with the first reason given, or an attempt that landed."""
+        return finish(self._decline(name, why))
+
+    def lookup(self, id: str) -> Outcome | None:
+        """One attempt's outcome so far. None if the ID is unknown, which is not yet a loss."""
+        return finish(self._lookup(id))
+
+    def resolve(self, id: str) -> Outcome:
+        """Waits for one attempt's outcome. An unknown ID becomes lost for good."""
+        return finish(self._resolve(id))
+
+    def create_collection(self, name: str) -> None:
+        """Harmless to repeat. Returns once the collection serves."""
+        finish(self._create_collection(name))
+
+    def list_collections(self) -> list[str]:
+        return finish(self._list_collections())
+
+    @staticmethod
+    def _mailboxes() -> Mailboxes:
+        return BlockingMailbox
+
+
+def _items(pages: Pages[T]) -> Iterator[T]:
+    while True:
+        try:
+            page = finish(pages.asend(None))
+        except StopAsyncIteration:
+            return
+        yield from page

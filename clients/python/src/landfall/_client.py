@@ -1,0 +1,196 @@
+"""What each call of `Landfall` and `AsyncLandfall` does. A stream is given as pages, which those two take apart."""
+
+import copy
+import dataclasses
+import weakref
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
+from time import monotonic
+from typing import TypeAlias, TypeVar
+
+from landfall._attempts import Attempts, TxT
+from landfall._clock import ClusterClock
+from landfall._credentials import Credentials, File, Token
+from landfall._draft import Draft, encode
+from landfall._ledger import Ledger, shortened
+from landfall._nodes import Nodes
+from landfall._outcomes import Fate, FollowedPartial, Outcome, Partial, fate_of, outcome_of
+from landfall._run import Run
+from landfall._settings import Settings
+from landfall._values import (
+    Change,
+    Entry,
+    Reading,
+    change_of,
+    entries_of,
+    require_keys,
+    require_revision,
+    require_text,
+)
+from landfall._waiting import Mailboxes
+from landfall.v1 import landfall_pb2 as pb
+
+T = TypeVar("T")
+SelfT = TypeVar("SelfT", bound="BaseClient")
+Pages: TypeAlias = AsyncGenerator[list[T], None]
+
+# Shorter than the time that a call stays with one node.
+_FOLLOW_WAIT_SECONDS = 1
+
+
+class BaseClient:
+    def __init__(
+        self,
+        nodes: str | Sequence[str],
+        *,
+        ca_file: File | None = None,
+        token: Token | None = None,
+        deadline: float = 30,
+        patience: float = 2,
+        hold: float | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        """Connects when it is first used. Times are in seconds.
+
+        Args:
+            nodes: `HOST:PORT[,HOST:PORT...]`, or a list of them.
+            ca_file: The cluster's `ca.crt`. By default, the file that `LANDFALL_CA` names.
+            token: A token, or a function that gives the current one for each new connection. It is only ever sent over
+                TLS. By default, what is in the file that `LANDFALL_TOKEN_FILE` names, or else `LANDFALL_TOKEN`.
+            deadline: How long a call, or a whole `transact`, keeps trying.
+            patience: The longest line for a key that `transact` joins. A longer one fails it with a `saturated_key`.
+            hold: How long a staged part is safe from rivals. By default the cluster decides.
+            timeout: How long one attempt may take to stage its parts. By default the cluster decides.
+        """
+        self._settings = Settings(deadline, patience, hold, timeout)
+        self._nodes = Nodes(nodes, Credentials(ca_file, token), self._mailboxes())
+        self._clock = ClusterClock(self._nodes)
+        # The sessions' threads would otherwise outlive a client that is dropped unclosed.
+        weakref.finalize(self._clock, self._nodes.close)
+
+    def with_deadline(self: SelfT, seconds: float) -> SelfT:
+        """The same client and connections, with another deadline. Closing either closes both."""
+        other = copy.copy(self)
+        other._settings = dataclasses.replace(self._settings, deadline=seconds)
+        return other
+
+    def close(self) -> None:
+        """Ends the calls that are still open: reads and streams fail, and transactions are pending."""
+        self._nodes.close()
+
+    @staticmethod
+    def _mailboxes() -> Mailboxes:
+        raise NotImplementedError
+
+    async def _create_collection(self, name: str) -> None:
+        await self._call(pb.Call(create_collection={"name": require_text("The name", name)}))
+
+    async def _list_collections(self) -> list[str]:
+        answer = await self._call(pb.Call(list_collections=pb.ListCollectionsRequest()))
+        return [collection.name for collection in answer.collections.collections]
+
+    async def _read(self, collection: str, keys: Iterable[str]) -> Reading:
+        request = pb.ReadRequest(collection=require_text("The collection", collection), keys=require_keys(keys))
+        read = (await self._call(pb.Call(read=request))).read
+        return Reading(read.revision, entries_of(read.entries))
+
+    async def _scan(self, collection: str, prefix: str, start: str, end: str) -> Pages[Entry]:
+        call = pb.Call()
+        call.scan.collection = require_text("The collection", collection)
+        call.scan.prefix = require_text("The prefix", prefix)
+        call.scan.start = require_text("The start", start)
+        call.scan.end = require_text("The end", end)
+        while True:
+            page = (await self._call(call)).scan
+            yield entries_of(page.entries)
+            if not page.next_page_token:
+                return
+            call.scan.page_token = page.next_page_token
+
+    async def _changes(self, collection: str, after: int, *, follow: bool) -> Pages[Change]:
+        call = pb.Call()
+        call.changes.collection = require_text("The collection", collection)
+        call.changes.after = require_revision(after)
+        call.changes.wait.seconds = _FOLLOW_WAIT_SECONDS if follow else 0
+        while True:
+            page = (await self._call(call)).changes
+            if page.changes:
+                call.changes.after = page.changes[-1].revision
+                yield [change_of(change) for change in page.changes]
+            if not follow and call.changes.after >= page.revision:
+                return
+
+    async def _partials(self) -> Pages[Partial]:
+        call = pb.Call(partials=pb.PartialsRequest())
+        while True:
+            page = (await self._call(call)).partials
+            yield [Partial(partial) for partial in page.partials]
+            if not page.next_page_token:
+                return
+            call.partials.page_token = page.next_page_token
+
+    async def _follow_partials(self, cursor: str) -> Pages[FollowedPartial]:
+        call = pb.Call()
+        call.partial_feed.cursor = require_text("The cursor", cursor)
+        call.partial_feed.wait.seconds = _FOLLOW_WAIT_SECONDS
+        while True:
+            page = (await self._call(call)).partial_feed
+            yield [FollowedPartial(Partial(event.partial), event.cursor) for event in page.events]
+            call.partial_feed.cursor = page.cursor
+
+    async def _transact(
+        self, name: str, fingerprint: str, new_tx: Callable[[Run], TxT], function: Callable[[TxT], Awaitable[None]]
+    ) -> Outcome:
+        require_text("The fingerprint", fingerprint)
+
+        def run(deadline: float) -> Awaitable[pb.Outcome]:
+            attempts: Attempts[TxT] = Attempts(self._nodes, self._clock, self._settings, name, fingerprint, deadline)
+            return attempts.run(new_tx, function)
+
+        return outcome_of(await self._admit(run))
+
+    async def _submit(self, id: str, draft: Draft, fingerprint: str) -> Outcome:
+        if not isinstance(draft, Draft):
+            raise TypeError(f"submit takes a Draft, not {type(draft).__name__}.")
+        call = pb.Call()
+        call.submit.id = require_text("The ID", id)
+        self._settings.time(call.submit)
+        encode(draft, call.submit)
+        ledger = Ledger.for_new_call(self._nodes, require_text("The fingerprint", fingerprint))
+        return outcome_of(await self._admit(lambda deadline: ledger.submit(call, deadline)))
+
+    async def _fate(self, name: str) -> Fate | None:
+        require_text("The name", name)
+        fate = await self._admit(lambda deadline: Ledger(self._nodes).fate(name, deadline))
+        return None if fate is None else fate_of(fate)
+
+    async def _decline(self, name: str, why: str) -> Outcome:
+        require_text("The name", name)
+        declined = pb.Declined(note=shortened(require_text("The reason", why)))
+        ledger = Ledger.for_new_call(self._nodes)
+        return outcome_of(await self._admit(lambda deadline: ledger.decline(name, declined, deadline)))
+
+    async def _lookup(self, id: str) -> Outcome | None:
+        require_text("The ID", id)
+        outcome = await self._admit(lambda deadline: Ledger(self._nodes).lookup(id, deadline))
+        return None if outcome is None else outcome_of(outcome)
+
+    async def _resolve(self, id: str) -> Outcome:
+        require_text("The ID", id)
+        return outcome_of(await self._admit(lambda deadline: Ledger(self._nodes).resolve(id, deadline)))
+
+    async def _acknowledge(self, id: str, note: str) -> Partial:
+        request = pb.AcknowledgeRequest(id=require_text("The ID", id), note=require_text("The note", note))
+        return Partial((await self._call(pb.Call(acknowledge=request))).outcome)
+
+    def _call(self, call: pb.Call) -> Awaitable[pb.Answer]:
+        return self._admit(lambda deadline: self._nodes.call(call, deadline))
+
+    async def _admit(self, call: Callable[[float], Awaitable[T]]) -> T:
+        """Runs the call, which is given its deadline, once the window has room for it."""
+        deadline = monotonic() + self._settings.deadline
+        window = self._nodes.window
+        await window.enter(deadline)
+        try:
+            return await call(deadline)
+        finally:
+            window.leave()

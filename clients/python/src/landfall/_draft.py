@@ -1,0 +1,128 @@
+"""The writes and checks of one transaction, as they are gathered."""
+
+from landfall._outcomes import Action, Add, Delete, PartOutcome, Put
+from landfall._values import Value, require_integer, require_revision, require_text, require_value
+from landfall.v1 import landfall_pb2 as pb
+
+
+class PartDraft:
+    __slots__ = ("actions", "checks", "inserts", "revision")
+
+    def __init__(self) -> None:
+        self.actions: dict[str, Action] = {}
+        self.checks: dict[str, int] = {}
+        self.inserts: dict[str, int] = {}
+        """The checks that inserts imply. Each is 0."""
+        self.revision: int | None = None
+
+
+class Writes:
+    """What a `Draft` and the argument of a `transact` function have in common."""
+
+    def __init__(self) -> None:
+        self._parts: dict[str, PartDraft] = {}
+
+    def put(self, collection: str, key: str, value: Value) -> None:
+        action = Put(require_text("The key", key), require_value(value))
+        self._part(collection).actions[key] = action
+
+    def insert(self, collection: str, key: str, value: Value) -> None:
+        """A put that is valid only if the key is absent, or this transaction has deleted it."""
+        action = Put(require_text("The key", key), require_value(value))
+        part = self._part(collection)
+        earlier = part.actions.get(key)
+        if earlier is None:
+            self._expect_absent(collection, part, key)
+        elif not isinstance(earlier, Delete):
+            raise ValueError(f"This transaction already writes {key}, so it cannot insert it.")
+        part.actions[key] = action
+
+    def delete(self, collection: str, key: str) -> None:
+        action = Delete(require_text("The key", key))
+        self._part(collection).actions[key] = action
+
+    def add(self, collection: str, key: str, delta: int, *, min: int | None = None, max: int | None = None) -> None:
+        """Adds to an integer, or to 0, if the sum stays within the bounds. It needs no read, so rivals do not queue."""
+        action = Add(
+            require_text("The key", key),
+            require_integer("The delta", delta),
+            None if min is None else require_integer("The min", min),
+            None if max is None else require_integer("The max", max),
+        )
+        actions = self._part(collection).actions
+        if key in actions:
+            raise ValueError(f"This transaction already writes {key}. Make it one action.")
+        actions[key] = action
+
+    def redo(self, missing: PartOutcome) -> None:
+        """Takes on the adds of a partial's part that did not land. Their bounds apply again, but not its checks.
+
+        It raises if the part puts or deletes, or if a check of it failed: ask the partial's `can_be_redone` first.
+        """
+        if obstacle := missing.obstacle_to_redo():
+            raise ValueError(
+                f"The part in {missing.collection} cannot be redone, because {obstacle}."
+                " Read the keys again and say what to write, or acknowledge the partial."
+            )
+        for action in missing.actions:
+            if isinstance(action, Add):
+                self.add(missing.collection, action.key, action.delta, min=action.min, max=action.max)
+
+    def _expect_absent(self, collection: str, part: PartDraft, key: str) -> None:
+        raise NotImplementedError
+
+    def _part(self, collection: str) -> PartDraft:
+        part = self._parts.get(collection)
+        if part is None:
+            part = self._parts[require_text("The collection", collection)] = PartDraft()
+        return part
+
+
+class Draft(Writes):
+    """A transaction for `submit`, whose checks are made by hand. `transact` makes them for you, and retries."""
+
+    def expect(self, collection: str, key: str, revision: int) -> None:
+        """Valid only while the key is at this revision. 0 means absent."""
+        require_text("The key", key)
+        require_revision(revision)
+        if self._part(collection).checks.setdefault(key, revision) != revision:
+            raise ValueError(f"This transaction already expects {key} to be at another revision.")
+
+    def expect_collection(self, collection: str, revision: int) -> None:
+        """Valid only while the whole collection is at this revision."""
+        require_revision(revision)
+        part = self._part(collection)
+        if part.revision not in (None, revision):
+            raise ValueError(f"This transaction already expects {collection} to be at another revision.")
+        part.revision = revision
+
+    def _expect_absent(self, collection: str, part: PartDraft, key: str) -> None:
+        self.expect(collection, key, 0)
+
+
+def encode(writes: Writes, transaction: pb.Transaction) -> None:
+    """Fills the message in place: building its pieces apart would copy each of them once for every level."""
+    for collection, draft in writes._parts.items():
+        part = transaction.parts.add(collection=collection, revision=draft.revision)
+        for key, revision in (draft.inserts | draft.checks).items():
+            part.checks.add(key=key, revision=revision)
+        new_action = part.actions.add
+        for action in draft.actions.values():
+            if isinstance(action, Put):
+                put = new_action().put
+                put.key, value = action
+                if isinstance(value, str):
+                    put.text = value
+                elif isinstance(value, int):
+                    put.int = value
+                else:
+                    put.bytes = value
+            elif isinstance(action, Add):
+                add = new_action().add
+                add.key, add.delta, least, most = action
+                if least is not None:
+                    add.min = least
+                if most is not None:
+                    add.max = most
+            else:
+                new_action().delete.key = action.key

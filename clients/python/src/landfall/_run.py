@@ -1,0 +1,116 @@
+"""One run of a `transact` function: what it has read, written and decided."""
+
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from typing import Any, TypeAlias, TypeVar
+
+from landfall._draft import PartDraft, Writes
+from landfall._ledger import shortened
+from landfall._outcomes import Action, Add, Put
+from landfall._values import Value, as_int, require_keys, require_text, value_of
+from landfall.v1 import landfall_pb2 as pb
+
+T = TypeVar("T")
+Fetch: TypeAlias = Callable[[str, list[str]], Awaitable[pb.ReadResponse]]
+
+
+class Run:
+    def __init__(self, fetch: Fetch) -> None:
+        self._fetch = fetch
+        self.seen: dict[str, dict[str, tuple[int, Value | None]]] = {}
+        """The revision and the value of each key that it has read, by collection."""
+        self.turns: dict[str, list[str]] = {}
+        """The keys on which it may hold turns."""
+        self.refusal: pb.Declined | None = None
+        """Why the name is to be declined. There is a cause if this library found that an insert could never pass."""
+        self.read_tentatively = False
+        self.read_provisional_value = False
+        self.open_reads = 0
+        self.ended = False
+
+    def require_open(self) -> None:
+        if self.ended:
+            raise RuntimeError("This run has ended, so this would be no part of it. Finish all work before returning.")
+
+    async def load(self, collection: str, keys: list[str]) -> dict[str, tuple[int, Value | None]]:
+        """If two reads of one key overlap, the first answer stands, since a key has only one check."""
+        if missing := [key for key in dict.fromkeys(keys) if key not in self.seen.get(collection, ())]:
+            self.turns.setdefault(collection, []).extend(missing)
+            response = await self._fetch(collection, missing)
+            self.require_open()
+            self.read_tentatively |= response.tentative
+            seen = self.seen.setdefault(collection, {})
+            for key, entry in zip(missing, response.entries, strict=True):
+                self.read_provisional_value |= entry.provisional
+                seen.setdefault(key, (entry.revision, value_of(entry)))
+        return self.seen.get(collection, {})
+
+
+class BaseTx(Writes):
+    def __init__(self, run: Run) -> None:
+        super().__init__()
+        self._run = run
+
+    def give_up(self, why: str) -> None:
+        """Submits nothing, and declines the name for good. Return after it.
+
+        This and every later call with the name end in a loss with this message, of which 1,024 bytes are kept. But if
+        what the function read did not hold together at one moment, it runs again instead. If another call with the
+        name has landed, that is the outcome. To leave the name open, raise. A repair is never declined.
+        """
+        self._refuse(pb.Declined(note=shortened(require_text("The reason", why))))
+
+    def _read(
+        self, collection: str, keys: Iterable[str], shape: Callable[[list[Value | None]], T]
+    ) -> Coroutine[Any, Any, T]:
+        """The read is open from this call on, so that one which is never awaited is noticed."""
+        self._run.require_open()
+        listed = require_keys(keys)
+        part = self._parts.get(require_text("The collection", collection))
+        own = [(key, part.actions.get(key) if part else None) for key in listed]
+        self._run.open_reads += 1
+        return self._values(collection, own, shape)
+
+    async def _values(
+        self, collection: str, own: list[tuple[str, Action | None]], shape: Callable[[list[Value | None]], T]
+    ) -> T:
+        try:
+            needed = [key for key, action in own if action is None or isinstance(action, Add)]
+            seen = await self._run.load(collection, needed)
+        finally:
+            self._run.open_reads -= 1
+        values: list[Value | None] = []
+        for key, action in own:
+            if action is None:
+                values.append(seen[key][1])
+            elif isinstance(action, Add):
+                values.append(as_int(key, seen[key][1]) + action.delta)
+            else:
+                values.append(action.value if isinstance(action, Put) else None)
+        return shape(values)
+
+    def _expect_absent(self, collection: str, part: PartDraft, key: str) -> None:
+        part.inserts[key] = 0
+
+    def _part(self, collection: str) -> PartDraft:
+        self._run.require_open()
+        return super()._part(collection)
+
+    def _refuse(self, why: pb.Declined) -> None:
+        self._run.require_open()
+        if self._run.refusal is None:
+            self._run.refusal = why
+
+    def _finish(self) -> None:
+        """The function has returned, so its reads become checks. An insert of a key that it saw can never pass."""
+        run = self._run
+        for collection, seen in run.seen.items():
+            part = self._part(collection)
+            for key, (revision, _) in seen.items():
+                part.checks[key] = revision
+                if revision and key in part.inserts:
+                    note = shortened(f"{key} in {collection} is at revision {revision}.")
+                    self._refuse(pb.Declined(note=note, cause=pb.EXISTS))
+        if run.refusal is None and run.open_reads:
+            raise RuntimeError("The function returned before its reads did. Await every read.")
+        if run.refusal is None and not self._parts:
+            raise RuntimeError("The function returned without reading, writing or giving up.")

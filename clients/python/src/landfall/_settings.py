@@ -1,0 +1,32 @@
+"""A client's times, in seconds."""
+
+from dataclasses import dataclass, fields
+
+from landfall.v1 import landfall_pb2 as pb
+
+# Long enough to stand for "for ever", and short enough for every timer and field that it goes into.
+_MOST_SECONDS = 1_000_000
+
+
+@dataclass(frozen=True)
+class Settings:
+    deadline: float
+    patience: float
+    hold: float | None
+    timeout: float | None
+
+    def __post_init__(self) -> None:
+        for field in fields(self):
+            seconds = getattr(self, field.name)
+            if seconds is None and field.name in ("hold", "timeout"):
+                continue
+            if isinstance(seconds, bool) or not isinstance(seconds, (int, float)):
+                raise TypeError(f"{field.name} must be a number of seconds, not {type(seconds).__name__}.")
+            if not 0 <= seconds <= _MOST_SECONDS:
+                raise ValueError(f"{field.name} must be from 0 to {_MOST_SECONDS:,} seconds.")
+
+    def time(self, transaction: pb.Transaction) -> None:
+        if self.hold is not None:
+            transaction.hold.FromMicroseconds(round(self.hold * 1e6))
+        if self.timeout is not None:
+            transaction.timeout.FromMicroseconds(round(self.timeout * 1e6))

@@ -1,0 +1,105 @@
+"""What collections hold, and the checks that keep a mistaken argument from being stored as something else."""
+
+from collections.abc import Iterable
+from typing import NamedTuple, TypeAlias
+
+from landfall.v1 import landfall_pb2 as pb
+
+Value: TypeAlias = str | bytes | int
+"""Text, bytes, or a signed 64-bit integer."""
+
+
+class Entry(NamedTuple):
+    """An absent key has no value, and revision 0."""
+
+    key: str
+    value: Value | None
+    revision: int
+    transaction: str
+    """The ID of the transaction that last wrote the key."""
+
+
+class Reading(NamedTuple):
+    """Keys as they were at one revision of their collection."""
+
+    revision: int
+    entries: list[Entry]
+    """One for each key asked for, in the same order."""
+
+
+class Change(NamedTuple):
+    """One committed part. Revisions count up from 1 without gaps."""
+
+    revision: int
+    transaction: str
+    writes: dict[str, Value | None]
+    """What each key became. An add shows the sum, and a delete None."""
+
+
+def value_of(message: pb.Entry | pb.Write | pb.Put) -> Value | None:
+    kind = message.WhichOneof("value")
+    return None if kind is None or kind == "deleted" else getattr(message, kind)
+
+
+def entries_of(entries: Iterable[pb.Entry]) -> list[Entry]:
+    return [Entry(each.key, value_of(each), each.revision, each.transaction) for each in entries]
+
+
+def change_of(change: pb.Change) -> Change:
+    return Change(change.revision, change.transaction, {write.key: value_of(write) for write in change.writes})
+
+
+def require_text(what: str, text: object) -> str:
+    """Protobuf would take None for an empty string, and bytes for text."""
+    if not isinstance(text, str):
+        raise TypeError(f"{what} must be a str, not {type(text).__name__}.")
+    if not text.isascii():
+        try:
+            text.encode()
+        except UnicodeEncodeError:
+            raise ValueError(f"{what} has half a surrogate pair, which UTF-8 cannot hold.") from None
+    return text
+
+
+def require_keys(keys: Iterable[str]) -> list[str]:
+    if isinstance(keys, (str, bytes)):
+        raise TypeError("The keys must be a list of str, not one string.")
+    return [require_text("A key", key) for key in keys]
+
+
+def require_integer(what: str, number: object) -> int:
+    if not isinstance(number, int) or isinstance(number, bool):
+        raise TypeError(f"{what} must be an int, not {type(number).__name__}.")
+    if not -(2**63) <= number < 2**63:
+        raise ValueError(f"{what} does not fit in 64 bits.")
+    return number
+
+
+def require_revision(revision: object) -> int:
+    number = require_integer("The revision", revision)
+    if number < 0:
+        raise ValueError("The revision must not be negative.")
+    return number
+
+
+def require_value(value: object) -> Value:
+    """A buffer is copied, since its owner may change it before it is sent."""
+    if isinstance(value, str):
+        return require_text("The text", value)
+    if isinstance(value, (bytes, bytearray, memoryview)):
+        return bytes(value)
+    if isinstance(value, int) and not isinstance(value, bool):
+        return require_integer("The value", value)
+    raise TypeError(f"A value must be a str, bytes or an int, not {type(value).__name__}.")
+
+
+def as_int(key: str, value: Value | None) -> int:
+    if value is not None and not isinstance(value, int):
+        raise TypeError(f"{key} does not hold an integer.")
+    return value or 0
+
+
+def as_text(key: str, value: Value | None) -> str | None:
+    if value is not None and not isinstance(value, str):
+        raise TypeError(f"{key} does not hold text.")
+    return value

@@ -1,0 +1,158 @@
+"""Limits how many of the application's calls run at once, by the delays that their answers report.
+
+A whole `transact` is one call, so it is admitted once. The excess waits here, where it costs the cluster nothing and
+holds no turns. docs/concepts/overload.md has the rules, which all the clients share.
+"""
+
+import threading
+import time
+from collections import OrderedDict
+from time import monotonic
+
+from landfall._errors import Code, LandfallError
+from landfall._waiting import Mailbox, Mailboxes
+
+# Enough queueing to keep every node busy, and little enough that no turn runs out.
+_TARGET_SECONDS = 0.03
+# A delay counts for at most this many targets, so that one slow node in five slows nobody's other work.
+_MOST_LOAD = 2
+_REVIEW_SECONDS = 0.1
+_FIRST_SIZE = 64
+# A limit is at most this many times what lately ran, or a surge after a calm would all be let through at once.
+_HEADROOM = 2
+_BACKLOG_SECONDS = 1
+# One start in this many goes to the oldest call, or callers that each wait for their last answer could starve.
+_STARTS_PER_OLDEST = 8
+# Catching up has failed once a call has been shed for every this many that still wait.
+_WAITING_PER_SHED = 8
+# The backlog then starts only while this share of the allowance is running, which is too little to queue.
+_BACKLOG_SHARE_OF_ALLOWANCE = 8
+
+
+class Limit:
+    """A number of calls that may run at once, moved so that their mean delay stays at the target."""
+
+    def __init__(self) -> None:
+        self.size = _FIRST_SIZE
+        self._reviewed = monotonic()
+        self._samples = 0
+        self._delay = 0.0
+        self._distance = 0.0
+
+    def observe(self, took: float, delay: float) -> None:
+        self._samples += 1
+        self._delay += min(delay, _MOST_LOAD * _TARGET_SECONDS)
+        self._distance += max(0, took - delay)
+
+    def is_due(self, now: float) -> bool:
+        """A distant cluster is given a round trip to show the effect of each change."""
+        return now - self._reviewed >= max(_REVIEW_SECONDS, self._distance / (self._samples or 1))
+
+    def review(self, now: float, running: int, peak: int, floor: int) -> None:
+        load = self._delay / _TARGET_SECONDS / (self._samples or 1)
+        if load <= 1:
+            # Calls that wait for a key or a dead collection give no samples, and must not shut the others out.
+            growth = (1 - load) ** 2 if self._samples else 1 / 16
+            self.size = int(min(self.size + 1 + self.size * growth, max(_FIRST_SIZE, _HEADROOM * peak)))
+        elif running <= self.size:
+            # While more are running than it allows, the last cut has yet to take effect.
+            self.size = int(min(self.size, peak) * (1 - (load - 1) / 4))
+        self.size = max(self.size, floor, 1)
+        self._reviewed, self._samples, self._delay, self._distance = now, 0, 0, 0
+
+
+class Window:
+    """The newest goes first. Calls that have waited for a second take the room that is left, oldest first."""
+
+    def __init__(self, mailboxes: Mailboxes) -> None:
+        self._mailboxes = mailboxes
+        self._lock = threading.Lock()
+        self._limit = Limit()
+        self._allowance = 0
+        self._waiting: OrderedDict[Mailbox[bool], float] = OrderedDict()
+        self._running = 0
+        self._peak = 0
+        self._starts_since_oldest = 0
+        self._shed = 0
+        self._ticking = False
+
+    async def enter(self, deadline: float) -> None:
+        """Raises if the call would have less than a quarter of its time left. Otherwise, call `leave` afterwards."""
+        with self._lock:
+            if self._running < self._limit.size:
+                self._count_start()
+                return
+            mailbox: Mailbox[bool] = self._mailboxes()
+            now = monotonic()
+            self._shed = self._shed if self._waiting else 0
+            self._waiting[mailbox] = now
+            if not self._ticking:
+                self._ticking = True
+                threading.Thread(target=self._tick, name="landfall window", daemon=True).start()
+        try:
+            admitted = await mailbox.get((deadline - now) * 0.75)
+        except BaseException:
+            if not self._withdraw(mailbox):
+                self.leave()
+            raise
+        if not admitted and self._withdraw(mailbox):
+            raise LandfallError(
+                Code.RESOURCE_EXHAUSTED, "The cluster is overloaded, and this call sent nothing. Try again later."
+            )
+
+    def leave(self) -> None:
+        with self._lock:
+            self._running -= 1
+            self._admit()
+
+    def observe(self, took: float, delay: float, allowance: int) -> None:
+        """Takes in one answer's time, and how much of that it spent in queues."""
+        with self._lock:
+            self._allowance = allowance
+            self._limit.observe(took, delay)
+
+    def refused(self) -> None:
+        with self._lock:
+            self._limit.observe(0, _MOST_LOAD * _TARGET_SECONDS)
+
+    def _withdraw(self, mailbox: Mailbox[bool]) -> bool:
+        """False if it has been admitted meanwhile."""
+        with self._lock:
+            waited = self._waiting.pop(mailbox, None) is not None
+            self._shed += waited
+            return waited
+
+    def _tick(self) -> None:
+        """The limit must grow even while no call ends."""
+        while True:
+            time.sleep(_REVIEW_SECONDS)
+            with self._lock:
+                self._admit()
+                if not self._waiting:
+                    self._ticking = False
+                    return
+
+    def _admit(self) -> None:
+        now = monotonic()
+        if self._limit.is_due(now):
+            self._limit.review(now, self._running, self._peak, self._allowance)
+            self._peak = self._running
+        while self._waiting and self._running < self._limit.size:
+            oldests_turn = self._starts_since_oldest >= _STARTS_PER_OLDEST
+            only_backlog = now - next(reversed(self._waiting.values())) >= _BACKLOG_SECONDS
+            if only_backlog and not oldests_turn and not self._has_room_for_backlog():
+                return
+            if oldests_turn:
+                self._starts_since_oldest = 0
+            self._count_start()
+            mailbox, _ = self._waiting.popitem(last=not (oldests_turn or only_backlog))
+            mailbox.put(True)
+
+    def _has_room_for_backlog(self) -> bool:
+        is_catching_up = self._shed * _WAITING_PER_SHED <= len(self._waiting)
+        return is_catching_up or self._running <= self._allowance / _BACKLOG_SHARE_OF_ALLOWANCE
+
+    def _count_start(self) -> None:
+        self._running += 1
+        self._starts_since_oldest += 1
+        self._peak = max(self._peak, self._running)

@@ -1,0 +1,1 @@
+"""Generated from landfall.proto by `clients/python/generate`."""

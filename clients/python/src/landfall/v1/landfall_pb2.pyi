@@ -1,0 +1,641 @@
+from google.protobuf import descriptor_pb2 as _descriptor_pb2
+from google.protobuf import duration_pb2 as _duration_pb2
+from google.protobuf import timestamp_pb2 as _timestamp_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    REASON_UNSPECIFIED: _ClassVar[Reason]
+    STALE: _ClassVar[Reason]
+    EXISTS: _ClassVar[Reason]
+    OUT_OF_BOUNDS: _ClassVar[Reason]
+    NOT_AN_INTEGER: _ClassVar[Reason]
+    OVERFLOW: _ClassVar[Reason]
+    BUSY: _ClassVar[Reason]
+    OVERTAKEN: _ClassVar[Reason]
+    TIMED_OUT: _ClassVar[Reason]
+    INTERRUPTED: _ClassVar[Reason]
+    RESOLVED: _ClassVar[Reason]
+    OTHER_ATTEMPT: _ClassVar[Reason]
+    NO_ACTIONS: _ClassVar[Reason]
+    PARTIAL_CLOSED: _ClassVar[Reason]
+    DECLINED: _ClassVar[Reason]
+REASON_UNSPECIFIED: Reason
+STALE: Reason
+EXISTS: Reason
+OUT_OF_BOUNDS: Reason
+NOT_AN_INTEGER: Reason
+OVERFLOW: Reason
+BUSY: Reason
+OVERTAKEN: Reason
+TIMED_OUT: Reason
+INTERRUPTED: Reason
+RESOLVED: Reason
+OTHER_ATTEMPT: Reason
+NO_ACTIONS: Reason
+PARTIAL_CLOSED: Reason
+DECLINED: Reason
+HTTP_FIELD_NUMBER: _ClassVar[int]
+http: _descriptor.FieldDescriptor
+
+class CreateCollectionRequest(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class Collection(_message.Message):
+    __slots__ = ("name", "members")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    members: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, name: _Optional[str] = ..., members: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class ListCollectionsRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListCollectionsResponse(_message.Message):
+    __slots__ = ("collections",)
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    collections: _containers.RepeatedCompositeFieldContainer[Collection]
+    def __init__(self, collections: _Optional[_Iterable[_Union[Collection, _Mapping]]] = ...) -> None: ...
+
+class ReadRequest(_message.Message):
+    __slots__ = ("collection", "keys", "turn", "tentative")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    TURN_FIELD_NUMBER: _ClassVar[int]
+    TENTATIVE_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    keys: _containers.RepeatedScalarFieldContainer[str]
+    turn: Turn
+    tentative: bool
+    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ..., turn: _Optional[_Union[Turn, _Mapping]] = ..., tentative: bool = ...) -> None: ...
+
+class Turn(_message.Message):
+    __slots__ = ("name", "since_micros", "release", "whole", "patience_millis", "shared", "dated_by_ping")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    SINCE_MICROS_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_FIELD_NUMBER: _ClassVar[int]
+    WHOLE_FIELD_NUMBER: _ClassVar[int]
+    PATIENCE_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    SHARED_FIELD_NUMBER: _ClassVar[int]
+    DATED_BY_PING_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    since_micros: int
+    release: bool
+    whole: bool
+    patience_millis: int
+    shared: bool
+    dated_by_ping: bool
+    def __init__(self, name: _Optional[str] = ..., since_micros: _Optional[int] = ..., release: bool = ..., whole: bool = ..., patience_millis: _Optional[int] = ..., shared: bool = ..., dated_by_ping: bool = ...) -> None: ...
+
+class ReadResponse(_message.Message):
+    __slots__ = ("revision", "entries", "contended", "tentative")
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    CONTENDED_FIELD_NUMBER: _ClassVar[int]
+    TENTATIVE_FIELD_NUMBER: _ClassVar[int]
+    revision: int
+    entries: _containers.RepeatedCompositeFieldContainer[Entry]
+    contended: bool
+    tentative: bool
+    def __init__(self, revision: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., contended: bool = ..., tentative: bool = ...) -> None: ...
+
+class Entry(_message.Message):
+    __slots__ = ("key", "revision", "text", "bytes", "int", "transaction", "provisional")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    INT_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    PROVISIONAL_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    revision: int
+    text: str
+    bytes: bytes
+    int: int
+    transaction: str
+    provisional: bool
+    def __init__(self, key: _Optional[str] = ..., revision: _Optional[int] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., transaction: _Optional[str] = ..., provisional: bool = ...) -> None: ...
+
+class ScanRequest(_message.Message):
+    __slots__ = ("collection", "prefix", "start", "end", "limit", "page_token", "local")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    LOCAL_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    prefix: str
+    start: str
+    end: str
+    limit: int
+    page_token: str
+    local: bool
+    def __init__(self, collection: _Optional[str] = ..., prefix: _Optional[str] = ..., start: _Optional[str] = ..., end: _Optional[str] = ..., limit: _Optional[int] = ..., page_token: _Optional[str] = ..., local: bool = ...) -> None: ...
+
+class ScanResponse(_message.Message):
+    __slots__ = ("revision", "entries", "next_page_token")
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    revision: int
+    entries: _containers.RepeatedCompositeFieldContainer[Entry]
+    next_page_token: str
+    def __init__(self, revision: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
+
+class ChangesRequest(_message.Message):
+    __slots__ = ("collection", "after", "limit", "local", "wait")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    LOCAL_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    after: int
+    limit: int
+    local: bool
+    wait: _duration_pb2.Duration
+    def __init__(self, collection: _Optional[str] = ..., after: _Optional[int] = ..., limit: _Optional[int] = ..., local: bool = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class ChangesResponse(_message.Message):
+    __slots__ = ("revision", "changes")
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    revision: int
+    changes: _containers.RepeatedCompositeFieldContainer[Change]
+    def __init__(self, revision: _Optional[int] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ...) -> None: ...
+
+class Change(_message.Message):
+    __slots__ = ("revision", "transaction", "writes")
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    WRITES_FIELD_NUMBER: _ClassVar[int]
+    revision: int
+    transaction: str
+    writes: _containers.RepeatedCompositeFieldContainer[Write]
+    def __init__(self, revision: _Optional[int] = ..., transaction: _Optional[str] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ...) -> None: ...
+
+class Write(_message.Message):
+    __slots__ = ("key", "text", "bytes", "int", "deleted")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    INT_FIELD_NUMBER: _ClassVar[int]
+    DELETED_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    text: str
+    bytes: bytes
+    int: int
+    deleted: bool
+    def __init__(self, key: _Optional[str] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., deleted: bool = ...) -> None: ...
+
+class Transaction(_message.Message):
+    __slots__ = ("id", "timeout", "hold", "parts", "since_micros", "dated_by_ping", "urgent", "call_id", "fingerprint")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_FIELD_NUMBER: _ClassVar[int]
+    HOLD_FIELD_NUMBER: _ClassVar[int]
+    PARTS_FIELD_NUMBER: _ClassVar[int]
+    SINCE_MICROS_FIELD_NUMBER: _ClassVar[int]
+    DATED_BY_PING_FIELD_NUMBER: _ClassVar[int]
+    URGENT_FIELD_NUMBER: _ClassVar[int]
+    CALL_ID_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    timeout: _duration_pb2.Duration
+    hold: _duration_pb2.Duration
+    parts: _containers.RepeatedCompositeFieldContainer[Part]
+    since_micros: int
+    dated_by_ping: bool
+    urgent: bool
+    call_id: int
+    fingerprint: str
+    def __init__(self, id: _Optional[str] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., hold: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., since_micros: _Optional[int] = ..., dated_by_ping: bool = ..., urgent: bool = ..., call_id: _Optional[int] = ..., fingerprint: _Optional[str] = ...) -> None: ...
+
+class Part(_message.Message):
+    __slots__ = ("collection", "revision", "checks", "actions")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    CHECKS_FIELD_NUMBER: _ClassVar[int]
+    ACTIONS_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    revision: int
+    checks: _containers.RepeatedCompositeFieldContainer[Check]
+    actions: _containers.RepeatedCompositeFieldContainer[Action]
+    def __init__(self, collection: _Optional[str] = ..., revision: _Optional[int] = ..., checks: _Optional[_Iterable[_Union[Check, _Mapping]]] = ..., actions: _Optional[_Iterable[_Union[Action, _Mapping]]] = ...) -> None: ...
+
+class Check(_message.Message):
+    __slots__ = ("key", "revision")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    revision: int
+    def __init__(self, key: _Optional[str] = ..., revision: _Optional[int] = ...) -> None: ...
+
+class Action(_message.Message):
+    __slots__ = ("put", "delete", "add")
+    PUT_FIELD_NUMBER: _ClassVar[int]
+    DELETE_FIELD_NUMBER: _ClassVar[int]
+    ADD_FIELD_NUMBER: _ClassVar[int]
+    put: Put
+    delete: Delete
+    add: Add
+    def __init__(self, put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ...) -> None: ...
+
+class Put(_message.Message):
+    __slots__ = ("key", "text", "bytes", "int")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    INT_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    text: str
+    bytes: bytes
+    int: int
+    def __init__(self, key: _Optional[str] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ...) -> None: ...
+
+class Delete(_message.Message):
+    __slots__ = ("key",)
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    def __init__(self, key: _Optional[str] = ...) -> None: ...
+
+class Add(_message.Message):
+    __slots__ = ("key", "delta", "min", "max")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    DELTA_FIELD_NUMBER: _ClassVar[int]
+    MIN_FIELD_NUMBER: _ClassVar[int]
+    MAX_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    delta: int
+    min: int
+    max: int
+    def __init__(self, key: _Optional[str] = ..., delta: _Optional[int] = ..., min: _Optional[int] = ..., max: _Optional[int] = ...) -> None: ...
+
+class OutcomeRequest(_message.Message):
+    __slots__ = ("id", "wait", "call_id", "fingerprint")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FIELD_NUMBER: _ClassVar[int]
+    CALL_ID_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    wait: _duration_pb2.Duration
+    call_id: int
+    fingerprint: str
+    def __init__(self, id: _Optional[str] = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., call_id: _Optional[int] = ..., fingerprint: _Optional[str] = ...) -> None: ...
+
+class DeclineRequest(_message.Message):
+    __slots__ = ("name", "why", "call_id", "fingerprint")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    WHY_FIELD_NUMBER: _ClassVar[int]
+    CALL_ID_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    why: Declined
+    call_id: int
+    fingerprint: str
+    def __init__(self, name: _Optional[str] = ..., why: _Optional[_Union[Declined, _Mapping]] = ..., call_id: _Optional[int] = ..., fingerprint: _Optional[str] = ...) -> None: ...
+
+class Declined(_message.Message):
+    __slots__ = ("note", "cause", "collections")
+    NOTE_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    note: str
+    cause: Reason
+    collections: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, note: _Optional[str] = ..., cause: _Optional[_Union[Reason, str]] = ..., collections: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class Outcome(_message.Message):
+    __slots__ = ("id", "outcome", "parts", "reason", "retryable", "other_attempt", "message", "repair_name", "closure", "time", "replay", "declined", "fate")
+    class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        KIND_UNSPECIFIED: _ClassVar[Outcome.Kind]
+        COMMITTED: _ClassVar[Outcome.Kind]
+        LOST: _ClassVar[Outcome.Kind]
+        PARTIAL: _ClassVar[Outcome.Kind]
+        PENDING: _ClassVar[Outcome.Kind]
+    KIND_UNSPECIFIED: Outcome.Kind
+    COMMITTED: Outcome.Kind
+    LOST: Outcome.Kind
+    PARTIAL: Outcome.Kind
+    PENDING: Outcome.Kind
+    ID_FIELD_NUMBER: _ClassVar[int]
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    PARTS_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    RETRYABLE_FIELD_NUMBER: _ClassVar[int]
+    OTHER_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    REPAIR_NAME_FIELD_NUMBER: _ClassVar[int]
+    CLOSURE_FIELD_NUMBER: _ClassVar[int]
+    TIME_FIELD_NUMBER: _ClassVar[int]
+    REPLAY_FIELD_NUMBER: _ClassVar[int]
+    DECLINED_FIELD_NUMBER: _ClassVar[int]
+    FATE_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    outcome: Outcome.Kind
+    parts: _containers.RepeatedCompositeFieldContainer[PartOutcome]
+    reason: Reason
+    retryable: bool
+    other_attempt: str
+    message: str
+    repair_name: str
+    closure: Closure
+    time: _timestamp_pb2.Timestamp
+    replay: bool
+    declined: Declined
+    fate: Fate
+    def __init__(self, id: _Optional[str] = ..., outcome: _Optional[_Union[Outcome.Kind, str]] = ..., parts: _Optional[_Iterable[_Union[PartOutcome, _Mapping]]] = ..., reason: _Optional[_Union[Reason, str]] = ..., retryable: bool = ..., other_attempt: _Optional[str] = ..., message: _Optional[str] = ..., repair_name: _Optional[str] = ..., closure: _Optional[_Union[Closure, _Mapping]] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., replay: bool = ..., declined: _Optional[_Union[Declined, _Mapping]] = ..., fate: _Optional[_Union[Fate, _Mapping]] = ...) -> None: ...
+
+class Fate(_message.Message):
+    __slots__ = ("name", "state", "attempt", "outcome", "attempts", "unlisted", "next_id")
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        STATE_UNSPECIFIED: _ClassVar[Fate.State]
+        COMMITTED: _ClassVar[Fate.State]
+        PARTIAL: _ClassVar[Fate.State]
+        DECLINED: _ClassVar[Fate.State]
+        PENDING: _ClassVar[Fate.State]
+        LOST: _ClassVar[Fate.State]
+        WITHHELD: _ClassVar[Fate.State]
+    STATE_UNSPECIFIED: Fate.State
+    COMMITTED: Fate.State
+    PARTIAL: Fate.State
+    DECLINED: Fate.State
+    PENDING: Fate.State
+    LOST: Fate.State
+    WITHHELD: Fate.State
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
+    UNLISTED_FIELD_NUMBER: _ClassVar[int]
+    NEXT_ID_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    state: Fate.State
+    attempt: str
+    outcome: Outcome
+    attempts: _containers.RepeatedCompositeFieldContainer[Attempt]
+    unlisted: int
+    next_id: str
+    def __init__(self, name: _Optional[str] = ..., state: _Optional[_Union[Fate.State, str]] = ..., attempt: _Optional[str] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., attempts: _Optional[_Iterable[_Union[Attempt, _Mapping]]] = ..., unlisted: _Optional[int] = ..., next_id: _Optional[str] = ...) -> None: ...
+
+class Attempt(_message.Message):
+    __slots__ = ("id", "outcome", "reason", "time", "collections")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    TIME_FIELD_NUMBER: _ClassVar[int]
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    outcome: Outcome.Kind
+    reason: Reason
+    time: _timestamp_pb2.Timestamp
+    collections: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, id: _Optional[str] = ..., outcome: _Optional[_Union[Outcome.Kind, str]] = ..., reason: _Optional[_Union[Reason, str]] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., collections: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class Closure(_message.Message):
+    __slots__ = ("acknowledged", "repair")
+    ACKNOWLEDGED_FIELD_NUMBER: _ClassVar[int]
+    REPAIR_FIELD_NUMBER: _ClassVar[int]
+    acknowledged: str
+    repair: str
+    def __init__(self, acknowledged: _Optional[str] = ..., repair: _Optional[str] = ...) -> None: ...
+
+class PartOutcome(_message.Message):
+    __slots__ = ("collection", "state", "revision", "reason", "key", "actions", "saturated")
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        STATE_UNSPECIFIED: _ClassVar[PartOutcome.State]
+        LANDED: _ClassVar[PartOutcome.State]
+        NOT_LANDED: _ClassVar[PartOutcome.State]
+        STAGED: _ClassVar[PartOutcome.State]
+        UNKNOWN: _ClassVar[PartOutcome.State]
+    STATE_UNSPECIFIED: PartOutcome.State
+    LANDED: PartOutcome.State
+    NOT_LANDED: PartOutcome.State
+    STAGED: PartOutcome.State
+    UNKNOWN: PartOutcome.State
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    ACTIONS_FIELD_NUMBER: _ClassVar[int]
+    SATURATED_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    state: PartOutcome.State
+    revision: int
+    reason: Reason
+    key: str
+    actions: _containers.RepeatedCompositeFieldContainer[Action]
+    saturated: bool
+    def __init__(self, collection: _Optional[str] = ..., state: _Optional[_Union[PartOutcome.State, str]] = ..., revision: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., key: _Optional[str] = ..., actions: _Optional[_Iterable[_Union[Action, _Mapping]]] = ..., saturated: bool = ...) -> None: ...
+
+class PartialsRequest(_message.Message):
+    __slots__ = ("limit", "page_token")
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    limit: int
+    page_token: str
+    def __init__(self, limit: _Optional[int] = ..., page_token: _Optional[str] = ...) -> None: ...
+
+class PartialsResponse(_message.Message):
+    __slots__ = ("partials", "next_page_token")
+    PARTIALS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    partials: _containers.RepeatedCompositeFieldContainer[Outcome]
+    next_page_token: str
+    def __init__(self, partials: _Optional[_Iterable[_Union[Outcome, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
+
+class PartialFeedRequest(_message.Message):
+    __slots__ = ("cursor", "limit", "wait", "only_open")
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FIELD_NUMBER: _ClassVar[int]
+    ONLY_OPEN_FIELD_NUMBER: _ClassVar[int]
+    cursor: str
+    limit: int
+    wait: _duration_pb2.Duration
+    only_open: bool
+    def __init__(self, cursor: _Optional[str] = ..., limit: _Optional[int] = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., only_open: bool = ...) -> None: ...
+
+class PartialFeedResponse(_message.Message):
+    __slots__ = ("events", "cursor", "caught_up")
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[PartialEvent]
+    cursor: str
+    caught_up: bool
+    def __init__(self, events: _Optional[_Iterable[_Union[PartialEvent, _Mapping]]] = ..., cursor: _Optional[str] = ..., caught_up: bool = ...) -> None: ...
+
+class PartialEvent(_message.Message):
+    __slots__ = ("partial", "cursor")
+    PARTIAL_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    partial: Outcome
+    cursor: str
+    def __init__(self, partial: _Optional[_Union[Outcome, _Mapping]] = ..., cursor: _Optional[str] = ...) -> None: ...
+
+class AcknowledgeRequest(_message.Message):
+    __slots__ = ("id", "note")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    NOTE_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    note: str
+    def __init__(self, id: _Optional[str] = ..., note: _Optional[str] = ...) -> None: ...
+
+class Calls(_message.Message):
+    __slots__ = ("calls", "linger_micros")
+    CALLS_FIELD_NUMBER: _ClassVar[int]
+    LINGER_MICROS_FIELD_NUMBER: _ClassVar[int]
+    calls: _containers.RepeatedCompositeFieldContainer[Call]
+    linger_micros: int
+    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., linger_micros: _Optional[int] = ...) -> None: ...
+
+class Call(_message.Message):
+    __slots__ = ("tag", "deadline_millis", "create_collection", "list_collections", "read", "scan", "changes", "submit", "lookup", "resolve", "partials", "partial_feed", "acknowledge", "decline", "begun")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    DEADLINE_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    CREATE_COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    LIST_COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    SCAN_FIELD_NUMBER: _ClassVar[int]
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    SUBMIT_FIELD_NUMBER: _ClassVar[int]
+    LOOKUP_FIELD_NUMBER: _ClassVar[int]
+    RESOLVE_FIELD_NUMBER: _ClassVar[int]
+    PARTIALS_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_FEED_FIELD_NUMBER: _ClassVar[int]
+    ACKNOWLEDGE_FIELD_NUMBER: _ClassVar[int]
+    DECLINE_FIELD_NUMBER: _ClassVar[int]
+    BEGUN_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    deadline_millis: int
+    create_collection: CreateCollectionRequest
+    list_collections: ListCollectionsRequest
+    read: ReadRequest
+    scan: ScanRequest
+    changes: ChangesRequest
+    submit: Transaction
+    lookup: OutcomeRequest
+    resolve: OutcomeRequest
+    partials: PartialsRequest
+    partial_feed: PartialFeedRequest
+    acknowledge: AcknowledgeRequest
+    decline: DeclineRequest
+    begun: bool
+    def __init__(self, tag: _Optional[int] = ..., deadline_millis: _Optional[int] = ..., create_collection: _Optional[_Union[CreateCollectionRequest, _Mapping]] = ..., list_collections: _Optional[_Union[ListCollectionsRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., changes: _Optional[_Union[ChangesRequest, _Mapping]] = ..., submit: _Optional[_Union[Transaction, _Mapping]] = ..., lookup: _Optional[_Union[OutcomeRequest, _Mapping]] = ..., resolve: _Optional[_Union[OutcomeRequest, _Mapping]] = ..., partials: _Optional[_Union[PartialsRequest, _Mapping]] = ..., partial_feed: _Optional[_Union[PartialFeedRequest, _Mapping]] = ..., acknowledge: _Optional[_Union[AcknowledgeRequest, _Mapping]] = ..., decline: _Optional[_Union[DeclineRequest, _Mapping]] = ..., begun: bool = ...) -> None: ...
+
+class Answers(_message.Message):
+    __slots__ = ("answers",)
+    ANSWERS_FIELD_NUMBER: _ClassVar[int]
+    answers: _containers.RepeatedCompositeFieldContainer[Answer]
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ...) -> None: ...
+
+class Answer(_message.Message):
+    __slots__ = ("tag", "failure", "collection", "collections", "read", "scan", "changes", "outcome", "partials", "partial_feed", "route", "other_attempt", "timing")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_FIELD_NUMBER: _ClassVar[int]
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    SCAN_FIELD_NUMBER: _ClassVar[int]
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    PARTIALS_FIELD_NUMBER: _ClassVar[int]
+    PARTIAL_FEED_FIELD_NUMBER: _ClassVar[int]
+    ROUTE_FIELD_NUMBER: _ClassVar[int]
+    OTHER_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    TIMING_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    failure: Failure
+    collection: Collection
+    collections: ListCollectionsResponse
+    read: ReadResponse
+    scan: ScanResponse
+    changes: ChangesResponse
+    outcome: Outcome
+    partials: PartialsResponse
+    partial_feed: PartialFeedResponse
+    route: Route
+    other_attempt: str
+    timing: Timing
+    def __init__(self, tag: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., collection: _Optional[_Union[Collection, _Mapping]] = ..., collections: _Optional[_Union[ListCollectionsResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanResponse, _Mapping]] = ..., changes: _Optional[_Union[ChangesResponse, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., partials: _Optional[_Union[PartialsResponse, _Mapping]] = ..., partial_feed: _Optional[_Union[PartialFeedResponse, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., other_attempt: _Optional[str] = ..., timing: _Optional[_Union[Timing, _Mapping]] = ...) -> None: ...
+
+class Timing(_message.Message):
+    __slots__ = ("node_micros", "delay_micros", "allowance")
+    NODE_MICROS_FIELD_NUMBER: _ClassVar[int]
+    DELAY_MICROS_FIELD_NUMBER: _ClassVar[int]
+    ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
+    node_micros: int
+    delay_micros: int
+    allowance: int
+    def __init__(self, node_micros: _Optional[int] = ..., delay_micros: _Optional[int] = ..., allowance: _Optional[int] = ...) -> None: ...
+
+class Route(_message.Message):
+    __slots__ = ("node", "ledger_shards", "wall_micros", "unfit")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    LEDGER_SHARDS_FIELD_NUMBER: _ClassVar[int]
+    WALL_MICROS_FIELD_NUMBER: _ClassVar[int]
+    UNFIT_FIELD_NUMBER: _ClassVar[int]
+    node: int
+    ledger_shards: int
+    wall_micros: int
+    unfit: bool
+    def __init__(self, node: _Optional[int] = ..., ledger_shards: _Optional[int] = ..., wall_micros: _Optional[int] = ..., unfit: bool = ...) -> None: ...
+
+class Failure(_message.Message):
+    __slots__ = ("code", "message", "retry_after_millis", "first", "pruned_through", "fate", "other_request", "saturated_key")
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AFTER_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    FIRST_FIELD_NUMBER: _ClassVar[int]
+    PRUNED_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    FATE_FIELD_NUMBER: _ClassVar[int]
+    OTHER_REQUEST_FIELD_NUMBER: _ClassVar[int]
+    SATURATED_KEY_FIELD_NUMBER: _ClassVar[int]
+    code: int
+    message: str
+    retry_after_millis: int
+    first: Outcome
+    pruned_through: int
+    fate: Fate
+    other_request: bool
+    saturated_key: SaturatedKey
+    def __init__(self, code: _Optional[int] = ..., message: _Optional[str] = ..., retry_after_millis: _Optional[int] = ..., first: _Optional[_Union[Outcome, _Mapping]] = ..., pruned_through: _Optional[int] = ..., fate: _Optional[_Union[Fate, _Mapping]] = ..., other_request: bool = ..., saturated_key: _Optional[_Union[SaturatedKey, _Mapping]] = ...) -> None: ...
+
+class SaturatedKey(_message.Message):
+    __slots__ = ("collection", "key")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    key: str
+    def __init__(self, collection: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
+
+class HttpRoute(_message.Message):
+    __slots__ = ("get", "put", "post", "body")
+    GET_FIELD_NUMBER: _ClassVar[int]
+    PUT_FIELD_NUMBER: _ClassVar[int]
+    POST_FIELD_NUMBER: _ClassVar[int]
+    BODY_FIELD_NUMBER: _ClassVar[int]
+    get: str
+    put: str
+    post: str
+    body: str
+    def __init__(self, get: _Optional[str] = ..., put: _Optional[str] = ..., post: _Optional[str] = ..., body: _Optional[str] = ...) -> None: ...

@@ -1,0 +1,172 @@
+"""The Python client's driver, which clients/conformance.md describes. With `asyncio`, it drives that client."""
+
+import asyncio
+import inspect
+import itertools
+import json
+import sys
+import threading
+from functools import cache
+
+from landfall import AsyncLandfall, Landfall, LandfallError, Lost
+
+IS_ASYNC = sys.argv[1:] == ["asyncio"]
+PRINTING = threading.Lock()
+
+
+class RaisedError(Exception):
+    pass
+
+
+@cache
+def connect(settings):
+    given = json.loads(settings)
+    return (AsyncLandfall if IS_ASYNC else Landfall)(
+        given["nodes"], deadline=given["deadlineMillis"] / 1000, ca_file=given.get("caFile"), token=given.get("token")
+    )
+
+
+async def done(result):
+    """The same code drives both clients."""
+    return await result if inspect.isawaitable(result) else result
+
+
+def run_to_end(coroutine):
+    try:
+        coroutine.send(None)
+    except StopIteration:
+        return
+    raise AssertionError("the blocking client suspended")
+
+
+async def until(stream, is_last=lambda item: False):
+    items = []
+    while not items or not is_last(items[-1]):
+        item = await anext(stream, None) if IS_ASYNC else next(stream, None)
+        if item is None:
+            break
+        items.append(item)
+    return items
+
+
+def function(steps, partial=None):
+    async def run(tx):
+        for step in steps:
+            match step.split(" "):
+                case ["put" | "insert" as verb, collection, key, value]:
+                    getattr(tx, verb)(collection, key, parse(value))
+                case ["delete", collection, key]:
+                    tx.delete(collection, key)
+                case ["add", collection, key, delta, least]:
+                    tx.add(collection, key, int(delta), min=int(least))
+                case ["take", collection, key, wanted]:
+                    left = await done(tx.read_int(collection, key)) - int(wanted)
+                    if left < 0:
+                        tx.give_up("sold out")
+                        return
+                    tx.put(collection, key, left)
+                case ["redo"]:
+                    for part in partial.missing:
+                        tx.redo(part)
+                case _:
+                    raise RaisedError
+
+    return run if IS_ASYNC else lambda tx: run_to_end(run(tx))
+
+
+def parse(value):
+    kind, text = value.split(":", 1)
+    return {"int": int, "text": str, "bytes": bytes.fromhex}[kind](text)
+
+
+def show(value):
+    if value is None:
+        return "absent"
+    if isinstance(value, bytes):
+        return f"bytes:{value.hex()}"
+    return f"{'int' if isinstance(value, int) else 'text'}:{value}"
+
+
+def show_entries(entries):
+    return [f"{entry.key}={show(entry.value)}@{entry.revision}" for entry in entries]
+
+
+def show_changes(changes):
+    return [
+        " ".join([str(revision), transaction, *(f"{key}={show(value)}" for key, value in writes.items())])
+        for revision, transaction, writes in changes
+    ]
+
+
+def show_outcome(outcome):
+    if outcome is None:
+        return "unknown"
+    return {
+        "kind": type(outcome).__name__.upper(),
+        "id": outcome.id,
+        "reason": outcome.reason.name if isinstance(outcome, Lost) else "",
+        "replay": outcome.replay,
+        "message": outcome.message,
+        "parts": [f"{part.collection} {part.state.name}" for part in outcome.parts],
+    }
+
+
+async def perform(client, words):
+    match words:
+        case ["create", name]:
+            await done(client.create_collection(name))
+            return await done(client.list_collections())
+        case ["transact", name, fingerprint, *steps]:
+            return show_outcome(await done(client.transact(name, function(steps), fingerprint=fingerprint)))
+        case ["repair", id, *steps]:
+            partial = await done(client.lookup(id))
+            return show_outcome(await done(client.repair(partial, function(steps, partial))))
+        case ["lookup" | "resolve" | "decline" | "acknowledge" as call, *args]:
+            return show_outcome(await done(getattr(client, call)(*args)))
+        case ["fate", name]:
+            fate = await done(client.fate(name))
+            return f"{fate.state.name} {fate.attempt}" if fate else "unknown"
+        case ["read", collection, *keys]:
+            return show_entries((await done(client.read(collection, keys))).entries)
+        case ["scan", collection, prefix]:
+            return show_entries(await until(client.scan(collection, prefix=prefix)))
+        case ["changes", collection, after]:
+            return show_changes(await until(client.changes(collection, int(after))))
+        case ["followChanges", collection, after, count]:
+            seen = itertools.count(1)
+            stream = client.follow_changes(collection, int(after))
+            return show_changes(await until(stream, lambda _: next(seen) == int(count)))
+        case ["partials"]:
+            return [partial.id for partial in await until(client.partials())]
+        case ["followPartials", cursor, last]:
+            events = await until(client.follow_partials(cursor), lambda event: event.partial.id == last)
+            return [f"{partial.id} {cursor}" for partial, cursor in events]
+    raise ValueError(f"no such call: {words}")
+
+
+async def serve(client, request):
+    try:
+        answer = {"result": await perform(client, [request["call"], *request["args"]])}
+    except LandfallError as error:
+        answer = {"error": str(error)}
+    except RaisedError:
+        answer = {"error": "RAISED"}
+    except Exception as error:
+        answer = {"error": repr(error)}
+    with PRINTING:
+        print(json.dumps({"tag": request["tag"], **answer}), flush=True)
+
+
+def main():
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    for line in sys.stdin.buffer:
+        request = json.loads(line)
+        serving = serve(connect(json.dumps(request["client"], sort_keys=True)), request)
+        if IS_ASYNC:
+            asyncio.run_coroutine_threadsafe(serving, loop)
+        else:
+            threading.Thread(target=run_to_end, args=(serving,), daemon=True).start()
+
+
+main()

@@ -1,0 +1,183 @@
+"""What the table of retry cases cannot say: Python's own mistakes, cancelling, clocks and the window."""
+
+import asyncio
+import pickle
+import random
+import time
+import unittest
+
+from scripted import COMMITTED, PONG, ScriptedNode, eventually, sound
+
+from landfall import AsyncLandfall, Code, Draft, Landfall, LandfallError, Partial, Reason
+from landfall._window import Limit
+from landfall.v1 import landfall_pb2 as pb
+
+
+def unknown_names(call):
+    return {"failure": {"code": Code.NOT_FOUND}} if call.HasField("lookup") else sound(call)
+
+
+def increment(tx):
+    tx.put("c", "k", tx.read_int("c", "k") + 1)
+
+
+class TransactTest(unittest.TestCase):
+    def setUp(self):
+        self.node = ScriptedNode(self, unknown_names)
+        self.landfall = Landfall(self.node.address)
+        self.addCleanup(self.landfall.close)
+
+    def test_whatever_protobuf_would_store_as_something_else_is_an_error(self):
+        async def awaited(tx):
+            tx.put("c", "k", 1)
+
+        mistakes = [
+            lambda tx: tx.put("c", "k", None),
+            lambda tx: tx.put("c", "k", True),
+            lambda tx: tx.put("c", "k", 1.0),
+            lambda tx: tx.put("c", "k", 2**63),
+            lambda tx: tx.put("c", "k", "\ud800"),
+            lambda tx: tx.put("c", None, 1),
+            lambda tx: tx.put(b"c", "k", 1),
+            lambda tx: tx.add("c", "k", -1.0),
+            lambda tx: tx.add("c", "k", -1, min="0"),
+            lambda tx: (tx.add("c", "k", 1), tx.add("c", "k", 1)),
+            lambda tx: tx.read_many("c", "key"),
+            lambda tx: tx.give_up(None),
+            awaited,
+        ]
+        for number, mistake in enumerate(mistakes):
+            with self.subTest(number), self.assertRaises((TypeError, ValueError)):
+                self.landfall.transact("b", mistake)
+        for name in (None, "", "b~2"):
+            with self.subTest(name), self.assertRaises((TypeError, ValueError)):
+                self.landfall.transact(name, increment)
+        self.assertEqual(self.node.requests("submit") + self.node.requests("decline"), [])
+
+    def test_a_bound_of_zero_and_an_empty_value_are_sent(self):
+        draft, buffer = Draft(), bytearray(b"x")
+        draft.add("c", "a", -1, min=0, max=0)
+        draft.put("c", "b", 0)
+        draft.put("c", "c", buffer)
+        draft.expect_collection("c", 0)
+        buffer[0] = 0
+        self.landfall.submit("b", draft)
+        actions = [
+            {"add": {"key": "a", "delta": -1, "min": 0, "max": 0}},
+            {"put": {"key": "b", "int": 0}},
+            {"put": {"key": "c", "bytes": b"x"}},
+        ]
+        self.assertEqual(self.node.requests("submit")[0].parts[0], pb.Part(collection="c", revision=0, actions=actions))
+
+    def test_a_write_after_the_function_has_returned_is_an_error(self):
+        kept = []
+        self.landfall.transact("b", lambda tx: (kept.append(tx), tx.put("c", "k", 1)))
+        self.assertRaises(RuntimeError, kept[0].put, "c", "k", 2)
+
+    def test_several_keys_are_read_in_one_call_and_all_checked(self):
+        seen = []
+        self.landfall.transact(
+            "b", lambda tx: (tx.put("c", "own", 1), seen.extend(tx.read_many("c", ["a", "own", "b"])))
+        )
+        self.assertEqual(seen, [None, 1, None])
+        self.assertEqual([list(read.keys) for read in self.node.requests("read")], [["a", "b"]])
+        self.assertEqual([check.key for check in self.node.requests("submit")[0].parts[0].checks], ["a", "b"])
+
+    def test_reads_of_one_key_that_overlap_see_the_value_that_is_checked(self):
+        def changing(call):
+            count = len(self.node.calls)
+            return {"read": {"entries": [{"revision": count, "int": count}]}} if call.HasField("read") else sound(call)
+
+        async def function(tx):
+            seen.extend(await asyncio.gather(tx.read("c", "k"), tx.read("c", "k")))
+
+        self.node.script, seen = changing, []
+        asyncio.run(AsyncLandfall(self.node.address).transact("b", function))
+        self.assertEqual(seen, [self.node.requests("submit")[0].parts[0].checks[0].revision] * 2)
+
+    def test_a_cancelled_call_submits_nothing_and_gives_back_its_turn_and_its_place(self):
+        async def main():
+            async def function(tx):
+                await tx.read("c", "k")
+                asyncio.current_task().cancel()
+                await asyncio.sleep(600)
+
+            calls = [landfall.transact(f"b{n}", function) for n in range(200)]
+            ends = await asyncio.gather(*calls, return_exceptions=True)
+            self.assertEqual({type(end) for end in ends}, {asyncio.CancelledError})
+
+        landfall = AsyncLandfall(self.node.address)
+        self.addCleanup(landfall.close)
+        asyncio.run(main())
+        eventually(lambda: sum(read.turn.release for read in self.node.requests("read")) == 200)
+        self.assertEqual(self.node.requests("submit"), [])
+        self.assertEqual(landfall._nodes.window._running, 0)
+
+    def test_a_replay_releases_its_turns(self):
+        replay = {"outcome": {"outcome": "COMMITTED", "replay": True}}
+        self.node.script = lambda call: replay if call.HasField("submit") else sound(call)
+        self.assertTrue(self.landfall.transact("b", increment).replay)
+        eventually(lambda: any(read.turn.release for read in self.node.requests("read")))
+
+    def test_a_second_delivery_is_another_call_even_if_random_is_seeded(self):
+        for _ in range(2):
+            random.seed(1)
+            self.landfall.transact("b", increment)
+        self.assertEqual(len({submit.call_id for submit in self.node.requests("submit")}), 2)
+
+    def test_even_the_first_call_is_dated_by_the_clusters_clock(self):
+        for offset in (-3600, 3600):
+            now = int((time.time() + offset) * 1e6)
+            pong = {**PONG, "route": {"wallMicros": now}}
+            node = ScriptedNode(self, lambda call, pong=pong: sound(call) if call.WhichOneof("request") else pong)
+            with Landfall(node.address) as landfall:
+                landfall.transact("b", increment)
+            for dated in (node.requests("read")[0].turn, node.requests("submit")[0]):
+                self.assertTrue(dated.dated_by_ping)
+                self.assertAlmostEqual(dated.since_micros, now, delta=60e6)
+
+    def test_only_adds_that_failed_no_check_are_redone(self):
+        add, put = {"add": {"key": "k", "delta": -2, "min": 0}}, {"put": {"key": "k", "int": 1}}
+        for action, reason, can in ((add, "OVERTAKEN", True), (add, "STALE", False), (put, "OVERTAKEN", False)):
+            part = {"collection": "c", "state": "NOT_LANDED", "reason": reason, "actions": [action]}
+            partial = Partial(pb.Outcome(parts=[part]))
+            self.assertEqual(partial.can_be_redone, can)
+            if not can:
+                self.assertRaises(ValueError, Draft().redo, partial.missing[0])
+
+    def test_an_error_can_be_pickled_and_a_later_reason_read(self):
+        error = pickle.loads(pickle.dumps(LandfallError(Code.OUT_OF_RANGE, "pruned", pb.Failure(pruned_through=41))))
+        self.assertEqual((str(error), error.pruned_through), ("OUT_OF_RANGE: pruned", 41))
+        self.assertIs(Reason(999), Reason.UNSPECIFIED)
+
+
+class WindowTest(unittest.TestCase):
+    def test_the_excess_waits_in_the_client_and_is_shed_unsent(self):
+        async def main():
+            async with AsyncLandfall(node.address, deadline=600) as landfall:
+                stuck = [asyncio.create_task(landfall.get("c", "stuck")) for _ in range(1000)]
+                await asyncio.sleep(0)
+                with self.assertRaises(LandfallError) as raised:
+                    await landfall.with_deadline(0).get("c", "hasty")
+                self.assertEqual(raised.exception.code, Code.RESOURCE_EXHAUSTED)
+                # Calls that wait for a dead collection must not shut the others out.
+                self.assertTrue((await landfall.transact("b", lambda tx: tx.add("c", "k", 1))).committed)
+                self.assertLess(len({call.tag for call in node.calls}), 1000)
+                for task in stuck:
+                    task.cancel()
+
+        node = ScriptedNode(
+            self, lambda call: COMMITTED if call.HasField("submit") else None if call.read.keys else PONG
+        )
+        asyncio.run(main())
+
+    def test_the_limit_follows_the_delay_down_to_its_floor(self):
+        limit = Limit()
+
+        def review(delay):
+            limit.observe(delay, delay)
+            limit.review(0, limit.size, limit.size, floor=10)
+            return limit.size
+
+        self.assertEqual([review(0), review(0), review(1), review(1)], [128, 256, 192, 144])
+        self.assertEqual([review(1) for _ in range(20)][-1], 10)

@@ -1,0 +1,293 @@
+package io.landfall.system;
+
+import static io.landfall.api.Faults.Stall.Step.OUTCOME_REPLY;
+import static io.landfall.system.DrivenClient.brief;
+import static io.landfall.system.DrivenClient.texts;
+import static io.landfall.system.EveryClient.play;
+import static io.landfall.system.TestCluster.stall;
+import static io.landfall.system.TestCluster.unique;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.landfall.client.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/// What the Java, Node.js and Python clients all promise, against real nodes. See `clients/conformance.md`.
+class ConformanceTest {
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster(5);
+
+    @RegisterExtension
+    static final EveryClient every = new EveryClient();
+
+    private final ClientDriver.Settings settings = ClientDriver.Settings.of(cluster.addresses());
+    private final List<DrivenClient> clients = every.of(settings);
+    private final String orders = cluster.newCollection("orders");
+    private final String capacity = cluster.newCollection("capacity");
+
+    @Test
+    void valuesOfEachKindAreReadBackScannedAndListedAsChanges() {
+        List<String> values = List.of(
+                "bytes:",
+                "bytes:00ff",
+                "int:" + Long.MIN_VALUE,
+                "int:0",
+                "int:" + Long.MAX_VALUE,
+                "text:",
+                "text:\uFEFFZürich🚢");
+        play(clients, client -> {
+            String own = unique(client.language());
+            assertThat(client.list("create", own)).contains(own, orders);
+            List<String> writes = IntStream.range(0, values.size())
+                    .mapToObj(n -> "ü/" + n + "=" + values.get(n))
+                    .toList();
+
+            client.transact(
+                    own,
+                    writes.stream()
+                            .map(write -> "put " + own + " " + write.replace('=', ' '))
+                            .toArray(String[]::new));
+            client.transact(own + "-2", "delete " + own + " ü/0", "put " + own + " other int:1");
+
+            assertThat(client.list("read", own, "ü/1", "ü/0")).containsExactly("ü/1=bytes:00ff@1", "ü/0=absent@0");
+            assertThat(client.list("scan", own, "ü/"))
+                    .isEqualTo(
+                            writes.stream().skip(1).map(write -> write + "@1").toList());
+            List<String> changes = client.list("changes", own, 0);
+            assertThat(changes).hasSize(2);
+            assertThat(changes.getFirst().split(" ")).startsWith("1", own).containsAll(writes);
+            assertThat(changes.getLast().split(" "))
+                    .containsExactlyInAnyOrder("2", own + "-2", "other=int:1", "ü/0=absent");
+        });
+    }
+
+    @Test
+    void largeTransactionsLandAndLongScansComeWhole() {
+        String value = "text:" + "x".repeat(300);
+        play(clients, client -> {
+            String own = client.language() + "/";
+            String[] puts = IntStream.range(10_000, 12_500)
+                    .mapToObj(n -> "put " + orders + " " + own + n + " " + value)
+                    .toArray(String[]::new);
+            assertThat(client.transact(unique("large"), puts)).startsWith("COMMITTED");
+            assertThat(client.list("scan", orders, own))
+                    .hasSize(2_500)
+                    .isSorted()
+                    .doesNotHaveDuplicates();
+        });
+    }
+
+    @Test
+    void rivalsOfEveryLanguageSellEachPalletOnce() {
+        cluster.client().transact(unique("stock"), tx -> tx.put(capacity, "lane", 10L * clients.size()));
+        Map<String, String> outcomes = new ConcurrentHashMap<>();
+
+        play(
+                clients,
+                client -> play(List.of(client, client, client), _ -> {
+                    for (int i = 0; i < 5; i++) {
+                        String name = unique(client.language());
+                        outcomes.put(
+                                name,
+                                client.transact(
+                                        name,
+                                        "take " + capacity + " lane 1",
+                                        "insert " + orders + " " + name + " int:1"));
+                    }
+                }));
+
+        List<String> sold = outcomes.keySet().stream()
+                .filter(name -> outcomes.getOrDefault(name, "").startsWith("COMMITTED"))
+                .toList();
+        assertThat(sold).hasSize(10 * clients.size());
+        assertThat(outcomes.values()).allMatch(outcome -> outcome.matches("COMMITTED \\S+|LOST \\S+ DECLINED"));
+        assertThat(cluster.client().scan(orders, "").map(entry -> entry.getKey()))
+                .containsExactlyInAnyOrderElementsOf(sold);
+        assertThat(cluster.client().read(capacity, "lane").getInt()).isZero();
+    }
+
+    @Test
+    void aNameThatOneClientDecidedIsReplayedByAllTheOthers() {
+        String add = "add " + capacity + " count 1 0";
+        for (DrivenClient first : clients) {
+            String name = unique(first.language());
+            assertThat(first.transact(name, add)).isEqualTo("COMMITTED " + name);
+            assertThat(first.transact(name + "-no", "take " + capacity + " none 1"))
+                    .isEqualTo("LOST " + name + "-no DECLINED");
+            assertThat(first.transact(name + "-out", "add " + capacity + " none -1 0"))
+                    .isEqualTo("LOST " + name + "-out OUT_OF_BOUNDS");
+
+            play(clients, second -> {
+                for (String step : List.of(add, "put " + orders + " other int:1", "raise")) {
+                    assertThat(second.transact(name, step)).isEqualTo("COMMITTED " + name + " replay");
+                    JsonNode declined = second.call("transact", name + "-no", "", step);
+                    assertThat(brief(declined)).isEqualTo("LOST " + name + "-no DECLINED replay");
+                    assertThat(declined.get("message").asText()).isEqualTo("sold out");
+                }
+                JsonNode soldOut = second.call("transact", name + "-out", "", add);
+                assertThat(brief(soldOut)).isEqualTo("LOST " + name + "-out OUT_OF_BOUNDS replay");
+                assertThat(soldOut.get("message").asText()).contains("under a new name");
+            });
+        }
+        assertThat(cluster.client().read(capacity, "count").getInt()).isEqualTo(clients.size());
+        assertThat(cluster.client().scan(orders, "")).isEmpty();
+    }
+
+    @Test
+    void aNameIsLookedUpResolvedAndDeclined() {
+        play(clients, client -> {
+            String name = unique(client.language());
+            String insert = "insert " + orders + " " + name + " int:1";
+            assertThat(client.error("transact", name, "", insert, "raise")).isEqualTo("RAISED");
+            assertThat(client.call("lookup", name).asText()).isEqualTo("unknown");
+            assertThat(client.call("fate", name).asText()).isEqualTo("unknown");
+            assertThat(brief(client.call("resolve", name))).isEqualTo("LOST " + name + " RESOLVED");
+
+            JsonNode landed = client.call("transact", name, "request 1", insert);
+            assertThat(brief(landed)).isEqualTo("COMMITTED " + name + "~2");
+            assertThat(texts(landed.get("parts"))).containsExactly(orders + " LANDED");
+            assertThat(client.call("fate", name).asText()).isEqualTo("COMMITTED " + name + "~2");
+            assertThat(brief(client.call("lookup", name))).isEqualTo("LOST " + name + " RESOLVED");
+            assertThat(brief(client.call("decline", name, "too late"))).startsWith("COMMITTED " + name + "~2");
+            assertThat(client.error("transact", name, "request 2", insert)).startsWith("ALREADY_EXISTS");
+
+            assertThat(client.transact(name + "-twin", insert)).matches("LOST \\S+ EXISTS");
+            assertThat(client.call("fate", name + "-twin").asText()).startsWith("DECLINED");
+            assertThat(client.call("decline", name + "-long", "é".repeat(600))
+                            .get("message")
+                            .asText())
+                    .isEqualTo("é".repeat(510) + "...");
+        });
+    }
+
+    @Test
+    void mistakesAreErrorsThatSayWhy() {
+        play(clients, client -> {
+            assertThat(client.error("read", "none", "k"))
+                    .startsWith("NOT_FOUND")
+                    .contains("none");
+            assertThat(client.error("transact", unique("b"), "", "put none k int:1"))
+                    .startsWith("NOT_FOUND");
+            assertThat(client.error("transact", unique("b"), "", "put " + orders + " k text:" + "x".repeat(1 << 20)))
+                    .startsWith("INVALID_ARGUMENT");
+            assertThat(client.error("create", "no such name!")).startsWith("INVALID_ARGUMENT");
+            assertThat(client.error("changes", orders, 5))
+                    .startsWith("INVALID_ARGUMENT")
+                    .contains("only at revision 0");
+            assertThat(client.error("followChanges", orders, 5, 1)).startsWith("INVALID_ARGUMENT");
+            assertThat(client.error("followPartials", "nonsense", "")).startsWith("INVALID_ARGUMENT");
+        });
+    }
+
+    @Test
+    void silenceIsPendingAndTheResendLandsOnce() {
+        String add = "add " + capacity + " count 1 0";
+        cluster.setFaults(stall("", OUTCOME_REPLY));
+        play(
+                every.of(settings.withDeadlineMillis(3_000)),
+                client -> assertThat(client.transact(orders + client.language(), add))
+                        .startsWith("PENDING"));
+        cluster.heal();
+
+        play(
+                clients,
+                client -> assertThat(client.transact(orders + client.language(), add))
+                        .startsWith("COMMITTED"));
+        assertThat(cluster.client().read(capacity, "count").getInt()).isEqualTo(clients.size());
+    }
+
+    @Test
+    void partialsAreFollowedAndOfAllTheirRepairsOneLands() {
+        List<String> ids = Stranded.bookings(cluster, orders, capacity, clients.size() + 1).stream()
+                .map(Outcome::id)
+                .toList();
+        String contested = ids.getLast();
+        cluster.client().transact(unique("room"), tx -> tx.put(capacity, contested, 0));
+        play(clients, client -> {
+            assertThat(client.list("partials")).containsAll(ids);
+            assertThat(texts(client.call("lookup", contested).get("parts")))
+                    .containsExactlyInAnyOrder(orders + " LANDED", capacity + " NOT_LANDED");
+            String cursor =
+                    client.list("followPartials", "", contested).getLast().split(" ", -1)[1];
+            assertThat(cursor).isNotEmpty();
+        });
+
+        play(clients, client -> {
+            assertThat(brief(client.call("repair", contested, "redo")))
+                    .startsWith("COMMITTED " + contested + "~repair");
+            String own = ids.get(clients.indexOf(client));
+            JsonNode full = client.call("repair", own, "redo");
+            assertThat(brief(full)).isEqualTo("LOST " + own + "~repair OUT_OF_BOUNDS");
+            assertThat(brief(client.call("acknowledge", own, "refunded"))).startsWith("PARTIAL " + own);
+            assertThat(brief(client.call("repair", own, "put " + orders + " late int:1")))
+                    .contains("PARTIAL_CLOSED");
+        });
+
+        play(clients, client -> assertThat(client.list("partials")).doesNotContainAnyElementsOf(ids));
+        assertThat(cluster.client().read(capacity, contested).getInt()).isEqualTo(1);
+    }
+
+    @Test
+    void bookingsLandOnceAndStreamsHaveNoGapWhileTwoNodesDie() {
+        bookThrough(
+                () -> cluster.nodes().kill(cluster.leaderOf(capacity)),
+                () -> cluster.nodes().kill(cluster.leaderOf(orders)));
+    }
+
+    /// Whichever node a client is using, one of these faults meets it.
+    @Test
+    void theSameHoldsWhileNodesThatClientsStillReachAreCutOffOrFrozen() {
+        bookThrough(() -> cluster.partition(List.of(0, 1)), () -> cluster.partition(List.of(2, 3)), () -> {
+            cluster.heal();
+            cluster.nodes().pause(4);
+        });
+    }
+
+    /// Each fault strikes while every client has bookings under way, and follows the orders.
+    private void bookThrough(Runnable... faults) {
+        int wave = 8;
+        int total = 2 * wave * clients.size() * faults.length;
+        cluster.client().transact(unique("stock"), tx -> tx.put(capacity, "lane", total));
+        List<CompletableFuture<JsonNode>> followers = clients.stream()
+                .map(client -> client.start("followChanges", orders, 0, total))
+                .toList();
+        List<CompletableFuture<JsonNode>> bookings = new ArrayList<>();
+        Runnable startWave =
+                () -> clients.forEach(client -> IntStream.range(0, wave).forEach(_ -> {
+                    String name = unique(client.language());
+                    String[] steps = {
+                        "take " + orders + " " + name + " 0", "add " + capacity + " lane -1 0",
+                    };
+                    bookings.add(client.startTransact(name, steps));
+                }));
+
+        for (Runnable fault : faults) {
+            startWave.run();
+            fault.run();
+            startWave.run();
+            assertThat(bookings)
+                    .map(CompletableFuture::join)
+                    .allSatisfy(answer -> assertThat(brief(answer.path("result")))
+                            .as("%s", answer)
+                            .matches("COMMITTED \\S+"));
+        }
+
+        assertThat(cluster.client().read(capacity, "lane").getInt()).isZero();
+        List<String> changes = clients.getFirst().list("changes", orders, 0);
+        assertThat(changes.stream().map(change -> change.split(" ", -1)[1]))
+                .containsExactlyInAnyOrderElementsOf(bookings.stream()
+                        .map(booking -> booking.join().at("/result/id").asText())
+                        .toList());
+        play(
+                clients,
+                client -> assertThat(texts(client.resultOf(followers.get(clients.indexOf(client)))))
+                        .isEqualTo(changes));
+    }
+}

@@ -1,0 +1,180 @@
+package io.landfall.system;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import io.landfall.api.Change;
+import io.landfall.api.Entry;
+import io.landfall.api.PartOutcome;
+import io.landfall.client.Credentials;
+import io.landfall.client.Landfall;
+import io.landfall.client.LandfallException;
+import io.landfall.client.Outcome;
+import io.landfall.client.Tx;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/// Drives the Java client, in this process.
+final class JavaDriver implements ClientDriver {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final Map<Settings, Landfall> clients = new ConcurrentHashMap<>();
+
+    @Override
+    public CompletableFuture<JsonNode> send(Settings settings, String call, List<String> args) {
+        return CompletableFuture.supplyAsync(
+                () -> JSON.valueToTree(answer(settings, call, args)), Thread::startVirtualThread);
+    }
+
+    private Map<String, Object> answer(Settings settings, String call, List<String> args) {
+        try {
+            return Map.of("result", perform(clients.computeIfAbsent(settings, JavaDriver::connect), call, args));
+        } catch (LandfallException e) {
+            return Map.of("error", e.code() + ": " + e.getMessage());
+        } catch (RuntimeException e) {
+            return Map.of("error", String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static Landfall connect(Settings given) {
+        String ca = given.caFile();
+        Credentials credentials = ca == null && given.token() == null
+                ? Credentials.none()
+                : Credentials.of(ca == null ? null : Path.of(ca), () -> requireNonNullElse(given.token(), ""));
+        return Landfall.connect(
+                given.nodes(),
+                io.landfall.client.Settings.defaults()
+                        .withDeadline(Duration.ofMillis(given.deadlineMillis()))
+                        .withCredentials(credentials));
+    }
+
+    private static Object perform(Landfall client, String call, List<String> args) {
+        String first = args.isEmpty() ? "" : args.getFirst();
+        List<String> rest = args.stream().skip(1).toList();
+        return switch (call) {
+            case "create" -> {
+                client.createCollection(first);
+                yield client.listCollections().stream()
+                        .map(each -> each.getName())
+                        .toList();
+            }
+            case "transact" ->
+                show(client.transact(first, rest.getFirst(), tx -> run(tx, args.subList(2, args.size()), List.of())));
+            case "repair" -> {
+                var partial = (Outcome.Partial) client.lookup(first).orElseThrow();
+                yield show(client.repair(partial, tx -> run(tx, rest, partial.notLanded())));
+            }
+            case "lookup" -> client.lookup(first).map(JavaDriver::show).orElse("unknown");
+            case "resolve" -> show(client.resolve(first));
+            case "decline" -> show(client.decline(first, rest.getFirst()));
+            case "acknowledge" -> show(client.acknowledge(first, rest.getFirst()));
+            case "fate" ->
+                client.fate(first)
+                        .map(fate -> fate.state() + " " + fate.answer().getAttempt())
+                        .orElse("unknown");
+            case "read" -> entries(client.read(first, rest).getEntriesList().stream());
+            case "scan" -> entries(client.scan(first, rest.getFirst()));
+            case "changes" -> changes(client.changes(first, Long.parseLong(rest.getFirst())));
+            case "followChanges" ->
+                changes(client.followChanges(first, Long.parseLong(rest.getFirst()))
+                        .limit(Long.parseLong(rest.getLast())));
+            case "partials" -> client.partials().map(Outcome::id).toList();
+            case "followPartials" -> {
+                List<String> events = new ArrayList<>();
+                var _ = client.followPartials(first)
+                        .peek(event -> events.add(event.partial().id() + " " + event.cursor()))
+                        .anyMatch(event -> event.partial().id().equals(rest.getFirst()));
+                yield events;
+            }
+            default -> throw new IllegalArgumentException("no such call: " + call);
+        };
+    }
+
+    private static void run(Tx tx, List<String> steps, List<PartOutcome> missing) {
+        for (String step : steps) {
+            String[] words = step.split(" ", -1);
+            switch (words[0]) {
+                case "put", "insert" -> write(tx, words[0].equals("insert"), words[1], words[2], words[3]);
+                case "delete" -> tx.delete(words[1], words[2]);
+                case "add" -> tx.add(words[1], words[2], Long.parseLong(words[3]), Long.parseLong(words[4]));
+                case "take" -> {
+                    long left = tx.readInt(words[1], words[2]) - Long.parseLong(words[3]);
+                    if (left < 0) {
+                        tx.giveUp("sold out");
+                        return;
+                    }
+                    tx.put(words[1], words[2], left);
+                }
+                case "redo" -> missing.forEach(tx::redo);
+                default -> throw new IllegalStateException("RAISED");
+            }
+        }
+    }
+
+    private static void write(Tx tx, boolean isNew, String collection, String key, String value) {
+        String text = value.substring(value.indexOf(':') + 1);
+        if (value.startsWith("int:")) {
+            long number = Long.parseLong(text);
+            var _ = isNew ? tx.insert(collection, key, number) : tx.put(collection, key, number);
+        } else if (value.startsWith("bytes:")) {
+            byte[] bytes = HexFormat.of().parseHex(text);
+            var _ = isNew ? tx.insert(collection, key, bytes) : tx.put(collection, key, bytes);
+        } else {
+            var _ = isNew ? tx.insert(collection, key, text) : tx.put(collection, key, text);
+        }
+    }
+
+    private static List<String> entries(Stream<Entry> entries) {
+        return entries.map(entry -> entry.getKey() + "=" + valueOf(entry) + "@" + entry.getRevision())
+                .toList();
+    }
+
+    private static List<String> changes(Stream<Change> changes) {
+        return changes.map(change -> change.getRevision() + " " + change.getTransaction()
+                        + change.getWritesList().stream()
+                                .map(write -> " " + write.getKey() + "=" + valueOf(write))
+                                .collect(joining()))
+                .toList();
+    }
+
+    private static String valueOf(Message entryOrWrite) {
+        var field = entryOrWrite.getOneofFieldDescriptor(
+                entryOrWrite.getDescriptorForType().getOneofs().getFirst());
+        if (field == null || field.getName().equals("deleted")) {
+            return "absent";
+        }
+        Object value = entryOrWrite.getField(field);
+        return field.getName() + ":"
+                + (value instanceof ByteString bytes ? HexFormat.of().formatHex(bytes.toByteArray()) : value);
+    }
+
+    private static Object show(Outcome outcome) {
+        return Map.of(
+                "kind", outcome.getClass().getSimpleName().toUpperCase(Locale.ROOT),
+                "id", outcome.id(),
+                "reason", outcome instanceof Outcome.Lost lost ? lost.reason().name() : "",
+                "replay", outcome.replay(),
+                "message", outcome.message(),
+                "parts",
+                        outcome.answer().getPartsList().stream()
+                                .map(part -> part.getCollection() + " " + part.getState())
+                                .toList());
+    }
+
+    @Override
+    public void close() {
+        clients.values().forEach(Landfall::close);
+    }
+}
