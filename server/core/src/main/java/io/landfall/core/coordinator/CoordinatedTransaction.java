@@ -120,7 +120,7 @@ final class CoordinatedTransaction {
                 participant.start();
             }
         }
-        ledger.proposals().hold(() -> {
+        ledger.whenBegun(() -> {
             durablyBegun = true;
             advance();
         });

@@ -269,6 +269,11 @@ public final class Coordinator implements LeaderRole {
     }
 
     @Override
+    public void beforeRound() {
+        ledger.beforeRound();
+    }
+
+    @Override
     public void end() {
         transactions.oldestFirst().forEach(CoordinatedTransaction::releaseMemory);
     }

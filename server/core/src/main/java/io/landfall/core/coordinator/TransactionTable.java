@@ -69,6 +69,7 @@ final class TransactionTable {
 
     void stagedWithoutWaiting(long nanos) {
         usualStaging.record(nanos);
+        ledger.stagingTakes(usualStaging.nanos());
     }
 
     void remove(CoordinatedTransaction transaction) {

@@ -31,6 +31,7 @@ public final class LedgerShard {
 
     private final GroupContext context;
     private final ProposalBatcher proposals;
+    private final RoundPacer pacer;
     private final LedgerReplica replica;
     private final RowCache<IdRow> cache;
     private final ExpiryHorizon horizon;
@@ -40,6 +41,7 @@ public final class LedgerShard {
         this.context = context;
         this.proposals = proposals;
         this.replica = replica;
+        pacer = new RoundPacer(context, proposals);
         // Few IDs are asked for again once their outcome is saved, so they would only crowd the cache.
         cache = new RowCache<>(context, proposals, RecentRows.NONE, IdRow::new);
         horizon = new ExpiryHorizon(context, proposals, replica.expired());
@@ -105,13 +107,28 @@ public final class LedgerShard {
     /// Binds the ID, which must be neither bound nor finished, to a new ticket.
     public Ticket begin(BeginRecord binding) {
         Ticket ticket = new Ticket(context.group(), proposals.term(), nextSequence++);
-        binding.write(ticket.write(proposals.decide().choice(LedgerReplica.Decision.BEGIN)));
+        binding.write(ticket.write(proposals.decideQuietly().choice(LedgerReplica.Decision.BEGIN)));
+        pacer.oweRound();
         return ticket;
+    }
+
+    /// Runs the task once the latest BEGIN is durable. Call it straight after [#begin].
+    public void whenBegun(Runnable task) {
+        proposals.holdQuietly(task);
+    }
+
+    /// Says how long it usually takes until a transaction is staged everywhere, if it waits for no rival.
+    public void stagingTakes(long nanos) {
+        pacer.stagingTakes(nanos);
+    }
+
+    public void beforeRound() {
+        pacer.roundStarts();
     }
 
     /// Closes the ticket that the ID is bound to, and records its outcome, in one step.
     public void close(Ticket ticket, LedgerRecord record, BeginRecord binding, TransactionOutcome outcome) {
-        Encoder decision = ticket.write(proposals.decide().choice(LedgerReplica.Decision.CLOSE));
+        Encoder decision = ticket.write(proposals.decideQuietly().choice(LedgerReplica.Decision.CLOSE));
         bindRequest(record, binding.origin());
         record(
                 decision,
@@ -119,6 +136,7 @@ public final class LedgerShard {
                 binding.header().fingerprint(),
                 binding.header().sinceMicros(),
                 outcome);
+        pacer.oweRound();
     }
 
     /// Records a loss for an ID that is neither bound nor finished.

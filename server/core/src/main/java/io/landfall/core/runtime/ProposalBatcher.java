@@ -120,23 +120,36 @@ public final class ProposalBatcher {
     /// Where to write a decision. All that is written before the next call commits together or not at all, so
     /// its size must be bounded whatever clients do: with a full entry before it, by [#MOST_ENTRY_BYTES].
     public Encoder decide() {
+        request();
+        return decideQuietly();
+    }
+
+    /// As [#decide], but the caller must [#request] a round before long.
+    public Encoder decideQuietly() {
         if (decisions.size() >= fullBytes) {
             sealed = sealed == null ? new ArrayDeque<>() : sealed;
             sealed.add(seal());
+            request();
         }
-        request();
         return decisions;
     }
 
     public void hold(Runnable task) {
-        hold(new HeldTask(task));
+        holdQuietly(task);
+        request();
+    }
+
+    /// As [#hold], but the caller must [#request] a round before long.
+    public void holdQuietly(Runnable task) {
+        add(new HeldTask(task));
     }
 
     public void answer(ReplyAddress to, Message message) {
-        hold(new HeldAnswer(to, message));
+        add(new HeldAnswer(to, message));
+        request();
     }
 
-    private void hold(Held next) {
+    private void add(Held next) {
         if (lastHeld == null) {
             firstHeld = next;
         } else {
@@ -144,7 +157,6 @@ public final class ProposalBatcher {
         }
         lastHeld = next;
         held++;
-        request();
     }
 
     /// Asks for [LeaderRole#beforeRound] to be called.
