@@ -71,7 +71,7 @@ public final class ApiServer implements AutoCloseable {
         // Each of these wraps all that came before it.
         builder.decorator(admission);
         new RequestFilter(apiSettings, authenticator, backend::cluster).addTo(builder, address);
-        new ConnectionAccounting(budget, keys != null).addTo(builder);
+        new ConnectionAccounting(budget, keys != null, backend::beatNanos).addTo(builder);
         Server server = builder.build();
         try {
             server.start().join();

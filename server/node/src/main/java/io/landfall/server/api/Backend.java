@@ -26,4 +26,9 @@ public interface Backend {
     boolean knowsItsRevocations();
 
     void setFaults(Faults faults);
+
+    /// How long the API's threads should gather input just now.
+    default long beatNanos() {
+        return 0;
+    }
 }

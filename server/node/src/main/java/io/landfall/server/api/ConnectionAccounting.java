@@ -22,6 +22,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import io.netty.util.AttributeKey;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -31,6 +32,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 
 /// Charges each connection, and each HTTP exchange on it, to the address that it comes from. Nobody has been
 /// identified yet, and even a refusal takes memory until it is read. So past its share, a connection is closed.
@@ -64,11 +66,14 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
     private final MemoryBudget budget;
     private final int connectionBytes;
     private final Map<EventLoop, FairScheduler> schedulers = new ConcurrentHashMap<>();
+    private final LongSupplier beatNanos;
+    private final Map<EventLoop, InputBeat> beats = new ConcurrentHashMap<>();
     private final AtomicInteger nextNumber =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
-    ConnectionAccounting(MemoryBudget budget, boolean tls) {
+    ConnectionAccounting(MemoryBudget budget, boolean tls, LongSupplier beatNanos) {
         this.budget = budget;
+        this.beatNanos = beatNanos;
         connectionBytes = CONNECTION_BYTES * (tls ? 3 : 1);
     }
 
@@ -128,7 +133,10 @@ final class ConnectionAccounting implements DecoratingHttpServiceFunction {
         UnreadInput unread = new UnreadInput(budget);
         AtomicInteger exchanges = new AtomicInteger();
         FairInput turns = new FairInput(schedulerOf(channel.eventLoop()), budget, client);
-        channel.pipeline().addFirst(turns, unread, new TransportBacklog(channel, budget, client, exchanges, unread));
+        InputBeat beat = beats.computeIfAbsent(
+                channel.eventLoop(), thread -> new InputBeat((SingleThreadEventLoop) thread, beatNanos));
+        channel.pipeline()
+                .addFirst(beat, turns, unread, new TransportBacklog(channel, budget, client, exchanges, unread));
         channel.attr(CONNECTION).set(new Connection(channel, address, number, client, exchanges, unread));
         if (budget.tryCharge(client, Use.CONNECTIONS, connectionBytes)) {
             channel.closeFuture().addListener(_ -> budget.add(client, Use.CONNECTIONS, -connectionBytes));

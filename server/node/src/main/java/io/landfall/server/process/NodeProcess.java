@@ -303,6 +303,11 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     }
 
     @Override
+    public long beatNanos() {
+        return loops.presentBeatNanos();
+    }
+
+    @Override
     public Optional<String> cluster() {
         return identityResolver.cluster();
     }

@@ -28,10 +28,11 @@ public final class NettyLoops implements AutoCloseable {
     private final List<EventLoopGroup> threads = new ArrayList<>();
     private final List<NettyLoop> loops = new ArrayList<>();
     private final NettyLoop network;
+    private final LoopLoad load;
 
     /// A lone loop runs the sockets itself, because its machine has no core for another thread.
     public NettyLoops(int count, Duration beat) {
-        LoopLoad load = new LoopLoad(count, System.nanoTime());
+        load = new LoopLoad(count, System.nanoTime());
         EventLoopGroup own = start("loop", count);
         EventLoop sockets = count == 1 ? own.next() : start("network", 1).next();
         own.forEach(thread -> loops.add(new NettyLoop(loops.size(), (EventLoop) thread, sockets, beat, load)));
@@ -44,6 +45,11 @@ public final class NettyLoops implements AutoCloseable {
                 new DefaultThreadFactory(name, true),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()));
         return threads.getLast();
+    }
+
+    /// As much of the beat as the load calls for.
+    public long presentBeatNanos() {
+        return (long) (load.beatShare() * network.beatNanos());
     }
 
     public NettyLoop network() {
