@@ -1,5 +1,6 @@
 package io.landfall.server.api;
 
+import com.google.protobuf.Any;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -10,8 +11,6 @@ import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesResponse;
-import io.landfall.api.ReadResponse;
-import io.landfall.api.ScanResponse;
 import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.calls.ClientCall;
 import io.landfall.server.common.ApiException;
@@ -117,8 +116,7 @@ final class DecodedSizes {
     static long ofAnswer(Message answer) {
         return switch (answer) {
             case Answer any when any.hasChanges() -> ofAnswer(any.getChanges());
-            case ReadResponse read -> ofItems(read, read.getEntriesCount());
-            case ScanResponse page -> ofItems(page, page.getEntriesCount());
+            case Any page -> ofItems(page, EncodedBodies.fields(page));
             case ChangesResponse page ->
                 ofItems(
                         page,

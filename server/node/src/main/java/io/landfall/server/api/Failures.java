@@ -11,8 +11,6 @@ import io.landfall.api.Fate;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartialFeedResponse;
 import io.landfall.api.PartialsResponse;
-import io.landfall.api.ReadResponse;
-import io.landfall.api.ScanResponse;
 import io.landfall.server.budget.Reservation;
 import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.common.ApiException;
@@ -72,8 +70,7 @@ final class Failures {
 
     /// RESOURCE_EXHAUSTED promises that the call had no effect, which only a call that reads can be sure of.
     static Failure inPlaceOf(Message answer) {
-        return inPlaceOfAnswer(answer instanceof ReadResponse
-                || answer instanceof ScanResponse
+        return inPlaceOfAnswer(answer instanceof Any
                 || answer instanceof ChangesResponse
                 || answer instanceof PartialsResponse
                 || answer instanceof PartialFeedResponse);

@@ -3,8 +3,10 @@ package io.landfall.server.api;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.Any;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import com.google.protobuf.UnsafeByteOperations;
 import com.linecorp.armeria.common.ContentTooLargeException;
 import com.linecorp.armeria.common.RequestContext;
 import com.linecorp.armeria.common.RequestHeaders;
@@ -30,8 +32,10 @@ import io.landfall.api.AdminGrpc;
 import io.landfall.api.Answers;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
+import io.landfall.api.ReadRequest;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.SlowTransfers;
+import io.landfall.api.Transaction;
 import io.landfall.server.CallRunner;
 import io.landfall.server.auth.Authenticator;
 import io.landfall.server.auth.Caller;
@@ -175,7 +179,7 @@ final class GrpcApi {
                                 caller.onError(Failures.toStatus(failure));
                             } else {
                                 exchange.awaitReader();
-                                caller.onNext(response);
+                                caller.onNext(EncodedBodies.forGrpc(response));
                                 caller.onCompleted();
                             }
                         },
@@ -184,7 +188,9 @@ final class GrpcApi {
 
     /// Pages end well before this limit. A read's keys and values have their own, which together can pass it.
     private static Message unlessTooLong(Message answer) {
-        return answer instanceof ReadResponse && answer.getSerializedSize() > MOST_STOCK_ANSWER_BYTES
+        return answer instanceof Any body
+                        && body.is(ReadResponse.class)
+                        && body.getValue().size() > MOST_STOCK_ANSWER_BYTES
                 ? ApiException.invalid("with their keys, these values take more than 4 MiB; read fewer at a time")
                         .toFailure()
                 : answer;
@@ -218,6 +224,9 @@ final class GrpcApi {
     }
 
     private static Message decode(Message prototype, byte[] bytes) {
+        if (prototype instanceof Transaction || prototype instanceof ReadRequest) {
+            return EncodedBodies.of(prototype, UnsafeByteOperations.unsafeWrap(bytes));
+        }
         try {
             return prototype.getParserForType().parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {

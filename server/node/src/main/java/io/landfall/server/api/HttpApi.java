@@ -197,7 +197,7 @@ final class HttpApi implements ServerErrorHandler {
 
     static AggregatedHttpResponse respond(Message response) {
         if (!(response instanceof Failure failure)) {
-            return json(ResponseHeaders.builder(HttpStatus.OK), response);
+            return json(ResponseHeaders.builder(HttpStatus.OK), EncodedBodies.decoded(response));
         }
         HttpStatus status = httpStatus(failure);
         ResponseHeadersBuilder headers = ResponseHeaders.builder(status);

@@ -1,5 +1,6 @@
 package io.landfall.server.api;
 
+import com.google.protobuf.Any;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.grpc.MethodDescriptor;
@@ -24,18 +25,20 @@ import io.landfall.api.PartialFeedRequest;
 import io.landfall.api.PartialsRequest;
 import io.landfall.api.ProceedWithoutRequest;
 import io.landfall.api.ReadRequest;
+import io.landfall.api.ReadResponse;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.api.Retention;
 import io.landfall.api.RevokeRequest;
 import io.landfall.api.ScanRequest;
+import io.landfall.api.ScanResponse;
 import io.landfall.api.StatusRequest;
 import io.landfall.api.Transaction;
 import io.landfall.security.Grant;
 import io.landfall.security.Token;
-import io.landfall.server.CallRunner;
 import io.landfall.server.auth.Authenticator;
 import io.landfall.server.auth.Caller;
 import io.landfall.server.budget.Requester;
+import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.calls.ClientCall;
 import io.landfall.server.calls.UnknownFields;
 import io.landfall.server.common.ApiException;
@@ -127,7 +130,7 @@ final class UnaryMethods {
                 call(
                         caller,
                         requester,
-                        toCall(method, request).setDeadlineMillis(Math.max(1, deadlineMillis(headers) - waitedMillis)));
+                        toClientCall(method, request, Math.max(1, deadlineMillis(headers) - waitedMillis)));
         };
     }
 
@@ -180,6 +183,15 @@ final class UnaryMethods {
         return request.getTokenId();
     }
 
+    private static ClientCall toClientCall(String method, Message request, int deadlineMillis) {
+        if (request instanceof Any encoded) {
+            Call.RequestCase kind = method.equals("Submit") ? Call.RequestCase.SUBMIT : Call.RequestCase.READ;
+            return ClientCall.of(kind, encoded.getValue().toByteArray(), deadlineMillis);
+        }
+        return ClientCall.of(
+                toCall(method, request).setDeadlineMillis(deadlineMillis).build());
+    }
+
     private static Call.Builder toCall(String method, Message request) {
         Call.Builder call = Call.newBuilder();
         return switch (request) {
@@ -198,12 +210,20 @@ final class UnaryMethods {
         };
     }
 
-    private CompletableFuture<Message> call(Caller caller, Requester requester, Call.Builder call) {
-        CompletableFuture<Answer> answer = new CompletableFuture<>();
-        CallRunner front = backend.nodeService().runnerFor(requester);
-        caller.run(front, List.of(ClientCall.of(call.build())), done -> answer.complete(done.message()));
-        return answer.thenApply(done -> (Message) done.getField(
-                Answer.getDescriptor().findFieldByNumber(done.getResponseCase().getNumber())));
+    private CompletableFuture<Message> call(Caller caller, Requester requester, ClientCall call) {
+        CompletableFuture<ClientAnswer> answer = new CompletableFuture<>();
+        caller.run(backend.nodeService().runnerFor(requester), List.of(call), answer::complete);
+        return answer.thenApply(UnaryMethods::responseIn);
+    }
+
+    private static Message responseIn(ClientAnswer answer) {
+        if (answer instanceof ClientAnswer.Encoded page && page.kind() != Answer.ResponseCase.OUTCOME) {
+            boolean isRead = page.kind() == Answer.ResponseCase.READ;
+            return EncodedBodies.of(
+                    isRead ? ReadResponse.getDefaultInstance() : ScanResponse.getDefaultInstance(), page.response());
+        }
+        return (Message) answer.message()
+                .getField(Answer.getDescriptor().findFieldByNumber(answer.kind().getNumber()));
     }
 
     /// A little less than the caller will wait, so that PENDING reaches it in time.

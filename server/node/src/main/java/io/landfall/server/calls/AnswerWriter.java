@@ -26,10 +26,16 @@ import java.util.List;
 /// Makes a [ClientAnswer.Encoded] straight from what a leader said: first its response, then any timing and route, and
 /// then [#finish]. Each loop has its own.
 final class AnswerWriter {
+    /// The most for all but the entries, with a page token, and for an entry's tags, lengths and revision.
+    private static final int ENVELOPE_BYTES = 2 << 10;
+
+    private static final int ENTRY_BYTES = 32;
+
     private final ProtoWriter out = new ProtoWriter();
     private Answer.ResponseCase kind = Answer.ResponseCase.RESPONSE_NOT_SET;
 
     AnswerWriter read(List<Bytes> keys, ToGateway.KeyStates found) {
+        expect(keys, found.states());
         int response = begin(Answer.ResponseCase.READ);
         out.number(ReadResponse.REVISION_FIELD_NUMBER, found.revision());
         entries(ReadResponse.ENTRIES_FIELD_NUMBER, keys, found.states());
@@ -40,6 +46,7 @@ final class AnswerWriter {
     }
 
     AnswerWriter scan(ToGateway.Page page) {
+        expect(page.keys(), page.states().states());
         int response = begin(Answer.ResponseCase.SCAN);
         out.number(ScanResponse.REVISION_FIELD_NUMBER, page.states().revision());
         entries(ScanResponse.ENTRIES_FIELD_NUMBER, page.keys(), page.states().states());
@@ -91,6 +98,14 @@ final class AnswerWriter {
     ClientAnswer.Encoded finish(long tag) {
         return new ClientAnswer.Encoded(
                 tag, kind, out.number(Answer.TAG_FIELD_NUMBER, tag).take());
+    }
+
+    private void expect(List<Bytes> keys, List<KeyState> states) {
+        int bytes = ENVELOPE_BYTES;
+        for (int i = 0; i < keys.size(); i++) {
+            bytes += ENTRY_BYTES + keys.get(i).array().length + states.get(i).size();
+        }
+        out.expectAtMost(bytes);
     }
 
     private int begin(Answer.ResponseCase response) {

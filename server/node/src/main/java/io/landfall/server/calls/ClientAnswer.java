@@ -2,7 +2,7 @@ package io.landfall.server.calls;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import io.landfall.api.Answer;
 import io.landfall.api.Failure;
 import java.io.IOException;
@@ -12,13 +12,24 @@ import java.io.UncheckedIOException;
 public sealed interface ClientAnswer {
     /// The answer to a read or a scan, or the commit of the caller's own submit. It holds nothing but what its call
     /// named, so whoever may make the call may see all of it.
-    record Encoded(long tag, Answer.ResponseCase kind, byte[] bytes) implements ClientAnswer {
+    record Encoded(long tag, Answer.ResponseCase kind, ByteString encoding) implements ClientAnswer {
         @Override
         public Answer message() {
-            CodedInputStream in = encoding().newCodedInput();
-            in.enableAliasing(true);
             try {
-                return Answer.parseFrom(in);
+                return Answer.parseFrom(reader());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        /// The encoding of its response alone.
+        public ByteString response() {
+            CodedInputStream in = reader();
+            try {
+                for (int field; WireFormat.getTagFieldNumber(field = in.readTag()) != kind.getNumber(); ) {
+                    in.skipField(field);
+                }
+                return in.readBytes();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -26,12 +37,13 @@ public sealed interface ClientAnswer {
 
         @Override
         public int length() {
-            return bytes.length;
+            return encoding.size();
         }
 
-        @Override
-        public ByteString encoding() {
-            return UnsafeByteOperations.unsafeWrap(bytes);
+        private CodedInputStream reader() {
+            CodedInputStream in = encoding.newCodedInput();
+            in.enableAliasing(true);
+            return in;
         }
     }
 

@@ -58,6 +58,11 @@ public final class ClientCall {
                 isWhole ? null : call);
     }
 
+    /// @param request an encoded [Transaction] or [ReadRequest], as the kind says
+    public static ClientCall of(RequestCase kind, byte[] request, int deadlineMillis) {
+        return new ClientCall(0, deadlineMillis, false, kind, request, null);
+    }
+
     /// Keeps nothing of the array. Throws an [ApiException] if the call is malformed.
     public static ClientCall decode(byte[] bytes, int offset, int length) {
         ClientCall plain = submitOrRead(bytes, offset, length);

@@ -4,12 +4,22 @@ import static io.landfall.server.calls.ProtoReader.FIELD;
 import static io.landfall.server.calls.ProtoReader.SIZED;
 import static io.landfall.server.calls.ProtoReader.VARINT;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.landfall.core.wire.Encoder;
 
 /// Writes a protobuf message field by field, with no object for it. An [Encoder]'s numbers and arrays are protobuf's.
 final class ProtoWriter {
-    private final Encoder out = new Encoder();
+    private static final int KEPT_BYTES = 16 << 10;
+
+    private final Encoder kept = new Encoder();
+    private Encoder out = kept;
+
+    /// Call before writing. A large message gets a buffer of its own, and so is not copied as it grows or is taken.
+    void expectAtMost(int bytes) {
+        out = bytes > KEPT_BYTES ? new Encoder(bytes) : kept;
+    }
 
     /// Leaves out a zero, as protobuf does with a field that has no presence.
     ProtoWriter number(int field, long value) {
@@ -60,9 +70,14 @@ final class ProtoWriter {
     }
 
     /// Returns the message, and is then empty.
-    byte[] take() {
-        byte[] message = out.toArray();
-        out.recycle();
+    ByteString take() {
+        Encoder full = out;
+        out = kept;
+        if (!full.equals(kept)) {
+            return UnsafeByteOperations.unsafeWrap(full.buffer(), 0, full.size());
+        }
+        ByteString message = ByteString.copyFrom(kept.buffer(), 0, kept.size());
+        kept.recycle();
         return message;
     }
 }

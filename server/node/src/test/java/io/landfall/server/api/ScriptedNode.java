@@ -107,7 +107,7 @@ final class ScriptedNode implements Backend, NodeService, AutoCloseable {
         List<Call> batch = given.stream().map(ClientCall::message).toList();
         Consumer<Answer> answers = answer -> receiver.accept(
                 answer.hasRead() || answer.hasScan()
-                        ? new ClientAnswer.Encoded(answer.getTag(), answer.getResponseCase(), answer.toByteArray())
+                        ? new ClientAnswer.Encoded(answer.getTag(), answer.getResponseCase(), answer.toByteString())
                         : new ClientAnswer.Built(answer));
         calls.addAll(batch);
         Answer fixed = answer;

@@ -47,7 +47,7 @@ class ServerSessionTest {
                     .setRead(ReadResponse.newBuilder()
                             .addEntries(Entry.newBuilder().setBytes(ByteString.copyFrom(new byte[1 << 20]))))
                     .build()
-                    .toByteArray());
+                    .toByteString());
 
     private static final Call READ =
             Call.newBuilder().setRead(ReadRequest.getDefaultInstance()).build();

@@ -163,8 +163,7 @@ class EncodedCallsTest {
     }
 
     private static ByteString field(int number, ByteString content) {
-        return ByteString.copyFrom(
-                new ProtoWriter().bytes(number, content.toByteArray()).take());
+        return new ProtoWriter().bytes(number, content.toByteArray()).take();
     }
 
     private static String meaning(byte[] bytes) {
