@@ -72,4 +72,4 @@ groups:
         expr: (landfall_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: A node's certificate expires within 30 days. Renew it, and restart the node.
+          summary: A node's certificate expires within 30 days. Its log says which one to renew.

@@ -12,6 +12,7 @@
 
   <properties>
     <test.forks>0.34C</test.forks>
+    <checkout>${project.basedir}/../..</checkout>
   </properties>
 
   <dependencies>
@@ -81,4 +82,31 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- Notes the version and the commit. ./landfall builds in a copy, and names the checkout. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <phase>process-resources</phase>
+            <goals><goal>exec</goal></goals>
+            <configuration>
+              <executable>sh</executable>
+              <arguments>
+                <argument>-c</argument>
+                <argument>echo "$0"; test -e "$1/.git" &amp;&amp; git -C "$1" describe --always --dirty --exclude='*' 2>/dev/null || echo unknown</argument>
+                <argument>${project.version}</argument>
+                <argument>${checkout}</argument>
+              </arguments>
+              <outputFile>${project.build.outputDirectory}/landfall-build</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -125,4 +125,4 @@ tests:
         exp_alerts:
           - exp_labels: {job: "landfall", instance: "a", severity: "warning"}
             exp_annotations:
-              summary: A node's certificate expires within 30 days. Renew it, and restart the node.
+              summary: A node's certificate expires within 30 days. Its log says which one to renew.

@@ -6,6 +6,7 @@ import io.landfall.api.NodeInfo;
 import io.landfall.local.Admins;
 import io.landfall.local.Poll;
 import io.landfall.local.Resizing;
+import io.landfall.server.process.EnvironmentDefaults;
 import io.landfall.server.process.NodeCommand;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +20,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /// `landfall node`, with the one option that makes it a client of other nodes.
-@Command(name = "node")
+@Command(
+        name = "node",
+        defaultValueProvider = EnvironmentDefaults.class,
+        footer = "%nLANDFALL_NODE_MAX_HOLD sets --max-hold, and so on. The command line wins.")
 final class JoiningNodeCommand extends NodeCommand {
     private static final int TRIES_BETWEEN_COMPLAINTS = 15;
     private static final Duration PAUSE = Duration.ofSeconds(2);

@@ -68,6 +68,15 @@ class SickNodeStatusTest {
                 .contains("waiting for node 4", "The empty node at host3 would then become node 3");
     }
 
+    @Test
+    void soIsANodeThatRunsAnotherBuild() {
+        StatusReport report = ifNodeOne(status -> status.setVersion("0.3.0").setCommit("abc1234"));
+
+        assertThat(report.text()).containsOnlyOnce("0.3.0 (abc1234)").contains("2 different builds");
+        assertThat(report.json()).containsOnlyOnce("\"version\":\"0.3.0\"");
+        assertThat(ifNodeOne(_ -> {}).text()).doesNotContain("builds");
+    }
+
     private static StatusReport ifNodeOne(Consumer<NodeStatus.Builder> says) {
         Map<String, NodeStatus> answers = new HashMap<>();
         for (int self = 0; self < 6; self++) {

@@ -10,7 +10,7 @@ import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.landfall.api.LandfallGrpc;
 import io.landfall.api.NodeStatus;
-import io.landfall.security.NodeKeys;
+import io.landfall.security.KeyFolder;
 import io.landfall.server.auth.Authenticator;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.common.ApiException;
@@ -58,7 +58,7 @@ public final class ApiServer implements AutoCloseable {
                 .pingInterval(Duration.ofSeconds(30))
                 .http2InitialConnectionWindowSize(WINDOW_BYTES)
                 .http2InitialStreamWindowSize(WINDOW_BYTES);
-        NodeKeys keys = apiSettings.keys();
+        KeyFolder keys = apiSettings.keys();
         Authenticator authenticator = new Authenticator(
                 keys == null ? null : keys.tokens(), backend::isRevoked, backend::knowsItsRevocations);
         UnaryMethods methods = new UnaryMethods(backend, authenticator);

@@ -26,6 +26,8 @@ final class Monitoring {
 
     void addTo(ServerBuilder server) {
         server.service("/healthz", showing(Monitoring::health));
+        // A node that cannot trust itself stops. Killing one that only waits, for peers or its disk, would not help.
+        server.service("/livez", (_, _) -> HttpResponse.of(HttpStatus.OK, MediaType.PLAIN_TEXT_UTF_8, "LIVE\n"));
         server.service("/metrics", (context, _) -> metrics(context));
         ConsoleFiles.addTo(server);
     }

@@ -11,6 +11,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -130,6 +131,12 @@ final class PrometheusMetrics {
         }
         gauges("state", "1 for the state that this node is in.", "state", states);
         gauge("collections", "Collections in the cluster.", status.getCollections());
+        all.metricSnapshot(InfoSnapshot.builder()
+                .name("landfall_build")
+                .help("The program that it runs.")
+                .dataPoint(new InfoSnapshot.InfoDataPointSnapshot(
+                        Labels.of("version", status.getVersion(), "commit", status.getCommit())))
+                .build());
         gauge("ledger_shards", "Ledger shards in the cluster.", status.getLedgerShards());
         gauge(
                 "certificate_expiry_timestamp_seconds",

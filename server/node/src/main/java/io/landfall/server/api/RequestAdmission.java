@@ -90,7 +90,7 @@ final class RequestAdmission implements DecoratingHttpServiceFunction, AutoClose
             request = HttpRequest.of(request.headers());
             context.updateRequest(request);
         }
-        if (path.equals("/healthz") || path.startsWith("/" + HealthGrpc.SERVICE_NAME)) {
+        if (path.equals("/healthz") || path.equals("/livez") || path.startsWith("/" + HealthGrpc.SERVICE_NAME)) {
             return route.serve(context, request);
         }
         ConnectionAccounting.Connection connection = ConnectionAccounting.of(context);

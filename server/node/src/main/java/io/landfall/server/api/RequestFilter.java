@@ -23,7 +23,7 @@ import io.landfall.api.ClusterHeader;
 import io.landfall.api.Failure;
 import io.landfall.api.LandfallGrpc;
 import io.landfall.security.Grant;
-import io.landfall.security.NodeKeys;
+import io.landfall.security.KeyFolder;
 import io.landfall.security.Token;
 import io.landfall.server.auth.Authenticator;
 import io.landfall.server.auth.Caller;
@@ -82,6 +82,7 @@ final class RequestFilter implements DecoratingHttpServiceFunction {
 
     static {
         NEEDS.put("/healthz", Need.NOTHING);
+        NEEDS.put("/livez", Need.NOTHING);
         NEEDS.put(OpenApi.PATH, Need.NOTHING);
         NEEDS.put(HealthGrpc.SERVICE_NAME, Need.NOTHING);
         NEEDS.put("/metrics", Need.READ_EVERYWHERE);
@@ -111,14 +112,16 @@ final class RequestFilter implements DecoratingHttpServiceFunction {
                 .requestTimeout(apiSettings.requestPatience())
                 .setHeader(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
                 .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff");
-        NodeKeys keys = apiSettings.keys();
+        KeyFolder keys = apiSettings.keys();
         if (keys == null) {
             server.http(address);
             return;
         }
         // Plain HTTP is understood only so that its refusal can say what to do.
         server.port(address, SessionProtocol.HTTPS, SessionProtocol.HTTP)
-                .tls(TlsKeyPair.of(keys.key(), keys.chain()))
+                .tls(TlsKeyPair.of(keys.current().key(), keys.current().chain()))
+                // A TlsProvider would build a context for each connection to an idle node. See journal/renewal.md.
+                .tlsCustomizer(tls -> tls.keyManager(keys.forServer()))
                 .childChannelPipelineCustomizer(pipeline -> evictUnlessAdmitted(pipeline.channel()));
     }
 

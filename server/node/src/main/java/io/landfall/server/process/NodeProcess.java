@@ -17,7 +17,7 @@ import io.landfall.replication.net.Handshakes;
 import io.landfall.replication.net.LinkFaults;
 import io.landfall.replication.net.NettyNetwork;
 import io.landfall.replication.net.PeerTls;
-import io.landfall.security.NodeKeys;
+import io.landfall.security.KeyFolder;
 import io.landfall.server.Node;
 import io.landfall.server.NodeService;
 import io.landfall.server.api.ApiServer;
@@ -27,6 +27,7 @@ import io.landfall.server.budget.Coalescer;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
+import io.landfall.server.common.Build;
 import io.landfall.server.common.NodeIdentity;
 import io.landfall.server.common.NodeSettings;
 import io.landfall.server.common.Platform;
@@ -102,13 +103,14 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         this.identityResolver = identityResolver;
         this.loops = new NettyLoops(options.loops(), options.beat());
         String peer = options.self().getPeer();
-        NodeKeys keys = options.apiSettings().keys();
-        PeerTls tls = keys == null ? null : new PeerTls(keys.key(), keys.chain(), keys.trustInNodes());
+        KeyFolder keys = options.apiSettings().keys();
+        PeerTls tls = keys == null ? null : CertificateWatcher.start(keys);
         this.network = NettyNetwork.bind(loops, peer, bindAddress(peer).toString(), tls, startup::invited);
     }
 
     /// Returns once both ports are open.
     static NodeProcess start(Options options) throws IOException {
+        LOG.info("Landfall {} is starting.", Build.THIS);
         IdentityResolver identityResolver = new IdentityResolver(options.self(), options.expectedCluster());
         DataFolder folder;
         NodeStartup startup;
@@ -334,7 +336,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                 ? node.thenCompose(nodeService -> statusOf(nodeService, withGroups))
                 : CompletableFuture.completedFuture(
                         NodeStatus.newBuilder().setState(NodeStatus.State.EMPTY).build());
-        NodeKeys keys = options.apiSettings().keys();
+        KeyFolder keys = options.apiSettings().keys();
         NodeStatus used = ProcessStatus.read(budget);
         return status.thenApply(found -> found.toBuilder()
                 .setSelf(describeSelf(found.getState())
@@ -342,7 +344,8 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                         .setRetired(found.getSelf().getRetired()))
                 .setState(stopping && node.isDone() ? NodeStatus.State.STOPPING : found.getState())
                 .mergeFrom(used)
-                .setCertificateExpires(keys == null ? 0 : keys.expires().getEpochSecond())
+                .setCertificateExpires(
+                        keys == null ? 0 : keys.current().expires().getEpochSecond())
                 .putAllCounters(network.counters())
                 .build());
     }

@@ -2,8 +2,7 @@ package io.landfall.server.process;
 
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
-import io.landfall.security.ChainEnd;
-import io.landfall.security.NodeKeys;
+import io.landfall.security.KeyFolder;
 import io.landfall.server.api.ApiSettings;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,11 +13,8 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /// Who may reach a node. Without security, only its own machine.
@@ -75,16 +71,9 @@ final class SecurityOptions {
         }
     }
 
-    private static NodeKeys load(Path folder, List<String> hosts) {
+    private static KeyFolder load(Path folder, List<String> hosts) {
         try {
-            NodeKeys keys = new NodeKeys(folder);
-            for (String host : hosts) {
-                if (!keys.names(host)) {
-                    throw new GeneralSecurityException("node.crt does not name " + host);
-                }
-            }
-            warnDaily(keys.end());
-            return keys;
+            return new KeyFolder(folder, hosts);
         } catch (FileSystemException e) {
             throw new StartupException(
                     "cannot read %s: give --security one node's folder from `landfall certs`",
@@ -94,14 +83,5 @@ final class SecurityOptions {
                     "cannot use the keys in %s (%s): make this node's folder again with `landfall certs`",
                     folder, String.valueOf(Throwables.getRootCause(e).getMessage()));
         }
-    }
-
-    /// A node may run for longer than its certificates last.
-    private static void warnDaily(ChainEnd end) {
-        if (ChainEnd.isNear(end.at())) {
-            LoggerFactory.getLogger(SecurityOptions.class)
-                    .warn("Renew this node's certificates: {}. New connections fail after that.", end.describe());
-        }
-        CompletableFuture.delayedExecutor(1, TimeUnit.DAYS).execute(() -> warnDaily(end));
     }
 }

@@ -52,7 +52,7 @@ class EveryRouteTest {
     private static final String THEIRS = "theirs";
     /// All that a stranger may have.
     private static final String PUBLIC =
-            "/openapi.json|/healthz|/grpc.health.v1.Health/\\w+|/|/console/[\\w-]+\\.(js|css|svg)";
+            "/openapi.json|/healthz|/livez|/grpc.health.v1.Health/\\w+|/|/console/[\\w-]+\\.(js|css|svg)";
     /// These answer any token, and leave out what it may not read.
     private static final Set<String> CUT_DOWN = Set.of(
             "Status",

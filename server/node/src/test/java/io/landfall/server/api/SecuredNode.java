@@ -11,6 +11,7 @@ import com.linecorp.armeria.common.RequestHeadersBuilder;
 import io.grpc.Status;
 import io.landfall.security.Authority;
 import io.landfall.security.Grant;
+import io.landfall.security.KeyFolder;
 import io.landfall.security.NodeKeys;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,8 +36,9 @@ final class SecuredNode implements AutoCloseable {
 
     SecuredNode(Path folder, Duration patience) throws IOException, GeneralSecurityException {
         authority = Authority.openOrCreate(folder, DAY);
-        keys = new NodeKeys(authority.certify(List.of("127.0.0.1"), DAY));
-        node = new ScriptedNode(new ApiSettings(keys, List.of(), patience));
+        KeyFolder own = new KeyFolder(authority.certify(List.of("127.0.0.1"), DAY), List.of());
+        keys = own.current();
+        node = new ScriptedNode(new ApiSettings(own, List.of(), patience));
         clients = ClientFactory.builder()
                 .tlsCustomizer(tls -> tls.trustManager(authority.caCertificate().toFile()))
                 .connectTimeout(Duration.ofMinutes(1))

@@ -1,0 +1,75 @@
+package io.landfall.server.process;
+
+import com.google.common.base.Throwables;
+import io.landfall.replication.net.PeerTls;
+import io.landfall.security.ChainEnd;
+import io.landfall.security.KeyFolder;
+import io.landfall.security.NodeKeys;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Takes up renewed certificates, and warns of those that are about to end. Open connections go on as they are.
+final class CertificateWatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(CertificateWatcher.class);
+    private static final Duration PERIOD = Duration.ofSeconds(2);
+    private static final Duration BETWEEN_WARNINGS = Duration.ofDays(1);
+
+    private final KeyFolder keys;
+    private final PeerTls peers;
+    private Instant nextWarning = Instant.MIN;
+    /// Looks in a row that found files which cannot be used. The first may have met a copy that was under way.
+    private int failures;
+
+    private CertificateWatcher(KeyFolder keys, PeerTls peers) {
+        this.keys = keys;
+        this.peers = peers;
+    }
+
+    /// Returns the peers' TLS, which it keeps up to date. The API asks the folder at each connection.
+    static PeerTls start(KeyFolder keys) throws IOException {
+        NodeKeys first = keys.current();
+        PeerTls peers = new PeerTls(first.key(), first.chain(), first.trustInNodes());
+        Thread.ofPlatform().daemon().name("certificates").start(new CertificateWatcher(keys, peers)::run);
+        return peers;
+    }
+
+    private void run() {
+        while (true) {
+            warnIfDue();
+            LockSupport.parkNanos(PERIOD.toNanos());
+            reload();
+        }
+    }
+
+    private void reload() {
+        try {
+            if (keys.reloadIfChanged()) {
+                NodeKeys renewed = keys.current();
+                peers.replace(renewed.key(), renewed.chain(), renewed.trustInNodes());
+                LOG.info(
+                        "New connections use the new certificates: {}.",
+                        renewed.end().describe());
+            }
+            failures = 0;
+        } catch (IOException | GeneralSecurityException | RuntimeException e) {
+            if (++failures == 2) {
+                LOG.warn(
+                        "The certificates have changed, but cannot be used ({}). This node keeps those that it has, and could not start again.",
+                        Throwables.getRootCause(e).getMessage());
+            }
+        }
+    }
+
+    private void warnIfDue() {
+        ChainEnd end = keys.current().end();
+        if (ChainEnd.isNear(end.at()) && Instant.now().isAfter(nextWarning)) {
+            nextWarning = Instant.now().plus(BETWEEN_WARNINGS);
+            LOG.warn("Renew this node's certificates: {}. New connections fail after that.", end.describe());
+        }
+    }
+}
