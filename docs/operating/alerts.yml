@@ -56,6 +56,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A replica is far behind its leaders, so it cannot help to make a majority.
+      - alert: LandfallNodeShunned
+        expr: sum without (reason) (landfall_shunned) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node is far slower than its peers, so they lead its groups. Its status says why.
       - alert: LandfallSlowDisk
         expr: histogram_quantile(0.99, rate(landfall_fsync_seconds_bucket[5m])) > 0.05
         for: 5m

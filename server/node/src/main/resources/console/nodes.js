@@ -10,12 +10,14 @@ const STATES = {
   NOT_ASKED: ['unknown', 'not reached'],
 };
 
-const stateOf = node => STATES[node.state ?? 'NOT_ASKED'];
+const stateOf = node => node.state === 'SERVING' && node.shunned
+  ? ['warn', `shunned: ${node.shunned.replace('_', ' ')}`]
+  : STATES[node.state ?? 'NOT_ASKED'];
 
 export function nodes(overview) {
   const all = overview.nodes;
   const troubled = all.filter(node => node.state !== 'SERVING');
-  const listed = all.length <= MOST_ROWS ? all : troubled;
+  const listed = all.length <= MOST_ROWS ? all : all.filter(node => node.state !== 'SERVING' || node.shunned);
   return h('section', {id: 'nodes'},
     h('h2', `Nodes: ${number(all.length - troubled.length)} of ${number(all.length)} up`),
     margin(overview, troubled.length > 0),

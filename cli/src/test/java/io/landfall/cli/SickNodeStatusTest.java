@@ -25,6 +25,17 @@ class SickNodeStatusTest {
     }
 
     @Test
+    void soIsAShunnedOne() {
+        StatusReport report =
+                ifNodeOne(status -> status.setShunned("lossy").setShunnedBecause("its links lose packets"));
+
+        assertThat(report.text())
+                .contains("2 more failures", "Node 1 is shunned", "lose packets")
+                .containsOnlyOnce("shunned");
+        assertThat(report.json()).containsOnlyOnce("\"shunned\":\"lossy\"");
+    }
+
+    @Test
     void soIsANodeThatALeaderCannotCall() {
         StatusReport report = ifNodeOne(status -> status.getGroupsBuilder(0).addUnreached(5));
 

@@ -132,7 +132,8 @@ public final class Node implements NodeService {
                 gateways,
                 catalog,
                 new RequestMapper(settings, clusterClock, platform.random().nextInt()),
-                ClusterIdentity.of(identity));
+                ClusterIdentity.of(identity),
+                () -> groups.isShunned() || groups.isOutOfTouch());
         report = new StatusCollector(identity, catalog, groups, members, meters);
         reporter.start();
         retentions = new RetentionUpdater(catalog, members, clocks);

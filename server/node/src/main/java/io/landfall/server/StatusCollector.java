@@ -52,6 +52,9 @@ final class StatusCollector {
                             .setOpenParts(open.parts())
                             .setSlowLog(groups.hasSlowLog())
                             .putAllCounters(groups.counters());
+                    groups.shunnedFor()
+                            .ifPresent(symptom ->
+                                    status.setShunned(symptom.label()).setShunnedBecause(symptom.meaning()));
                     describeGroups(status, known, held, knewItsGroups);
                     if (withGroups) {
                         held.forEach(group -> status.addGroups(describe(group, known)));

@@ -23,6 +23,8 @@ enum Fault {
     SLOW_DISK,
     /// The log, the store or both finish nothing for a while, and the node goes on answering.
     HUNG_DISK,
+    /// One node is late, loses packets, is short of CPU or syncs slowly, mostly for long enough to be shunned.
+    SICK_NODE,
     /// Other work has taken nearly all of the memory budget, so requests and parts find no room.
     NO_MEMORY,
     /// A node's folder moves to another machine, or the node moves back to the one that it left.

@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import io.landfall.api.Faults;
+import io.landfall.simulator.world.Ailment;
 import io.landfall.simulator.world.Machine;
 import io.landfall.simulator.world.SimulatedProcess;
 import io.landfall.simulator.world.Wires;
@@ -103,6 +104,7 @@ final class Nemesis {
         for (Host host : cluster.everyHost()) {
             world.wires().plugIn(host.site());
             host.machine.slowDisk(1);
+            cure(host);
             host.node().ifPresent(SimulatedNode::freeMemory);
             host.machine.disk().repair();
             host.machine.folder().repair();
@@ -176,6 +178,7 @@ final class Nemesis {
                 later("fast disk on node " + host.id(), () -> machine.slowDisk(1));
             }
             case HUNG_DISK -> hangDisk(host.machine);
+            case SICK_NODE -> sicken(host);
             case NO_MEMORY -> {
                 long freeBytes = world.pick(List.of(0, 4 << 10, 16 << 10));
                 List<SimulatedNode> nodes = (world.chance(0.5) ? List.of(host) : cluster.members())
@@ -213,6 +216,21 @@ final class Nemesis {
                         .forEach(told -> world.wires().hintDisconnected(told.site(), host.site()));
         }
         return true;
+    }
+
+    private void sicken(Host host) {
+        Ailment ailment = world.pick(List.of(Ailment.values()));
+        diary.note("node " + host.id() + " is " + ailment);
+        ailment.strike(
+                world, host.machine, cluster.members().stream().map(Host::site).toList());
+        world.after(world.nanosBetween(Duration.ofSeconds(2), Duration.ofSeconds(12)), () -> cure(host));
+    }
+
+    private void cure(Host host) {
+        Ailment.cure(
+                world,
+                host.machine,
+                cluster.everyHost().stream().map(Host::site).toList());
     }
 
     /// Mostly for long enough that the node is found stalled. It ends by itself, also after the healing.

@@ -11,6 +11,15 @@ class SickNodesTortureTest {
     @Test
     void threeSoundNodesServeAndStatusCountsNoOthers() throws IOException {
         Report report = Tortures.survive(Scenario.SICK_NODES);
-        assertThat(report.figures()).containsKeys("fault_hung_log", "fault_hung_store", "fault_mute", "fault_dead");
+        assertThat(report.figures())
+                .containsKeys(
+                        "fault_hung_log",
+                        "fault_hung_store",
+                        "fault_mute",
+                        "fault_dead",
+                        "fault_late",
+                        "fault_lossy",
+                        "fault_slow_log",
+                        "fault_short_of_cpu");
     }
 }

@@ -114,7 +114,7 @@ final class NetworkFaults {
         return nodes.shuffled(random).stream().limit(random.nextInt(most) + 1L).toList();
     }
 
-    private static Map<Integer, Faults> links(
+    static Map<Integer, Faults> links(
             List<Integer> all, BiPredicate<Integer, Integer> chosen, Supplier<Faults.Link.Builder> link) {
         var byNode = new HashMap<Integer, Faults>();
         for (int from : all) {

@@ -56,6 +56,7 @@ final class SickNodes {
                 endure(PAIRS.get(round % PAIRS.size()));
                 requireTolerated(2);
             }
+            new SlowNodes(run, nodes).play(random);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.landfall.server.api;
 
 import io.landfall.api.NodeStatus;
+import io.landfall.replication.health.Symptom;
 import io.landfall.server.metrics.LatencyPhase;
 import io.landfall.server.metrics.MetricsSnapshot;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -105,7 +106,12 @@ final class PrometheusMetrics {
                 "leader_losses",
                 "Times that one of its members gave up on a leader, or on leading.",
                 "cause",
-                List.of("leaders_timed_out", "leaders_disconnected", "quorums_lost", "disks_stalled"));
+                List.of(
+                        "leaders_timed_out",
+                        "leaders_disconnected",
+                        "leaders_silent",
+                        "quorums_lost",
+                        "disks_stalled"));
         gauges(
                 "replica_lag_entries",
                 "The most committed entries that a replica lacks of any group that this node leads.",
@@ -130,6 +136,11 @@ final class PrometheusMetrics {
             }
         }
         gauges("state", "1 for the state that this node is in.", "state", states);
+        Map<String, Long> symptoms = new HashMap<>();
+        for (Symptom symptom : Symptom.values()) {
+            symptoms.put(symptom.label(), symptom.label().equals(status.getShunned()) ? 1L : 0L);
+        }
+        gauges("shunned", "1 for the reason why this node is shunned, if it is.", "reason", symptoms);
         gauge("collections", "Collections in the cluster.", status.getCollections());
         all.metricSnapshot(InfoSnapshot.builder()
                 .name("landfall_build")

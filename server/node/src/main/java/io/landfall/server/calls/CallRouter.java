@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +57,19 @@ public final class CallRouter {
     private final CatalogCache catalog;
     private final RequestMapper requests;
     private final LedgerCalls ledger;
+    private final BooleanSupplier isUnfit;
     private final int shards;
     private final int clusterHash;
     private volatile @Nullable Listing listing;
 
-    public CallRouter(List<Gateway> gateways, CatalogCache catalog, RequestMapper requests, ClusterIdentity cluster) {
+    /// @param isUnfit whether clients should go round this node
+    public CallRouter(
+            List<Gateway> gateways,
+            CatalogCache catalog,
+            RequestMapper requests,
+            ClusterIdentity cluster,
+            BooleanSupplier isUnfit) {
+        this.isUnfit = isUnfit;
         this.gateways = gateways;
         batchers = gateways.stream()
                 .map(gateway -> new AnswerBatcher(gateway.loop()))
@@ -186,7 +195,8 @@ public final class CallRouter {
                         given.message().getCreateCollection().getName()));
             case LIST_COLLECTIONS ->
                 new Plan(0, exchange -> withFreshCatalog(exchange, fresh -> list(exchange, fresh)));
-            case REQUEST_NOT_SET -> new Plan(0, exchange -> exchange.ping(requests.agreedMicros()));
+            case REQUEST_NOT_SET ->
+                new Plan(0, exchange -> exchange.ping(requests.agreedMicros(), isUnfit.getAsBoolean()));
         };
     }
 

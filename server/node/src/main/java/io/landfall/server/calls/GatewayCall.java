@@ -89,13 +89,14 @@ final class GatewayCall {
         return gathered.tryGrow(bytes);
     }
 
-    void ping(long wallMicros) {
+    void ping(long wallMicros, boolean isUnfit) {
         Failure empty = ApiException.invalid("the call is empty, or of a kind that this node does not know")
                 .toFailure();
         answer(Answer.newBuilder()
                 .setFailure(empty)
                 .setRoute(routeTo(gateway.bus().self()).toBuilder()
                         .setWallMicros(wallMicros)
+                        .setUnfit(isUnfit)
                         .setQueuedMicros(
                                 (int) NANOSECONDS.toMicros(gateway.loop().nanoTime() - startNanos))));
     }

@@ -10,6 +10,7 @@ import io.landfall.api.Rates;
 import io.landfall.api.Survey;
 import io.landfall.core.runtime.OpenTransaction;
 import io.landfall.replication.Groups;
+import io.landfall.replication.health.Symptom;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.group.ContentionStats;
@@ -131,6 +132,7 @@ public final class NodeSampler {
                 .setOverview(NodeOverview.newBuilder()
                         .setId(self)
                         .setState(stopping ? NodeOverview.State.STOPPING : state)
+                        .setShunned(groups.shunnedFor().map(Symptom::label).orElse(""))
                         .setGroupsHeld(held.size())
                         .setGroupsLed(led));
     }

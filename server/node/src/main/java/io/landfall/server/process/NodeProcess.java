@@ -382,7 +382,9 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         Map<Integer, LinkFaults.Fault> links = new HashMap<>();
         for (Faults.Link link : faults.getLinksList()) {
             Duration delay = Duration.ofMillis(Integer.toUnsignedLong(link.getDelayMillis()));
-            links.put(link.getNode(), new LinkFaults.Fault(link.getCut(), delay));
+            links.put(
+                    link.getNode(),
+                    new LinkFaults.Fault(link.getCut(), delay, Integer.toUnsignedLong(link.getLossPercent()) / 100.0));
         }
         NodeService nodeService = nodeService();
         network.faults().set(links);

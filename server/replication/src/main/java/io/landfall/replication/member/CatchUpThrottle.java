@@ -13,6 +13,7 @@ final class CatchUpThrottle {
     /// A megabyte a second costs a loop next to nothing, however little the operator allows for copies.
     private static final double SLOWEST_BYTES_PER_NANO = 1e-3;
 
+    private static final long SECOND_NANOS = 1_000_000_000;
     private static final double EASY_STRAIN = 0.2;
     private static final double FULL_STRAIN = 0.35;
 
@@ -39,23 +40,39 @@ final class CatchUpThrottle {
         written = 0;
     }
 
-    /// Runs the task once these bytes may be sent to the node, which is at once unless their group can wait.
-    void whenFree(int node, long bytes, boolean canWait, Runnable task) {
+    /// How many bytes the node may now be sent for groups that can wait, by a sender that looks once a period.
+    long allowance(int node, long periodNanos, long mostBytes) {
         long now = loop.nanoTime();
-        if (!canWait) {
-            freeAtNanos.merge(node, now, Math::max);
-            task.run();
-            return;
-        }
-        long waitNanos = Math.max(0, freeAtNanos.getOrDefault(node, now) - now);
-        long costNanos = (long) (bytes / Math.max(leastBytesPerNano, TIMES_THE_WRITES * writtenPerNano));
-        freeAtNanos.put(node, now + waitNanos + costNanos - loop.hasteNanos(costNanos, EASY_STRAIN, FULL_STRAIN));
-        loop.schedule(waitNanos, task);
+        return freeAtNanos.getOrDefault(node, now) - now > 0
+                ? 0
+                : (long) Math.clamp(periodNanos / nanosPerByte(), 1, mostBytes);
+    }
+
+    /// The sender may have been free for up to a period before it looked, which is not held against it.
+    void sent(int node, long bytes, long periodNanos) {
+        long now = loop.nanoTime();
+        long idleNanos = Math.min(now - freeAtNanos.getOrDefault(node, now), periodNanos);
+        freeAtNanos.put(node, now - idleNanos + (long) (bytes * nanosPerByte()));
+    }
+
+    /// Call when the node has been sent entries of groups that cannot wait.
+    void sentAtOnce(int node) {
+        freeAtNanos.merge(node, loop.nanoTime(), Math::max);
+    }
+
+    private double nanosPerByte() {
+        double haste = (double) loop.hasteNanos(SECOND_NANOS, EASY_STRAIN, FULL_STRAIN) / SECOND_NANOS;
+        return (1 - haste) / Math.max(leastBytesPerNano, TIMES_THE_WRITES * writtenPerNano);
     }
 
     /// Whether the node has been sent old entries within this long, or within less if the loop has time to spare.
     boolean hasFedWithin(int node, long nanos) {
         Long freeAt = freeAtNanos.get(node);
-        return freeAt != null && loop.nanoTime() - freeAt < nanos - loop.hasteNanos(nanos, EASY_STRAIN, FULL_STRAIN);
+        return freeAt != null && loop.nanoTime() - freeAt < unlessAtEase(nanos);
+    }
+
+    /// That wait, or less if the loop has time to spare.
+    long unlessAtEase(long nanos) {
+        return nanos - loop.hasteNanos(nanos, EASY_STRAIN, FULL_STRAIN);
     }
 }

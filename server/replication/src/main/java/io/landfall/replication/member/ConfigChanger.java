@@ -77,6 +77,7 @@ final class ConfigChanger {
             moveLeadership(members, placement);
         } else if (leader.replicate(next.get().asChange())) {
             worker.count(RaftEvent.MEMBERSHIP_CHANGES);
+            worker.changeLog().changing(worker.loop().nanoTime(), member.group(), next.get());
         }
     }
 
@@ -189,14 +190,16 @@ final class ConfigChanger {
 
     /// A node that has just come back is busy catching up, and its code is not yet compiled. So busy groups wait until
     /// it has caught up in the others too, and then go home over half a minute, a few at first and then ever more.
+    /// So do the groups of a node that was shunned, which may be sound only while it has little to do.
     private boolean isReadyToLead(int node) {
-
-        double warmingUp = BEATS_OF_WARMING_UP * Math.sqrt(GroupHash.place(member.group()));
+        long warmingUpNanos =
+                (long) (BEATS_OF_WARMING_UP * Math.sqrt(GroupHash.place(member.group())) * worker.heartbeatNanos());
+        long sinceShunnedNanos = worker.catchUpThrottle().unlessAtEase(warmingUpNanos);
         return followers.goodBeats(node) >= BEATS_BEFORE_GOING_HOME
                 && !followers.isStalled(node)
-                && !leader.slowLeader().isSlow(node)
-                && !(isBusy()
-                        && worker.catchUpThrottle().hasFedWithin(node, (long) (warmingUp * worker.heartbeatNanos())));
+                && !worker.health()
+                        .wasShunnedWithin(node, sinceShunnedNanos, worker.loop().nanoTime())
+                && !(isBusy() && worker.catchUpThrottle().hasFedWithin(node, warmingUpNanos));
     }
 
     /// An election that needs a vote from a slow log stops the group for several of its syncs.
@@ -227,13 +230,10 @@ final class ConfigChanger {
             return;
         }
         int home = placement.home();
-        Optional<Integer> faster = leader.slowLeader().successor(members);
         Optional<Integer> successor = Optional.empty();
         boolean mustLeave = !placement.members().contains(worker.self())
                 && members.voters().size() > placement.members().size();
-        if (faster.isPresent()) {
-            successor = faster;
-        } else if (members.voters().contains(home) && isReadyToLead(home) && couldElectPromptly(members)) {
+        if (members.voters().contains(home) && isReadyToLead(home) && couldElectPromptly(members)) {
             successor = Optional.of(home);
         } else if (mustLeave) {
             List<Integer> staying = members.voters().stream()
@@ -241,18 +241,13 @@ final class ConfigChanger {
                     .toList();
             successor = followers.fittest(staying, member.group()).or(() -> anyIfMostAreSlow(staying));
         }
-        boolean isDue = mustLeave || faster.isPresent() || -beatsBeforeNextHandover >= furtherBeatsBeforeGoingHome();
+        boolean isDue = mustLeave || -beatsBeforeNextHandover >= furtherBeatsBeforeGoingHome();
         if (successor.isPresent() && isDue && worker.takeHandover(isBusy())) {
             beatsBeforeNextHandover = BEATS_BEFORE_GOING_HOME;
             if (mustLeave) {
                 transfer.beginPatiently(successor.get());
-            } else if (faster.isPresent()) {
-                transfer.begin(successor.get());
             } else {
                 transfer.beginIfHarmless(successor.get());
-            }
-            if (faster.isPresent()) {
-                worker.storePace().noteHandover();
             }
         }
     }

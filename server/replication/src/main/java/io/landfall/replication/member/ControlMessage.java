@@ -4,7 +4,7 @@ import io.landfall.replication.Groups;
 import io.netty.buffer.ByteBuf;
 
 /// The messages between members that are not Raft's: those of a [RecoveryProbe], of a copy, of [Fencing], and of
-/// the [DiskStallDetector].
+/// the [DiskMonitor].
 sealed interface ControlMessage {
     /// A first byte below this begins one of [RaftMessageCodec]'s messages.
     int FIRST_KIND = 16;
@@ -50,17 +50,11 @@ sealed interface ControlMessage {
     /// Says nothing itself, and is sent for the fences that travel with every note.
     record FenceExchange(boolean wantsReply) implements ControlMessage {}
 
-    /// To the leader, at each heartbeat while the sender's log is slow, or the [DiskStallDetector] finds it
+    /// To the leader, at each heartbeat while the sender's log is slow, or the [DiskMonitor] finds it
     /// stalled. Also to a candidate, while the sender's vote for it waits for the log.
     ///
     /// @param onlySlow true in the first case alone
     record Stalled(boolean onlySlow) implements ControlMessage {}
-
-    /// At each heartbeat, between a leader and a voter: the sender's [SlowStoreDetector] is slow.
-    record Slow(int meanWait) implements ControlMessage {}
-
-    /// A voter's answer to a slow leader, if its own disk is far faster.
-    record Faster() implements ControlMessage {}
 
     /// To the leader: the sender's node asks for no new entries for this long. See [WritePause].
     record Pause(int ticks) implements ControlMessage {}
@@ -112,8 +106,6 @@ sealed interface ControlMessage {
             case FenceExchange(boolean wantsReply) ->
                 out.writeByte(FIRST_KIND + 7).writeBoolean(wantsReply);
             case Stalled(boolean onlySlow) -> out.writeByte(FIRST_KIND + 8).writeBoolean(onlySlow);
-            case Slow(int meanWait) -> out.writeByte(FIRST_KIND + 9).writeInt(meanWait);
-            case Faster _ -> out.writeByte(FIRST_KIND + 10);
             case Pause(int ticks) -> out.writeByte(FIRST_KIND + 11).writeInt(ticks);
         }
     }
@@ -155,8 +147,6 @@ sealed interface ControlMessage {
             case 6 -> new CopyGone(in.readLong());
             case 7 -> new FenceExchange(in.readBoolean());
             case 8 -> new Stalled(in.readBoolean());
-            case 9 -> new Slow(in.readInt());
-            case 10 -> new Faster();
             case 11 -> new Pause(in.readInt());
             default -> throw new IllegalArgumentException("Unknown kind of message: " + kind);
         };

@@ -1,5 +1,6 @@
 package io.landfall.replication.member;
 
+import io.landfall.replication.health.HealthView;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
@@ -135,6 +136,13 @@ final class Elections {
         giveUpOnLeader(RaftEvent.LEADERS_DISCONNECTED);
     }
 
+    /// Most voters have found the same, so the first in the order need not wait for them.
+    void leaderIsSilent() {
+        clock.skip(TimeoutTicks.LOYALTY);
+        giveUpOnLeader(RaftEvent.LEADERS_SILENT);
+        standAt--;
+    }
+
     private void giveUpOnLeader(RaftEvent why) {
         worker.count(why);
         node.leader(null);
@@ -142,6 +150,10 @@ final class Elections {
     }
 
     void leaderChanged(int leader) {
+        // A new group's first leader is no news.
+        if (leader == worker.self() && member.machine().appliedIndex() > 0) {
+            worker.changeLog().elected(worker.loop().nanoTime(), member.group(), state.term(), lastLeader);
+        }
         if (leader != Peer.NOBODY) {
             lastLeader = leader;
             failedElections = 0;
@@ -242,12 +254,20 @@ final class Elections {
                 && !member.log().isBelowFloor();
     }
 
-    /// The order differs between groups, so that a lost node's groups spread over the others.
+    /// The order differs between groups, so that a lost node's groups spread over the others. A shunned node
+    /// comes last.
     private int stagger() {
+        HealthView health = worker.health();
         List<Integer> rivals = member.log().latestMembers().voters().stream()
-                .filter(voter -> voter != lastLeader || voter == worker.self())
+                .filter(voter -> voter == worker.self()
+                        || (voter != lastLeader
+                                && !health.shunned().contains(voter)
+                                && !health.silentTo().containsKey(voter)))
                 .toList();
         int count = Math.max(1, rivals.size());
+        if (health.own() != null) {
+            return TICKS_BETWEEN_RANKS * count;
+        }
         int rank = Math.floorMod(rivals.indexOf(worker.self()) + GroupHash.choose(member.group(), count), count);
         return TICKS_BETWEEN_RANKS * (member.isHome() ? 0 : rank);
     }

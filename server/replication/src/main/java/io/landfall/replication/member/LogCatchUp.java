@@ -7,14 +7,12 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /// Serves the followers that need entries which have left the leader's heap.
 ///
@@ -29,26 +27,84 @@ final class LogCatchUp {
 
     private static final int MAX_WINDOW = 8;
 
-    /// One follower's catching up. It pins the shared log, and holds one of the loop's few slots until it is level.
-    private static final class Feed {
-        final Peer follower;
-        final long firstLagBytes;
-        /// The last entry of each message that is not yet acknowledged, oldest first.
-        final Deque<Long> unacknowledged = new ArrayDeque<>();
+    /// A message that is not yet acknowledged.
+    private record Sent(long last, long bytes) {}
 
-        boolean hasSlot;
-        boolean reading;
+    /// One follower's catching up. It pins the shared log, which its loop's [CatchUpPass] reads for it.
+    private final class Feed implements CatchUpPass.Reader {
+        final Peer follower;
+        final CatchUpPass pass;
+        final long firstLagBytes;
+        /// Oldest first.
+        final Deque<Sent> unacknowledged = new ArrayDeque<>();
+
         boolean ended;
-        /// Whether its last message reached the commit index. A far follower's feed goes on like that for good.
-        boolean level;
+        /// The commit index when its latest message was planned.
+        long committedWhenAsked;
 
         long sentAt;
         /// Since when the oldest message has been awaited.
         long awaitedAt;
 
-        Feed(Peer follower, long firstLagBytes) {
+        Feed(Peer follower) {
             this.follower = follower;
-            this.firstLagBytes = firstLagBytes;
+            pass = worker.catchUpPass(follower.node());
+            firstLagBytes = lagBytes(follower);
+            worker.count(RaftEvent.CATCH_UPS_BY_LOG);
+        }
+
+        boolean hasRoom() {
+            return unacknowledged.isEmpty() || (unacknowledged.size() < window(this) && worker.now() > sentAt);
+        }
+
+        /// Says whether there were any messages up to that entry.
+        boolean forgetThrough(long last) {
+            int before = unacknowledged.size();
+            while (!unacknowledged.isEmpty() && unacknowledged.getFirst().last <= last) {
+                pass.addOnTheirWay(-unacknowledged.removeFirst().bytes);
+            }
+            return unacknowledged.size() < before;
+        }
+
+        @Override
+        public CatchUpPass.@Nullable Slice wanted() {
+            if (ended || !hasRoom() || !isNeeded(this)) {
+                return null;
+            }
+            long held = Math.max(heldBy(follower), unacknowledged.isEmpty() ? 0 : unacknowledged.getLast().last);
+            committedWhenAsked = state.commitIndex();
+            long limit = Math.min(committedWhenAsked, held + MicroRaftAdapter.MAX_ENTRIES_PER_MESSAGE);
+            return held < limit ? new CatchUpPass.Slice(this, index, held, limit) : null;
+        }
+
+        /// The group commits without the one who is behind, and has a voter to spare even so.
+        @Override
+        public boolean canWait() {
+            return !ended
+                    && followers.committedInLastBeat() > 0
+                    && followers.haveSpareVoter(member.log().latestMembers());
+        }
+
+        @Override
+        public void read(CatchUpPass.Slice slice, @Nullable List<LogEntry> entries) {
+            if (ended) {
+                return;
+            }
+            if (entries == null) {
+                worker.count(RaftEvent.UNREADABLE_BLOCKS);
+                unreadableThrough = Math.max(unreadableThrough, slice.last());
+            } else if (index.covers(slice.after())) {
+                sentAt = worker.now();
+                if (unacknowledged.isEmpty()) {
+                    awaitedAt = worker.now();
+                }
+                unacknowledged.add(new Sent(slice.last(), slice.bytes()));
+                pass.addOnTheirWay(slice.bytes());
+                if (slice.last() == committedWhenAsked) {
+                    followers.sentAllCommitted(follower.node(), slice.last());
+                }
+                send(follower, Network.Channel.CATCH_UP, slice.after(), entries);
+            }
         }
     }
 
@@ -83,7 +139,7 @@ final class LogCatchUp {
         if (held < oldest) {
             member.send(follower.node(), new ControlMessage.CopyOffer(state.term(), index.pointAt(oldest)));
         } else {
-            advance(feeds.computeIfAbsent(follower.node(), _ -> new Feed(follower, lagBytes(follower))));
+            advance(feeds.computeIfAbsent(follower.node(), _ -> new Feed(follower)));
         }
     }
 
@@ -91,7 +147,7 @@ final class LogCatchUp {
     void acknowledged(AppendEntriesSuccessResponse ack) {
         Feed feed = feeds.isEmpty() ? null : feeds.get(Peer.nodeOf(ack.getSender()));
         FollowerState follower = feed == null ? null : followers.get(feed.follower);
-        if (feed != null && follower != null && feed.unacknowledged.removeIf(end -> end <= ack.getLastLogIndex())) {
+        if (feed != null && follower != null && feed.forgetThrough(ack.getLastLogIndex())) {
             feed.awaitedAt = worker.now();
             windows.put(feed.follower.node(), Math.min(window(feed) + 1, MAX_WINDOW));
             follower.resetRequestBackoff();
@@ -138,108 +194,21 @@ final class LogCatchUp {
     private void end(Feed feed) {
         feeds.remove(feed.follower.node());
         feed.ended = true;
-        releaseSlot(feed);
-    }
-
-    private void releaseSlot(Feed feed) {
-        if (feed.hasSlot) {
-            feed.hasSlot = false;
-            worker.feedSlots(feed.follower.node()).release();
-        }
+        feed.forgetThrough(Long.MAX_VALUE);
     }
 
     private void advance(Feed feed) {
-        if (feed.reading) {
-            return;
-        }
         if (!feed.unacknowledged.isEmpty() && worker.now() - feed.awaitedAt >= TimeoutTicks.RESEND) {
-            feed.unacknowledged.clear();
-            feed.level = false;
+            feed.forgetThrough(Long.MAX_VALUE);
             windows.remove(feed.follower.node());
         }
-        if (!feed.level && !feed.hasSlot) {
-            if (!worker.feedSlots(feed.follower.node()).take()) {
-                return;
-            }
-            feed.hasSlot = true;
-            worker.count(RaftEvent.CATCH_UPS_BY_LOG);
-        }
-        if (feed.unacknowledged.isEmpty()) {
-            read(feed, heldBy(feed.follower));
-        } else if (feed.unacknowledged.size() < window(feed) && worker.now() > feed.sentAt) {
-            read(feed, Math.max(heldBy(feed.follower), feed.unacknowledged.getLast()));
+        if (feed.hasRoom()) {
+            feed.pass.ask(feed);
         }
     }
 
     private int window(Feed feed) {
         return windows.getOrDefault(feed.follower.node(), 1);
-    }
-
-    private void read(Feed feed, long held) {
-        List<CompletableFuture<LogEntry>> reads = new ArrayList<>();
-        long limit = Math.min(state.commitIndex(), held + MicroRaftAdapter.MAX_ENTRIES_PER_MESSAGE);
-        CompletableFuture<byte[]> block = null;
-        long blockPosition = -1;
-        long bytes = 0;
-        for (long next = held + 1; next <= limit && bytes < worker.fullMessageBytes(); next++) {
-            LogIndex.Location at = index.locate(next);
-            if (at.block() == LogBlock.NOT_YET) {
-                break;
-            }
-            if (block == null || at.block() != blockPosition) {
-                blockPosition = at.block();
-                block = worker.readLog(blockPosition);
-            }
-            long entry = next;
-            reads.add(block.thenApply(
-                    read -> ValueCodec.readEntry(Unpooled.wrappedBuffer(read, at.offset(), at.size()), entry)));
-            bytes += at.size();
-        }
-        if (!reads.isEmpty()) {
-            feed.reading = true;
-            feed.level = held + reads.size() == state.commitIndex();
-            var all = CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new));
-            worker.catchUpThrottle()
-                    .whenFree(
-                            feed.follower.node(),
-                            bytes,
-                            canWait(),
-                            () -> worker.await(
-                                    all.handle((_, error) -> error == null),
-                                    readable -> finishReading(feed, held, reads, readable)));
-        }
-    }
-
-    /// Whether the group commits without the one who is behind, and has a voter to spare even so.
-    private boolean canWait() {
-        return followers.committedInLastBeat() > 0
-                && followers.haveSpareVoter(member.log().latestMembers());
-    }
-
-    private void finishReading(Feed feed, long held, List<CompletableFuture<LogEntry>> reads, boolean readable) {
-        feed.reading = false;
-        if (feed.ended) {
-            return;
-        }
-        if (!readable) {
-            worker.count(RaftEvent.UNREADABLE_BLOCKS);
-            unreadableThrough = Math.max(unreadableThrough, held + reads.size());
-        } else if (index.covers(held)) {
-            feed.sentAt = worker.now();
-            if (feed.unacknowledged.isEmpty()) {
-                feed.awaitedAt = worker.now();
-            }
-            feed.unacknowledged.add(held + reads.size());
-            if (feed.level) {
-                followers.sentAllCommitted(feed.follower.node(), held + reads.size());
-                releaseSlot(feed);
-            }
-            send(
-                    feed.follower,
-                    Network.Channel.CATCH_UP,
-                    held,
-                    reads.stream().map(CompletableFuture::resultNow).toList());
-        }
     }
 
     /// The first entry after which all can still be read.

@@ -23,6 +23,7 @@ import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.transport.Transport;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -38,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 /// All groups share one fsync, so MicroRaft's writes return before they are durable. Two rules keep anything from
 /// relying on them too early:
 ///
-/// 1. A message waits until all that its member wrote before it is durable. Only a leader's entries are exempt,
-///    since they promise nothing about its disk. See [#send].
+/// 1. A message waits until all that its member wrote before it is durable. Only a leader's entries, and its word to
+///    a successor, are exempt, since they promise nothing about its disk. See [#send].
 /// 2. A leader counts only the durable part of its own log towards a majority. See [AppendPipeline#countOwnLog].
 ///
 /// In the steady state of a term, [AppendPipeline] and [AppendReceiver] replicate in place of MicroRaft's handlers.
@@ -422,6 +423,8 @@ final class MicroRaftAdapter
                         leader == null ? append : leader.pipeline().limit(to, append));
             } else if (message instanceof InstallSnapshotRequest) {
                 requireNonNull(leader).catchUp().behind(to);
+            } else if (message instanceof TriggerLeaderElectionRequest) {
+                member.send(to.node(), message, 0);
             } else if (elections.releases(message)) {
                 long candidacy = elections.candidacyOf(message);
                 log.whenDurable(() -> {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// How a leader's followers are doing.
@@ -39,6 +40,7 @@ final class ProgressTracker {
 
     private final LeaderState state;
     private final RaftClock clock;
+    private final IntPredicate isShunned;
     /// For how many heartbeats in a row each has answered and kept up.
     private final Map<Integer, Integer> goodBeats = new TreeMap<>();
 
@@ -59,7 +61,8 @@ final class ProgressTracker {
     private long committedAtLastBeat;
     private long committedInLastBeat;
 
-    ProgressTracker(LeaderState state, RaftClock clock, long firstIndexOfTerm) {
+    ProgressTracker(LeaderState state, RaftClock clock, long firstIndexOfTerm, IntPredicate isShunned) {
+        this.isShunned = isShunned;
         this.state = state;
         this.clock = clock;
         committedAtLastBeat = firstIndexOfTerm;
@@ -215,12 +218,16 @@ final class ProgressTracker {
         return steadyBeats.getOrDefault(node, 0) >= 3 * BEATS_A_FAR_ONE_MAY_LAG;
     }
 
-    /// One of the nodes that is answering and keeping up, and has not stalled. Different groups choose differently.
+    /// One of the nodes that is answering and keeping up, and has not stalled. It is shunned only if all of those are.
+    /// Different groups choose differently.
     Optional<Integer> fittest(List<Integer> nodes, int group) {
         List<Integer> fit = nodes.stream()
                 .filter(node -> answeredWithin(new Peer(node), 2 * TimeoutTicks.HEARTBEAT) && !isStalled(node))
                 .filter(node -> goodBeats(node) > 0 || holds(new Peer(node), committedAtLastBeat))
                 .toList();
-        return fit.isEmpty() ? Optional.empty() : Optional.of(fit.get(GroupHash.choose(group, fit.size())));
+        List<Integer> best = fit.stream().allMatch(isShunned::test)
+                ? fit
+                : fit.stream().filter(node -> !isShunned.test(node)).toList();
+        return best.isEmpty() ? Optional.empty() : Optional.of(best.get(GroupHash.choose(group, best.size())));
     }
 }

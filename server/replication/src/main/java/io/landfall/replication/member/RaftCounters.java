@@ -13,6 +13,10 @@ public final class RaftCounters {
         counts.incrementAndGet(event.ordinal());
     }
 
+    public void countShunning() {
+        count(RaftEvent.SHUNNINGS);
+    }
+
     public Map<String, Long> byName() {
         Map<String, Long> named = new TreeMap<>();
         for (RaftEvent event : RaftEvent.values()) {

@@ -5,18 +5,24 @@ enum RaftEvent {
     ELECTIONS_WON,
     LEADERS_TIMED_OUT,
     LEADERS_DISCONNECTED,
+    /// A member gave up on a leader that most voters find silent.
+    LEADERS_SILENT,
     QUORUMS_LOST,
     DISKS_STALLED,
-    /// The [DiskStallDetector] found this node stalled.
+    /// The [DiskMonitor] found this node stalled.
     STALLS,
-    /// The [SlowStoreDetector] found this node backlogged.
+    /// It found this node backlogged.
     BACKLOGS,
+    /// This node began to be shunned.
+    SHUNNINGS,
     HANDOVERS,
     /// A leader stopped streaming to a follower, and let MicroRaft repair its log.
     STREAMS_HANDED_BACK,
     /// A follower gave MicroRaft a row of a batch that the fast path could not take.
     APPENDS_HANDED_BACK,
     CATCH_UPS_BY_LOG,
+    /// A [CatchUpPass] read a block of the shared log.
+    LOG_BLOCKS_READ_BACK,
     CATCH_UPS_BY_COPY,
     CATCH_UPS_BY_OWN_STATE,
     COPIES_ABANDONED,

@@ -51,8 +51,7 @@ final class RaftLeader implements Leadership {
     private final LogCatchUp catchUp;
     private final LeadershipTransfer transfer;
     private final ConfigChanger configChanger;
-    private final StalledLeader stalls;
-    private final SlowLeader slowLeader;
+    private final LeaderFitness fitness;
     private final Map<Integer, Rejoiner> rejoiners = new TreeMap<>();
     /// The calls that have yet to call back, oldest first.
     private final Queue<Call> calls = new ArrayDeque<>();
@@ -76,13 +75,16 @@ final class RaftLeader implements Leadership {
         state = node.state();
         term = state.term();
         firstIndex = lastIndex();
-        followers = new ProgressTracker(requireNonNull(state.leaderState()), consensus.clock(), firstIndex);
+        followers = new ProgressTracker(
+                requireNonNull(state.leaderState()),
+                consensus.clock(),
+                firstIndex,
+                peer -> worker.health().shunned().contains(peer));
         pipeline = new AppendPipeline(member, consensus, followers, firstIndex);
         catchUp = new LogCatchUp(member, state, followers);
         transfer = new LeadershipTransfer(worker, node, followers, member.machine());
-        slowLeader = new SlowLeader(member, followers);
         configChanger = new ConfigChanger(member, this, followers, transfer);
-        stalls = new StalledLeader(member, followers, transfer);
+        fitness = new LeaderFitness(member, followers, transfer);
         beatAtNanos = worker.loop().nanoTime() + worker.heartbeatNanos();
         onDurable = () -> consensus.run(countOwnLog);
         countOwnLogWhenDurable();
@@ -109,6 +111,7 @@ final class RaftLeader implements Leadership {
     /// The commit of any later entry proves as much as a check does, so whichever comes first ends the call.
     @Override
     public void confirm(Runnable onConfirmed) {
+        worker.noteTraffic();
         long check = isCurrent() && waiting.isEmpty() ? pipeline.checkLeadership() : 0;
         if (check == 0) {
             append(ValueCodec.EMPTY, onConfirmed);
@@ -244,8 +247,8 @@ final class RaftLeader implements Leadership {
 
     private void beat() {
         Configuration members = member.log().latestMembers();
-        boolean stalled = stalls.mustStepDown(members);
-        boolean heldUp = stalls.isHeldUpByStalledVoters(members, lastIndex() > state.commitIndex());
+        boolean stalled = fitness.mustStepDown(members);
+        boolean heldUp = fitness.isHeldUpByStalledVoters(members, lastIndex() > state.commitIndex());
         if (stalled || heldUp || !followers.haveLiveMajority(members)) {
             worker.count(stalled ? RaftEvent.DISKS_STALLED : RaftEvent.QUORUMS_LOST);
             node.toFollower(term);
@@ -254,8 +257,7 @@ final class RaftLeader implements Leadership {
         pipeline.heartbeat();
         followers.review(state.commitIndex());
         spreadFences();
-        stalls.handOverIfStalled(members);
-        slowLeader.askIfSlow(members);
+        fitness.handOverIfUnfit(members);
         if (announced && !transfer.isUnderWay()) {
             configChanger.step();
         }
@@ -337,10 +339,6 @@ final class RaftLeader implements Leadership {
 
     AppendPipeline pipeline() {
         return pipeline;
-    }
-
-    SlowLeader slowLeader() {
-        return slowLeader;
     }
 
     LogCatchUp catchUp() {

@@ -2,8 +2,10 @@ package io.landfall.replication.member;
 
 import io.landfall.replication.Groups;
 import io.landfall.replication.StateStore;
+import io.landfall.replication.health.HealthView;
 import io.landfall.replication.net.Network;
 import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
@@ -140,10 +142,11 @@ final class RaftMember {
             return;
         }
         recovery.review();
+        giveUpOnASilentLeader();
         if (consensus != null) {
             consensus.tick();
             if (machine.isBacklogged() || worker.writer().isBacklogged()) {
-                worker.storePace().noteBacklog();
+                worker.disk().noteBacklog();
             }
             if (consensus.knownLeader() != Peer.NOBODY) {
                 recovery.endExcuses();
@@ -159,6 +162,28 @@ final class RaftMember {
         }
     }
 
+    private void giveUpOnASilentLeader() {
+        if (consensus != null && isSilentToMost(consensus.knownLeader())) {
+            consensus.run(consensus.elections()::leaderIsSilent);
+        }
+    }
+
+    private boolean isSilentToMost(int node) {
+        HealthView health = worker.health();
+        return !health.silentTo().isEmpty()
+                && health.isSilentToMost(node, log.latestMembers().voters());
+    }
+
+    /// A leader that cannot hear goes on sending, and would keep its followers loyal.
+    private boolean ignoresLeader(int node) {
+        boolean ignores = isSilentToMost(node);
+        if (ignores) {
+            // It may be back, which an idle node would take seconds to find out.
+            worker.noteTraffic();
+        }
+        return ignores;
+    }
+
     /// Raft's answers wait for the log, so the leader could not otherwise tell a slow disk from a dead node.
     private void reportStall(int leader) {
         if (worker.now() % TimeoutTicks.HEARTBEAT != 0 || leader == worker.self()) {
@@ -167,21 +192,11 @@ final class RaftMember {
         if (worker.isStalled() || worker.writer().isSlow()) {
             send(leader, new ControlMessage.Stalled(!worker.isStalled()));
         }
-        if (worker.storePace().isSlowOrResting()) {
-            send(leader, new ControlMessage.Slow(worker.storePace().meanWait()));
-        }
     }
 
     private void heardStalled(int from, boolean onlySlow) {
         if (!asLeader(leader -> leader.followerStalled(from, onlySlow)) && consensus != null) {
             consensus.elections().heardOfALateVote();
-        }
-    }
-
-    private void heardSlow(int from, ControlMessage.Slow slow) {
-        if (!asLeader(leader -> leader.slowLeader().heardSlow(from))
-                && worker.storePace().isFarFasterThan(slow.meanWait())) {
-            send(from, new ControlMessage.Faster());
         }
     }
 
@@ -195,6 +210,11 @@ final class RaftMember {
     }
 
     void receive(Fencing.Header header, RaftMessage message, long candidacy) {
+        if (message instanceof AppendEntriesRequest && ignoresLeader(Peer.nodeOf(message.getSender()))) {
+            return;
+        }
+        // A candidate may have ticked first.
+        giveUpOnASilentLeader();
         if (consensus != null && fencing.admits(Peer.nodeOf(message.getSender()), header)) {
             if (endsAHandover(message) && reportedLeader() != Peer.NOBODY) {
                 successorDueAt = worker.now() + TimeoutTicks.LEADER_TIMEOUT;
@@ -213,7 +233,10 @@ final class RaftMember {
 
     /// Takes a row of a batch, and says whether the batch's acknowledgement is to include it.
     boolean receive(int from, Fencing.Header header, AppendBatcher.Append request) {
-        return consensus != null && fencing.admits(from, header) && consensus.deliver(from, header.run(), request);
+        return consensus != null
+                && !ignoresLeader(from)
+                && fencing.admits(from, header)
+                && consensus.deliver(from, header.run(), request);
     }
 
     void receiveAcknowledgement(int from, Fencing.Header header, int term, long index, long check) {
@@ -237,9 +260,6 @@ final class RaftMember {
             case ControlMessage.Page page -> receiver.received(page);
             case ControlMessage.CopyGone gone -> receiver.gone(gone.copy());
             case ControlMessage.Stalled(boolean onlySlow) -> heardStalled(from, onlySlow);
-            case ControlMessage.Slow slow -> heardSlow(from, slow);
-            case ControlMessage.Faster _ ->
-                asLeader(leader -> leader.slowLeader().heardFaster(from));
             case ControlMessage.Pause(int ticks) -> asLeader(leader -> leader.pause(ticks));
             case ControlMessage.FenceExchange _ -> {}
         }
@@ -518,7 +538,7 @@ final class RaftMember {
         RaftLeader leader = leader();
         List<Integer> others = leader == null ? List.of() : leader.silentVoters();
         return worker.isStalled()
-                        || worker.storePace().isBacklogged()
+                        || worker.disk().isBacklogged()
                         || worker.sharedLog().damageEnd() > 0
                 ? Stream.concat(others.stream(), Stream.of(worker.self())).toList()
                 : others;

@@ -3,6 +3,7 @@ package io.landfall.replication.member;
 import io.landfall.replication.RaftSettings;
 import io.landfall.replication.StateMachine;
 import io.landfall.replication.StateStore;
+import io.landfall.replication.health.HealthMonitor;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.net.Network;
 
@@ -17,6 +18,8 @@ public record RaftServices(
         RaftSettings settings,
         SnapshotRateLimiter snapshotRate,
         WritePause writePause,
-        DiskStallDetector stallDetector,
+        DiskMonitor disk,
+        HealthMonitor health,
+        GroupChangeLog changes,
         UnloggedLease lease,
         RaftCounters counters) {}

@@ -4,6 +4,7 @@ import io.landfall.replication.Groups;
 import io.landfall.replication.RaftSettings;
 import io.landfall.replication.StateMachine;
 import io.landfall.replication.StateStore;
+import io.landfall.replication.health.HealthView;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -53,7 +55,7 @@ public final class RaftWorker {
     private final CatchUpThrottle catchUpThrottle;
 
     /// For each follower, so that one which takes nothing keeps no other from catching up.
-    private final Map<Integer, BackgroundSlots> feedSlots = new HashMap<>();
+    private final Map<Integer, CatchUpPass> catchUpPasses = new HashMap<>();
 
     private final BackgroundSlots copySlots = new BackgroundSlots(4);
     private Groups.Directory directory = (_, _) -> {};
@@ -64,6 +66,7 @@ public final class RaftWorker {
     private long run;
     private long now;
     private long bytesSinceHeapMark;
+    private long trafficNotedAt;
     private int handovers;
     private volatile long indexableLogBytes = Long.MAX_VALUE;
 
@@ -74,7 +77,7 @@ public final class RaftWorker {
         writer = new LogWriter(
                 loop,
                 services.log(),
-                services.stallDetector(),
+                services.disk(),
                 services.lease(),
                 services.settings().heapLogBytes() / loopCount);
         bytesPerHeapMark = services.settings().heapLogBytes() / loopCount / HEAP_MARKS;
@@ -265,6 +268,12 @@ public final class RaftWorker {
         }
     }
 
+    public void receiveProbe(int from, ByteBuf in) {
+        if (!services.health().receive(loop, from, in)) {
+            count(RaftEvent.MALFORMED_MESSAGES);
+        }
+    }
+
     /// @param workers all of this node's, by loop
     public void receiveBatch(int from, ByteBuf in, List<RaftWorker> workers) {
         batches.receive(from, in, workers);
@@ -297,12 +306,34 @@ public final class RaftWorker {
             markHeap();
         }
         if (loop.index() == 0) {
-            services.stallDetector().review(this);
+            services.health().tick(services.disk().review(this));
+        }
+        if (now % TimeoutTicks.RESEND == 1) {
+            watchPeers();
         }
         loop.schedule(tickNanos(), this::tick);
     }
 
+    private void watchPeers() {
+        Set<Integer> nodes = new TreeSet<>();
+        members.stream()
+                .filter(RaftMember::isRunning)
+                .forEach(member -> nodes.addAll(member.log().latestMembers().all()));
+        services.health().watch(loop, nodes);
+    }
+
+    /// Says that somebody may be waiting for a group here, so that a sick peer should be found soon.
+    void noteTraffic() {
+        if (trafficNotedAt != now) {
+            trafficNotedAt = now;
+            services.health().noteTraffic();
+        }
+    }
+
     void applied(int bytes) {
+        if (bytes > 0) {
+            noteTraffic();
+        }
         boolean wasBelow = bytesSinceHeapMark < bytesPerHeapMark;
         bytesSinceHeapMark += bytes;
         if (wasBelow && bytesSinceHeapMark >= bytesPerHeapMark) {
@@ -373,16 +404,25 @@ public final class RaftWorker {
     }
 
     boolean isStalled() {
-        return services.stallDetector().isStalled();
+        return services.disk().isStalled();
     }
 
-    SlowStoreDetector storePace() {
-        return services.stallDetector().pace();
+    DiskMonitor disk() {
+        return services.disk();
     }
 
-    /// Reads a block of the shared log under the [DiskStallDetector].
+    GroupChangeLog changeLog() {
+        return services.changes();
+    }
+
+    HealthView health() {
+        return services.health().view();
+    }
+
+    /// Reads a block of the shared log under the [DiskMonitor].
     CompletableFuture<byte[]> readLog(long position) {
-        Runnable answered = services.stallDetector().beginLogCall();
+        count(RaftEvent.LOG_BLOCKS_READ_BACK);
+        Runnable answered = services.disk().beginLogCall();
         return sharedLog().read(position).whenComplete((_, _) -> answered.run());
     }
 
@@ -410,7 +450,11 @@ public final class RaftWorker {
     }
 
     long tickNanos() {
-        return heartbeatNanos() / TimeoutTicks.HEARTBEAT;
+        return tickNanos(settings());
+    }
+
+    public static long tickNanos(RaftSettings settings) {
+        return settings.heartbeat().toNanos() / TimeoutTicks.HEARTBEAT;
     }
 
     long run() {
@@ -477,8 +521,8 @@ public final class RaftWorker {
         return catchUpThrottle;
     }
 
-    BackgroundSlots feedSlots(int follower) {
-        return feedSlots.computeIfAbsent(follower, _ -> new BackgroundSlots(8));
+    CatchUpPass catchUpPass(int follower) {
+        return catchUpPasses.computeIfAbsent(follower, _ -> new CatchUpPass(this, follower));
     }
 
     BackgroundSlots copySlots() {

@@ -29,10 +29,6 @@ final class TimeoutTicks {
     static final int STALL_MEMORY = 40 * HEARTBEAT;
     /// A log that has had no write for this long is given one, so that a disk which hangs shows in an idle node too.
     static final int DISK_PROBE = 8 * HEARTBEAT;
-    /// A node that has given up a group because its store was slow is offered none back for this long.
-    static final int SHORTEST_REST = 240 * HEARTBEAT;
-    /// The same, if that has happened again and again.
-    static final int LONGEST_REST = 32 * SHORTEST_REST;
 
     private TimeoutTicks() {}
 }

@@ -6,7 +6,7 @@
 /// - The fast path for appends: [AppendPipeline], [AppendBatcher] and [AppendReceiver].
 /// - Changes of members and of leader: [ConfigChanger] and [LeadershipTransfer].
 /// - What is durable: [MemberLog], [HardState], [LogWriter], [LogReplay] and [Checkpointer].
-/// - Members that are behind: [LogCatchUp], [SnapshotSender] and [SnapshotReceiver].
+/// - Members that are behind: [LogCatchUp], [CatchUpPass], [SnapshotSender] and [SnapshotReceiver].
 /// - Disks that may be old or empty: [NodeIncarnation], [MemberRecovery], [RecoveryProbe] and [Fencing].
-/// - Disks that are slow: [DiskStallDetector], [SlowStoreDetector], [StalledLeader] and [SlowLeader].
+/// - Nodes that are sick: [DiskMonitor] and [LeaderFitness], beside the package `health`.
 package io.landfall.replication.member;

@@ -5,7 +5,12 @@ import java.util.Map;
 
 /// Faults that tests inject into what this node sends. There are none unless they are set. Any thread may call.
 public final class LinkFaults {
-    public record Fault(boolean cut, Duration delay) {}
+    /// @param loss the share of frames that are held up as if TCP had had to send them again
+    public record Fault(boolean cut, Duration delay, double loss) {
+        public Fault(boolean cut, Duration delay) {
+            this(cut, delay, 0);
+        }
+    }
 
     private volatile Map<Integer, Fault> byNode = Map.of();
 
@@ -17,6 +22,11 @@ public final class LinkFaults {
     boolean isCut(int node) {
         Fault fault = byNode.get(node);
         return fault != null && fault.cut;
+    }
+
+    double loss(int node) {
+        Fault fault = byNode.get(node);
+        return fault == null ? 0 : fault.loss;
     }
 
     long delayNanos(int node) {

@@ -19,7 +19,9 @@ public interface Network {
         /// Application messages on their way round a broken link, and the probes that look for that way.
         DETOUR(4),
         /// The entries and acknowledgements of many groups, in the steady state.
-        RAFT_BATCH(5);
+        RAFT_BATCH(5),
+        /// The probes by which nodes judge each other. They wait behind the other traffic, as a booking does.
+        PROBE(6);
 
         private final int number;
 
@@ -58,6 +60,16 @@ public interface Network {
     /// A hint that messages from this loop reach the node. Asking about one that is silent tries it again.
     default boolean isAnswering(Loop from, int node) {
         return true;
+    }
+
+    /// About how many packets have gone to a node, and how many of them had to be sent again.
+    record Packets(long sent, long resent) {
+        public static final Packets NONE = new Packets(0, 0);
+    }
+
+    /// Since this process began, if the transport tells. May be called from any thread.
+    default Packets packetsTo(int node) {
+        return Packets.NONE;
     }
 
     /// Messages on a channel are dropped until it has a receiver.

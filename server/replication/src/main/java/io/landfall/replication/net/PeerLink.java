@@ -13,8 +13,10 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
@@ -42,6 +44,11 @@ final class PeerLink implements FrameBatcher.Route {
 
     private static final int PERIODS_PER_PING = 8;
 
+    private static final long FAST_RESEND_NANOS = 3_000_000;
+    private static final long TCP_TIMEOUT_NANOS = 200_000_000;
+
+    private record HeldFrame(ByteBuf frame, long dueNanos) {}
+
     private final NettyNetwork network;
     private final NettyLoop loop;
     private final int peer;
@@ -51,6 +58,8 @@ final class PeerLink implements FrameBatcher.Route {
     /// fails.
     private final Queue<ByteBuf> waiting = new ConcurrentLinkedQueue<>();
 
+    private final Queue<HeldFrame> heldUp = new ArrayDeque<>();
+    private final PacketCounter packetCounter = new PacketCounter();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final AtomicBoolean writeIsDue = new AtomicBoolean();
     private final Runnable writeWaiting = this::writeWaiting;
@@ -90,11 +99,33 @@ final class PeerLink implements FrameBatcher.Route {
         network.traffic().frames.increment();
         Frames.seal(frame);
         long delayNanos = network.faults().delayNanos(peer);
-        if (delayNanos == 0) {
+        double loss = network.faults().loss(peer);
+        if (delayNanos == 0 && loss == 0) {
             enqueue(frame);
         } else {
-            loop.execute(() -> loop.schedule(delayNanos, () -> enqueue(frame)));
+            loop.execute(() -> holdUp(frame, delayNanos, loss));
         }
+    }
+
+    /// A fault, for tests. TCP repairs one loss at once, and a second only after its timeout. Later frames wait for
+    /// that.
+    private void holdUp(ByteBuf frame, long delayNanos, double loss) {
+        long nanos = delayNanos;
+        if (ThreadLocalRandom.current().nextDouble() < loss) {
+            packetCounter.addResent();
+            nanos += ThreadLocalRandom.current().nextDouble() < loss ? TCP_TIMEOUT_NANOS : FAST_RESEND_NANOS;
+        }
+        HeldFrame held = new HeldFrame(frame, loop.nanoTime() + nanos);
+        heldUp.add(held);
+        loop.schedule(nanos, () -> {
+            while (!heldUp.isEmpty() && loop.nanoTime() - heldUp.element().dueNanos >= 0) {
+                enqueue(heldUp.remove().frame);
+            }
+        });
+    }
+
+    Network.Packets packets() {
+        return packetCounter.packets();
     }
 
     @Override
@@ -141,11 +172,14 @@ final class PeerLink implements FrameBatcher.Route {
         present.idlePeriods = 0;
         Channel open = present.welcomed;
         if (open != null) {
+            long bytes = 0;
             for (ByteBuf frame; (frame = takeWaiting()) != null; ) {
                 present.framesInDoubt++;
+                bytes += frame.readableBytes();
                 var _ = open.write(frame, open.voidPromise());
             }
             open.flush();
+            packetCounter.wrote(open, bytes);
         }
     }
 
@@ -251,6 +285,7 @@ final class PeerLink implements FrameBatcher.Route {
             periodsInDoubt = 0;
             if (welcomed == null) {
                 welcomed = context.channel();
+                packetCounter.connected();
                 network.traffic().connectionsOpened.increment();
                 backoffNanos = 0;
                 failedAttempts = 0;

@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.landfall.replication.Groups;
 import io.landfall.replication.StateMachine;
 import io.landfall.replication.StateStore;
+import io.landfall.replication.health.Symptom;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -184,6 +186,16 @@ public final class SoloGroups implements Groups {
 
     @Override
     public boolean isStalled() {
+        return false;
+    }
+
+    @Override
+    public Optional<Symptom> shunnedFor() {
+        return Optional.empty();
+    }
+
+    @Override
+    public boolean isOutOfTouch() {
         return false;
     }
 

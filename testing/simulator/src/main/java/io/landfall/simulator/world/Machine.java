@@ -39,6 +39,7 @@ public final class Machine {
     long storeHangsUntilNanos;
     double strain = 1;
     double lateWaking = 0.01;
+    long coreWaitNanos;
     /// A machine without power is silent instead.
     boolean refusesConnections;
 
@@ -70,6 +71,11 @@ public final class Machine {
         this.strain = strain;
         this.lateWaking = lateWaking;
         return this;
+    }
+
+    /// Each turn of a loop first waits up to this long for a core.
+    public void starve(Duration longestWait) {
+        coreWaitNanos = longestWait.toNanos();
     }
 
     /// Starts a process that is node [#node] and knows where all others are. Returns what the program makes of it.

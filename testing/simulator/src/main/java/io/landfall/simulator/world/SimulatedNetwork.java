@@ -116,6 +116,13 @@ public final class SimulatedNetwork implements Network {
         return machine != null && machine.isUp() && world.wires().allowsConnection(site, node);
     }
 
+    @Override
+    public Packets packetsTo(int node) {
+        Machine machine =
+                address == null ? world.wires().at(node) : world.wires().at(handshakes.addressOf(node, 0));
+        return machine == null ? Packets.NONE : world.wires().packets(site, machine.node());
+    }
+
     private Connection connection(Loop from, int peer) {
         return connections
                 .get(from.index())

@@ -132,7 +132,7 @@ public final class SimulatedProcess {
         return paused || resumedNanos >= trueNanos;
     }
 
-    /// Whether it has been paused, or had work on a slowed disk.
+    /// Whether it has been paused, or had work on a slowed disk or without a core.
     public boolean wasHeldUpSince(long trueNanos) {
         return wasPausedSince(trueNanos) || slowUntilNanos >= trueNanos;
     }
@@ -227,6 +227,11 @@ public final class SimulatedProcess {
 
     /// How long a loop takes to start its next turn.
     long wakingNanos() {
+        if (machine.coreWaitNanos > 0) {
+            long nanos = world.random().nextLong(machine.coreWaitNanos);
+            slowUntilNanos = Math.max(slowUntilNanos, world.nowNanos() + nanos);
+            return nanos;
+        }
         return world.random().nextLong(5_000, world.chance(machine.lateWaking) ? 10_000_000 : 200_000);
     }
 

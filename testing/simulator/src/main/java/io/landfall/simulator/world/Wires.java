@@ -1,6 +1,7 @@
 package io.landfall.simulator.world;
 
 import io.landfall.replication.net.Hello;
+import io.landfall.replication.net.Network;
 import io.landfall.replication.net.Network.Channel;
 import io.landfall.simulator.world.SimulatedNetwork.Message;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// The network between the machines' sites, and its faults. Without faults it delivers everything, in order.
@@ -24,12 +26,16 @@ public final class Wires {
     }
 
     private static final Duration SHORTEST_STRAGGLE = Duration.ofNanos(500_000);
+    private static final long TCP_TIMEOUT_NANOS = 200_000_000;
     private static final long REFUSAL_INTERVAL_NANOS = 200_000_000;
 
     private static final class Link {
         boolean cut;
         boolean barred;
         long delayNanos;
+        double loss;
+        long sent;
+        long resent;
         long lastArrivalNanos;
         long nextRefusalNanos;
     }
@@ -43,6 +49,7 @@ public final class Wires {
     private final Set<Integer> unplugged = new HashSet<>();
     private final long[] carried = new long[Channel.values().length];
     private Weather weather = Weather.CALM;
+    private boolean sparesProbes;
 
     Wires(World world) {
         this.world = world;
@@ -91,12 +98,28 @@ public final class Wires {
         link(from, to).delayNanos = delay.toNanos();
     }
 
-    /// Ends all cuts and delays. The weather stays.
+    /// From now on delays spare the probes, so a late node is not shunned. That is also so if two others already are.
+    public void spareProbes() {
+        sparesProbes = true;
+    }
+
+    /// This one way loses that share of its packets. As under TCP, that shows as delays and in a count of resends.
+    public void lose(int from, int to, double share) {
+        link(from, to).loss = share;
+    }
+
+    Network.Packets packets(int from, int to) {
+        Link link = link(from, to);
+        return new Network.Packets(link.sent, link.resent);
+    }
+
+    /// Ends all cuts, delays and losses. The weather stays.
     public void heal() {
         for (Link link : links.values()) {
             link.cut = false;
             link.barred = false;
             link.delayNanos = 0;
+            link.loss = 0;
         }
     }
 
@@ -165,7 +188,13 @@ public final class Wires {
     long transitNanos(int from, int to) {
         Link link = link(from, to);
         long now = world.nowNanos();
-        link.lastArrivalNanos = Math.max(link.lastArrivalNanos, now + link.delayNanos + latencyNanos());
+        long nanos = link.delayNanos + latencyNanos();
+        link.sent++;
+        if (link.loss > 0 && world.chance(link.loss)) {
+            link.resent++;
+            nanos += world.chance(link.loss) ? TCP_TIMEOUT_NANOS : 2 * nanos;
+        }
+        link.lastArrivalNanos = Math.max(link.lastArrivalNanos, now + nanos);
         return link.lastArrivalNanos - now;
     }
 
@@ -175,9 +204,17 @@ public final class Wires {
             carried[message.channel().ordinal()]++;
         }
         if (!isCut(from.site(), to.node()) && !link(from.site(), to.node()).barred) {
+            Predicate<Message> isSpared = message -> sparesProbes && message.channel() == Channel.PROBE;
             world.after(
                     transitNanos(from.site(), to.node()),
-                    () -> frame.forEach(message -> weather(from, session, to, message)));
+                    () -> frame.stream()
+                            .filter(isSpared.negate())
+                            .forEach(message -> weather(from, session, to, message)));
+            if (sparesProbes) {
+                world.after(
+                        latencyNanos(),
+                        () -> frame.stream().filter(isSpared).forEach(message -> deliver(from, session, to, message)));
+            }
         }
     }
 

@@ -13,7 +13,7 @@ class OutrunCopyTest {
     private static final int BYTES_PER_SECOND = 100;
     private static final Duration A_WHILE = Duration.ofMinutes(3);
 
-    private Cluster cluster = new Cluster(1, 1, withSlowCopies());
+    private Cluster cluster = new Cluster(Long.getLong("groups.seed", 1), 1, withSlowCopies());
 
     @Test
     void aCopyFinishesAlthoughTheLogWouldOutrunItsRate() {
@@ -92,6 +92,7 @@ class OutrunCopyTest {
     void aCopyFinishesAlthoughEachInstallTakesLong() {
         fallBehind();
         cluster.pageDelay = Duration.ofSeconds(10);
+        cluster.delayedPages = 10;
         cluster.installDelay = Duration.ofSeconds(20);
         cluster.boot(4);
 

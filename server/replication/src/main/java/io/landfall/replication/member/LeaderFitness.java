@@ -3,13 +3,17 @@ package io.landfall.replication.member;
 import java.util.List;
 import java.util.Optional;
 
-/// Decides when a leader gives up its group because of its own log or store, or those of its followers.
+/// Decides when a leader gives up its group: because its node is shunned, or because of its own log or store, or those
+/// of its followers.
 ///
-/// Its followers can commit without its own. But one that falls behind is served from them, and so are reads, and a
-/// leader takes on no work while its store is behind.
-final class StalledLeader {
+/// Its followers can commit without its own disk. But one that falls behind is served from that, and so are reads, and
+/// a leader takes on no work while its store is behind.
+final class LeaderFitness {
     /// A voter that has kept up for this long would have said so by now, if it had stalled too.
     private static final int BEATS_BEFORE_SUCCEEDING = 3;
+
+    /// A handover that fails holds the group's entries back for a while, which is worse than a sick leader.
+    private static final int RETRY_TICKS = 12 * TimeoutTicks.HEARTBEAT;
 
     private final RaftMember member;
     private final RaftWorker worker;
@@ -20,8 +24,9 @@ final class StalledLeader {
     /// The highest sum of their match indexes since the last commit.
     private long mostHeldByStalledVoters;
     private boolean triedToHandOver;
+    private long retryAt;
 
-    StalledLeader(RaftMember member, ProgressTracker followers, LeadershipTransfer transfer) {
+    LeaderFitness(RaftMember member, ProgressTracker followers, LeadershipTransfer transfer) {
         this.member = member;
         this.followers = followers;
         this.transfer = transfer;
@@ -69,13 +74,14 @@ final class StalledLeader {
         return sound.size() > half && answering <= half;
     }
 
-    /// Call at each heartbeat. A stalled leader stays if no other voter is better off.
-    void handOverIfStalled(Configuration members) {
-        if (!worker.isStalled()) {
-            triedToHandOver = false;
-        } else if (!transfer.isUnderWay()) {
+    /// Call at each heartbeat. The leader stays if no other voter is better off.
+    void handOverIfUnfit(Configuration members) {
+        triedToHandOver = triedToHandOver && worker.isStalled();
+        boolean isDue = worker.isStalled() || (worker.health().own() != null && worker.now() >= retryAt);
+        if (isDue && !transfer.isUnderWay()) {
             successor(members).ifPresent(successor -> {
-                triedToHandOver = true;
+                triedToHandOver = worker.isStalled();
+                retryAt = worker.now() + RETRY_TICKS;
                 transfer.begin(successor);
             });
         }
@@ -85,6 +91,8 @@ final class StalledLeader {
         List<Integer> steady = members.voters().stream()
                 .filter(voter ->
                         followers.goodBeats(voter) >= BEATS_BEFORE_SUCCEEDING || followers.followsFromAfar(voter))
+                .filter(voter ->
+                        worker.isStalled() || !worker.health().shunned().contains(voter))
                 .toList();
         return followers.fittest(steady, member.group());
     }

@@ -1,0 +1,256 @@
+package io.landfall.replication.health;
+
+import io.landfall.replication.loop.Loop;
+import io.landfall.replication.net.Network;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Probes the nodes that share a group with this one, and tells each what it makes of it. See `journal/shunning.md`.
+///
+/// - A peer is *silent* once it has left more probes unanswered than any sound node lately has. If most of a group's
+///   voters find its leader so, they elect another at once.
+/// - A peer is *accused* if the [PeerComparison] finds it far worse than the rest. A node that most accuse is
+///   *shunned*: it hands over what it leads, and clients go round it. See [Shunning].
+///
+/// It runs on the first loop, and others read its [HealthView].
+public final class HealthMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
+
+    private static final int SILENT_PROBES = 5;
+
+    /// Probes are a tick apart until this long after the last work. Then nobody waits, and they would be most of the
+    /// traffic.
+    private static final int TRAFFIC_TICKS = 60;
+
+    private static final int IDLE_TICKS_PER_PROBE = 40;
+
+    /// After a long pause a node has a backlog of messages, and what it knows of leaders is out of date.
+    private static final int WAKING_TICKS = 40;
+
+    private final int self;
+    private final Loop loop;
+    private final Network network;
+    private final long tickNanos;
+    private final long process;
+    private final Shunning shunning;
+    private final PeerComparison comparison = new PeerComparison();
+    private final Map<Integer, PeerHealth> peers = new TreeMap<>();
+    private final Map<Integer, Long> readmittedNanos = new TreeMap<>();
+    private final Map<Integer, Set<Integer>> watchedByLoop = new TreeMap<>();
+    private Map<Integer, Symptom> accused = Map.of();
+    private Probe.Report report = Probe.Report.NONE;
+    private List<Integer> silent = List.of();
+    private boolean isCutOff;
+    private long now;
+    private long probes;
+    private long probeAt;
+    private long trafficUntil;
+    private long wakingUntil;
+    /// The longest that this node's own ticks have lately been apart, in ticks.
+    private double ownGap;
+
+    private volatile long tickedNanos;
+    private volatile boolean hasJustWoken;
+    private volatile boolean hadTraffic;
+    private volatile HealthView view = HealthView.SOUND;
+
+    /// @param process tells this process from the node's others
+    /// @param shunned runs each time that this node begins to be shunned
+    public HealthMonitor(int self, Loop loop, Network network, long tickNanos, long process, Runnable shunned) {
+        this.self = self;
+        this.loop = loop;
+        this.network = network;
+        this.tickNanos = tickNanos;
+        this.process = process;
+        shunning = new Shunning(self, shunned);
+        tickedNanos = loop.nanoTime();
+    }
+
+    /// Any thread may call.
+    public HealthView view() {
+        return view;
+    }
+
+    /// Whether this node is cut off, or has just woken from a long pause. Any thread may call, also before the loop
+    /// wakes.
+    public boolean isOutOfTouch() {
+        return loop.nanoTime() - tickedNanos >= PeerHealth.FAILURE_PROBES * tickNanos
+                || hasJustWoken
+                || view.isCutOff();
+    }
+
+    /// Says that a group here has had work. Any thread may call.
+    public void noteTraffic() {
+        hadTraffic = true;
+    }
+
+    /// Names the members of the groups on that loop. Call there.
+    public void watch(Loop theirs, Set<Integer> nodes) {
+        loop.execute(() -> {
+            if (!nodes.equals(watchedByLoop.put(theirs.index(), nodes))) {
+                watch(watchedByLoop.values().stream().flatMap(Set::stream).collect(Collectors.toSet()));
+            }
+        });
+    }
+
+    private void watch(Set<Integer> nodes) {
+        peers.keySet().retainAll(nodes);
+        readmittedNanos.keySet().retainAll(nodes);
+        nodes.stream().filter(node -> node != self).forEach(node -> peers.computeIfAbsent(node, _ -> new PeerHealth()));
+    }
+
+    public void tick(DiskHealth disk) {
+        now++;
+        noteOwnGap();
+        if (hadTraffic) {
+            hadTraffic = false;
+            trafficUntil = now + TRAFFIC_TICKS;
+        }
+        peers.values().forEach(PeerHealth::tick);
+        shunning.review(now, disk.isStalled(), peers);
+        boolean hasTraffic = now < trafficUntil;
+        boolean isDue = hasTraffic
+                || now >= probeAt
+                || !accused.isEmpty()
+                || shunning.shunned() != report.shunned()
+                || peers.values().stream().anyMatch(peer -> peer.report().hasTraffic());
+        if (isDue) {
+            probe(hasTraffic, disk);
+        }
+    }
+
+    private void noteOwnGap() {
+        long nanos = loop.nanoTime();
+        double gap = (double) (nanos - tickedNanos) / tickNanos;
+        wakingUntil = gap >= PeerHealth.FAILURE_PROBES ? now + WAKING_TICKS : wakingUntil;
+        hasJustWoken = now < wakingUntil;
+        tickedNanos = nanos;
+        ownGap = Math.max(ownGap * PeerHealth.FADE, gap < PeerHealth.FAILURE_PROBES ? gap : 0);
+    }
+
+    private void probe(boolean hasTraffic, DiskHealth disk) {
+        probeAt = now + IDLE_TICKS_PER_PROBE;
+        peers.values().forEach(PeerHealth::probed);
+        findSilent();
+        if (++probes % RecentMedian.SAMPLES_PER_PERIOD == 0) {
+            compare();
+        }
+        // What a node fails to hear while it is cut off says nothing about the others.
+        report = new Probe.Report(
+                hasTraffic, shunning.shunned(), shunning.isResting(), disk, isCutOff ? List.of() : silent);
+        publish();
+        Probe.Stamp stamp = new Probe.Stamp(process, loop.nanoTime(), (int) (probes % PeerHealth.LOOPS));
+        peers.forEach((node, peer) -> {
+            Probe ping = new Probe.Ping(stamp, report, accused.get(node), (float) peer.lossTo());
+            network.send(loop, node, Network.Channel.PROBE, stamp.loop(), ping::write);
+        });
+    }
+
+    private void findSilent() {
+        double usualGap = Math.max(
+                ownGap,
+                peers.values().stream()
+                        .mapToDouble(PeerHealth::longestGap)
+                        .max()
+                        .orElse(0));
+        silent = peers.entrySet().stream()
+                .filter(peer -> peer.getValue().isSilent(SILENT_PROBES, usualGap))
+                .map(Map.Entry::getKey)
+                .toList();
+        boolean wasCutOff = isCutOff;
+        isCutOff = silent.size() > peers.size() / 2;
+        if (wasCutOff && !isCutOff) {
+            peers.values().forEach(PeerHealth::forgetSilence);
+            silent = List.of();
+        }
+    }
+
+    private void compare() {
+        peers.forEach((node, peer) -> peer.endPeriod(network.packetsTo(node)));
+        Map<Integer, PeerHealth> answering = new TreeMap<>(peers);
+        silent.forEach(answering::remove);
+        accused = comparison.accuse(answering);
+    }
+
+    private void publish() {
+        Set<Integer> shunned = new TreeSet<>();
+        Map<Integer, Set<Integer>> silentTo = new TreeMap<>();
+        if (!isCutOff) {
+            silent.forEach(node -> silentTo.put(node, new TreeSet<>(Set.of(self))));
+        }
+        peers.forEach((node, peer) -> {
+            Symptom symptom = peer.report().shunned();
+            if (symptom != null) {
+                shunned.add(node);
+                if (!view.shunned().contains(node)) {
+                    LOG.warn("Node {} is shunned: {}.", node, symptom.meaning());
+                }
+            } else if (view.shunned().contains(node)) {
+                readmittedNanos.put(node, loop.nanoTime());
+            }
+            if (!silent.contains(node)) {
+                peer.report().silent().stream()
+                        .filter(silentTo::containsKey)
+                        .forEach(other -> silentTo.computeIfAbsent(other, _ -> new TreeSet<>())
+                                .add(node));
+            }
+        });
+        view = new HealthView(shunning.shunned(), isCutOff, shunned, Map.copyOf(readmittedNanos), silentTo);
+    }
+
+    /// Call on the loop that the message came to.
+    ///
+    /// @return false if it is malformed
+    public boolean receive(Loop here, int from, ByteBuf message) {
+        Probe probe;
+        try {
+            probe = Probe.read(message);
+        } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
+            return false;
+        }
+        if (probe instanceof Probe.Ping ping) {
+            network.send(here, from, Network.Channel.PROBE, 0, new Probe.Pong(ping.stamp())::write);
+        }
+        if (here.index() == loop.index()) {
+            take(from, probe);
+        } else {
+            loop.execute(() -> take(from, probe));
+        }
+        return true;
+    }
+
+    private void take(int from, Probe probe) {
+        PeerHealth peer = peers.get(from);
+        if (peer == null) {
+            return;
+        }
+        boolean isNews = switch (probe) {
+            case Probe.Ping ping -> {
+                Probe.Report before = peer.report();
+                PeerHealth present = peer.hasRestarted(ping) ? new PeerHealth() : peer;
+                peers.put(from, present);
+                present.heard(ping);
+                probeAt = silent.contains(from) ? now : probeAt;
+                yield before.shunned() != ping.report().shunned()
+                        || !before.silent().equals(ping.report().silent());
+            }
+            case Probe.Pong(Probe.Stamp stamp) -> {
+                if (stamp.process() == process) {
+                    peer.answered(stamp.loop(), Math.max(0, loop.nanoTime() - stamp.nanos()), tickNanos);
+                }
+                yield silent.contains(from);
+            }
+        };
+        if (isNews) {
+            findSilent();
+            publish();
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.landfall.replication.health;
+
+import io.landfall.replication.net.Network;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/// What this node has measured of one process of a peer, and what that has said.
+///
+/// Silence is counted in probes and not in time, so a pause of this node blames nobody.
+final class PeerHealth {
+    /// Probes take turns between this many of the peer's loops. One busy group slows one loop, and a sick machine all.
+    static final int LOOPS = 2;
+
+    /// A gap of this many probes is a pause.
+    private static final int PAUSE_PROBES = 4;
+
+    /// A gap this long was a failure, and says nothing of how uneven a sound node is.
+    static final int FAILURE_PROBES = 25;
+
+    /// A process compiles its code at first. It is accused of nothing for this long, and its gaps may be long.
+    private static final int WARM_UP_TICKS = 100;
+
+    /// What is remembered of gaps and pauses halves in this many ticks.
+    static final double FADE = Math.pow(0.5, 1.0 / 200);
+
+    /// An idle peer reports once a second.
+    private static final int REPORT_LASTS_TICKS = 60;
+
+    private final List<RecentMedian> lateness = List.of(new RecentMedian(), new RecentMedian());
+    private final RecentMedian lossTo = new RecentMedian();
+    private Network.@Nullable Packets packets;
+    private Probe.@Nullable Ping latest;
+    private int ticksSincePing;
+    private long ageTicks;
+    /// Its distance, which is no sickness.
+    private long bestTripNanos = Long.MAX_VALUE;
+
+    private long probesPerTrip;
+    private int unanswered;
+    private double longestGap;
+    private double allowedGap = FAILURE_PROBES / 2.0;
+    private double pauses;
+    private double pausesWhileWarm;
+
+    void tick() {
+        ageTicks++;
+        ticksSincePing = Math.min(ticksSincePing + 1, REPORT_LASTS_TICKS);
+        longestGap *= FADE;
+        allowedGap *= FADE * FADE;
+        pauses *= FADE;
+        pausesWhileWarm *= FADE;
+    }
+
+    void probed() {
+        unanswered = Math.min(unanswered + 1, Short.MAX_VALUE);
+    }
+
+    void answered(int loop, long tripNanos, long tickNanos) {
+        long gap = gap();
+        if (gap < FAILURE_PROBES) {
+            allowedGap = Math.max(allowedGap, (double) gap);
+            longestGap = isWarm() ? Math.max(longestGap, (double) gap) : 0;
+        }
+        if (gap >= PAUSE_PROBES) {
+            pauses++;
+            pausesWhileWarm += isWarm() ? 1 : 0;
+        }
+        unanswered = 0;
+        probesPerTrip = Math.min(tripNanos / tickNanos, FAILURE_PROBES);
+        bestTripNanos = Math.min(bestTripNanos, tripNanos);
+        lateness.get(loop % LOOPS).add((tripNanos - bestTripNanos) / 1e6);
+    }
+
+    /// For when this node was cut off, so that the silence was its own.
+    void forgetSilence() {
+        unanswered = 0;
+    }
+
+    /// Whether the ping comes from another process than the last did.
+    boolean hasRestarted(Probe.Ping ping) {
+        return latest != null && latest.stamp().process() != ping.stamp().process();
+    }
+
+    void heard(Probe.Ping ping) {
+        if (latest == null || ping.stamp().nanos() - latest.stamp().nanos() >= 0) {
+            ageTicks = latest == null ? 0 : ageTicks;
+            latest = ping;
+            ticksSincePing = 0;
+        }
+    }
+
+    /// @param now all that has been sent to it so far
+    void endPeriod(Network.Packets now) {
+        lateness.forEach(RecentMedian::endPeriod);
+        if (packets != null && now.sent() > packets.sent()) {
+            lossTo.add((double) (now.resent() - packets.resent()) / (now.sent() - packets.sent()));
+        }
+        packets = now;
+        lossTo.endPeriod();
+    }
+
+    /// @param usualGap the longest that any sound node has lately been silent for, in probes
+    boolean isSilent(int leastProbes, double usualGap) {
+        return gap() >= Math.clamp(2 * Math.max(usualGap, allowedGap), leastProbes, FAILURE_PROBES);
+    }
+
+    /// The probes that should have been answered by now.
+    private long gap() {
+        return unanswered - probesPerTrip;
+    }
+
+    double longestGap() {
+        return longestGap;
+    }
+
+    boolean isWarm() {
+        return latest != null && ageTicks >= WARM_UP_TICKS;
+    }
+
+    Probe.Report report() {
+        return latest == null || ticksSincePing >= REPORT_LASTS_TICKS ? Probe.Report.NONE : latest.report();
+    }
+
+    /// What it finds wrong with this node.
+    @Nullable
+    Symptom accusation() {
+        return latest == null || ticksSincePing >= REPORT_LASTS_TICKS ? null : latest.accusation();
+    }
+
+    double lossTo() {
+        return lossTo.get();
+    }
+
+    /// Only the sender of a packet knows that it was lost, so each end measures one way.
+    double loss() {
+        return Math.max(lossTo.get(), latest == null ? 0 : latest.loss());
+    }
+
+    double lateMillis() {
+        return Math.min(lateness.getFirst().get(), lateness.getLast().get());
+    }
+
+    double pausesWhileWarm() {
+        return pausesWhileWarm;
+    }
+
+    double pauses() {
+        return pauses;
+    }
+}
