@@ -5,6 +5,7 @@ import pickle
 import random
 import time
 import unittest
+from unittest import mock
 
 from scripted import COMMITTED, PONG, ScriptedNode, eventually, sound
 
@@ -155,14 +156,17 @@ class WindowTest(unittest.TestCase):
     def test_the_excess_waits_in_the_client_and_is_shed_unsent(self):
         async def main():
             async with AsyncLandfall(node.address, deadline=600) as landfall:
-                stuck = [asyncio.create_task(landfall.get("c", "stuck")) for _ in range(1000)]
-                await asyncio.sleep(0)
-                with self.assertRaises(LandfallError) as raised:
-                    await landfall.with_deadline(0).get("c", "hasty")
-                self.assertEqual(raised.exception.code, Code.RESOURCE_EXHAUSTED)
+                with mock.patch.object(Limit, "review"):  # The limit stays at its first size.
+                    stuck = [asyncio.create_task(landfall.get("c", f"stuck{n}")) for n in range(100)]
+                    await asyncio.sleep(0)
+                    with self.assertRaises(LandfallError) as raised:
+                        await landfall.with_deadline(0.1).get("c", "hasty")
+                    self.assertEqual(raised.exception.code, Code.RESOURCE_EXHAUSTED)
+                    await asyncio.to_thread(eventually, lambda: len(node.requests("read")) >= 64)
+                    sent = {read.keys[0] for read in node.requests("read")}
+                    self.assertEqual(sent, {f"stuck{n}" for n in range(64)})
                 # Calls that wait for a dead collection must not shut the others out.
                 self.assertTrue((await landfall.transact("b", lambda tx: tx.add("c", "k", 1))).committed)
-                self.assertLess(len({call.tag for call in node.calls}), 1000)
                 for task in stuck:
                     task.cancel()
 

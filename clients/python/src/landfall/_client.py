@@ -35,6 +35,8 @@ Pages: TypeAlias = AsyncGenerator[list[T], None]
 
 # Shorter than the time that a call stays with one node.
 _FOLLOW_WAIT_SECONDS = 1
+# A reader who has gone past the first page probably wants it all.
+_LATER_PAGES = 10_000
 
 
 class BaseClient:
@@ -105,6 +107,7 @@ class BaseClient:
             if not page.next_page_token:
                 return
             call.scan.page_token = page.next_page_token
+            call.scan.limit = _LATER_PAGES
 
     async def _changes(self, collection: str, after: int, *, follow: bool) -> Pages[Change]:
         call = pb.Call()
@@ -115,6 +118,7 @@ class BaseClient:
             page = (await self._call(call)).changes
             if page.changes:
                 call.changes.after = page.changes[-1].revision
+                call.changes.limit = _LATER_PAGES
                 yield [change_of(change) for change in page.changes]
             if not follow and call.changes.after >= page.revision:
                 return

@@ -6,7 +6,7 @@ import re
 import threading
 from collections.abc import Iterator
 from queue import SimpleQueue
-from time import monotonic
+from time import monotonic, sleep
 from typing import NamedTuple, Protocol
 
 import grpc
@@ -21,6 +21,11 @@ _METHOD = "/landfall.v1.Landfall/Session"
 _PROGRESS_HEADER = ("landfall-progress", "1")
 _TAGS = itertools.count(1)
 _BATCH_BYTES = 256 << 10
+# A message costs grpcio as much as a whole booking costs this client. So a session with many calls open leaves time
+# between two messages, and asks the node to do the same. It is far less than those calls keep the interpreter busy for.
+_BUSY_CALLS = 8
+_LINGER_MICROS_PER_CALL = 25
+_MOST_LINGER_MICROS = 2000
 _TLS_FAILURE = re.compile("certificate|wrong.version.number|peer name|hostname verification", re.IGNORECASE)
 
 
@@ -129,8 +134,14 @@ class Session:
             while size < _BATCH_BYTES and not self._unsent.empty():
                 batch.append(self._unsent.get())
                 size += len(batch[-1])
+            calls = len(self._open)
+            linger = min(calls * _LINGER_MICROS_PER_CALL, _MOST_LINGER_MICROS) if calls >= _BUSY_CALLS else 0
+            if linger:
+                batch.append(pb.Calls(linger_micros=linger).SerializeToString())
             if size:
                 yield b"".join(batch)
+            if linger and size < _BATCH_BYTES:
+                sleep(linger / 1e6)
 
     def _deliver(self, message: pb.Answers) -> None:
         now = self.heard = monotonic()

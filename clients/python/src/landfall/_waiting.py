@@ -7,6 +7,7 @@ end with no event loop.
 
 import asyncio
 import contextlib
+import math
 import random
 from collections import deque
 from collections.abc import Coroutine
@@ -14,6 +15,8 @@ from queue import Empty, SimpleQueue
 from typing import Any, Generic, Protocol, TypeVar, cast
 
 T = TypeVar("T")
+
+_TICK_SECONDS = 0.002
 
 
 class Mailbox(Protocol[T]):
@@ -84,6 +87,20 @@ class _Waker:
         self.loop = loop
         self._due: deque[_AsyncioMailbox[Any]] = deque()
         self._scheduled = False
+        self._sleepers: dict[int, set[_AsyncioMailbox[Any]]] = {}
+
+    def sleepers_for(self, seconds: float) -> "set[_AsyncioMailbox[Any]]":
+        """Those in the set are woken after that time, or a tick more. A timer for each wait costs a tenth of a call."""
+        tick = math.ceil((self.loop.time() + seconds) / _TICK_SECONDS)
+        sleepers = self._sleepers.get(tick)
+        if sleepers is None:
+            sleepers = self._sleepers[tick] = set()
+            self.loop.call_at(tick * _TICK_SECONDS, self._wake_sleepers, tick)
+        return sleepers
+
+    def _wake_sleepers(self, tick: int) -> None:
+        for mailbox in self._sleepers.pop(tick):
+            mailbox.wake()
 
     def wake_soon(self, mailbox: "_AsyncioMailbox[Any]") -> None:
         self._due.append(mailbox)
@@ -114,13 +131,13 @@ class _AsyncioMailbox(Generic[T]):
 
     async def get(self, seconds: float) -> T | None:
         if not self.items:
-            loop = self._waker.loop
-            self._waiting = loop.create_future()
-            timer = loop.call_later(seconds, self.wake)
+            self._waiting = self._waker.loop.create_future()
+            sleepers = self._waker.sleepers_for(seconds)
+            sleepers.add(self)
             try:
                 await self._waiting
             finally:
-                timer.cancel()
+                sleepers.discard(self)
         return self.items.pop(0) if self.items else None
 
     def wake(self) -> None:
