@@ -40,6 +40,9 @@ tests() {
     echo --select-package io.landfall.simulator.groups --select-package io.landfall.simulator.world
     echo --select-package io.landfall.replication.member
   fi
+  if [[ $1 == short-lease-* || $1 == none ]]; then
+    echo --select-class io.landfall.simulator.FormerClusterTest
+  fi
   if [ "${SEEDS:-yes}" = yes ]; then
     echo --select-method io.landfall.simulator.SimulationTest#everyPromiseIsKeptThroughEveryFault
   fi
