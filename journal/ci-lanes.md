@@ -1,0 +1,20 @@
+# The checks in nine minutes
+
+**The problem.** `.ci/run` took 32 to 37 minutes on 32 cores, for about 215 minutes of CPU. The models, Error Prone and seventeen modules' tests ran in one line, and the system tests mostly wait.
+
+| Option | Verdict |
+| --- | --- |
+| `mvn -T` alone | The system tests need `cli`, which needs the simulator, so they would still wait for its tests |
+| One build, and a scheduler of our own over JUnit's launcher | A second way to run each test, beside Surefire's settings |
+| **Five lanes, each a plain Maven run in its own copy of the tree** | Chosen. A class without a report fails the run |
+
+The lanes that judge no time run at a low priority. No seed, length or bound changed. Below 16 cores everything still runs in one line.
+
+| Run | Minutes | Result |
+| --- | --- | --- |
+| All lanes on all cores | 9.1 | A test of the store passed its 60 s limit, with 150 threads runnable. One more failure was a real one, in the lease |
+| Six cores for the other modules, and the rest for the system tests | 9.2 | All 2,723 tests passed |
+
+The machine is busy throughout, so what is left is CPU: the simulator's tests, the nodes of the system tests, Spin and Error Prone.
+
+We nearly sized the test nodes for ten clusters at once. That would have made each count as short of a core, and so given it a longer beat than the tests were written for. Their settings are unchanged.
