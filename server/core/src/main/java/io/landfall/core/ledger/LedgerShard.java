@@ -31,7 +31,7 @@ public final class LedgerShard {
 
     private final GroupContext context;
     private final ProposalBatcher proposals;
-    private final RoundPacer pacer;
+    private final LedgerPace pacer;
     private final LedgerReplica replica;
     private final RowCache<IdRow> cache;
     private final ExpiryHorizon horizon;
@@ -41,7 +41,7 @@ public final class LedgerShard {
         this.context = context;
         this.proposals = proposals;
         this.replica = replica;
-        pacer = new RoundPacer(context, proposals);
+        pacer = new LedgerPace(context, proposals);
         // Few IDs are asked for again once their outcome is saved, so they would only crowd the cache.
         cache = new RowCache<>(context, proposals, RecentRows.NONE, IdRow::new);
         horizon = new ExpiryHorizon(context, proposals, replica.expired());

@@ -145,8 +145,13 @@ public final class ProposalBatcher {
     }
 
     public void answer(ReplyAddress to, Message message) {
-        add(new HeldAnswer(to, message));
+        answerQuietly(to, message);
         request();
+    }
+
+    /// As [#answer], but the caller must [#request] a round before long.
+    public void answerQuietly(ReplyAddress to, Message message) {
+        add(new HeldAnswer(to, message));
     }
 
     private void add(Held next) {
@@ -248,13 +253,15 @@ public final class ProposalBatcher {
 
     private void start() {
         inFlight++;
+        context.holdClock(true);
         Round round = nextRound();
+        round.startNanos = context.nanoTime();
+        context.holdClock(false);
         if (round.entry.length == 0 && round.held == null) {
             inFlight--;
             return;
         }
         context.mark(Metric.ROUND);
-        round.startNanos = context.nanoTime();
         bytesInFlight += round.entry.length;
         if (round.entry.length > 0) {
             log.append(round.entry, round);
@@ -265,9 +272,7 @@ public final class ProposalBatcher {
 
     private Round nextRound() {
         if (sealed == null) {
-            context.holdClock(true);
             beforeEach.run();
-            context.holdClock(false);
             wanted = sealed != null;
             if (sealed == null) {
                 return seal();
