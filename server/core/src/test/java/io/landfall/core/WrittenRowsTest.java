@@ -63,6 +63,21 @@ class WrittenRowsTest {
         assertThat(rivals.reads()).extracting(KeyState::revision).containsExactly(1L);
     }
 
+    @Test
+    void aNewCounterStaysCachedThroughAFloodOfInserts() {
+        for (int number = 1; number <= 3_000; number++) {
+            Action order = new Action.Put(new Value.Binary(new Bytes(new byte[200])));
+            Part.Touch touch = number == 1 ? Rivals.put(KEY, 7) : new Part.Touch(Bytes.of("order/" + number), 0, order);
+            rivals.rig.receiveNow(rivals.pendOf(number, Rivals.TIMEOUT_MILLIS, touch));
+            rivals.step(Verb.COMMIT, number);
+        }
+
+        assertThat(rivals.read(KEY).value()).isEqualTo(new Value.Int(7));
+        assertThat(rivals.rig.lookedUpBytes).isZero();
+        assertThat(rivals.read(Bytes.of("order/2")).revision()).isEqualTo(2);
+        assertThat(rivals.rig.lookedUpBytes).isPositive();
+    }
+
     /// Some are just too long, or just short enough, for a leader to load them whole.
     private Value anyValue() {
         return switch (random.nextInt(8)) {

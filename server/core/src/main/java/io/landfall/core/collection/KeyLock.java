@@ -103,6 +103,12 @@ final class KeyLock extends CachedRow {
         return !(state.value() instanceof Value.Absent);
     }
 
+    /// An integer is usually a counter, and takes a quarter of the room of a record that is written once.
+    @Override
+    protected boolean isLikelyReused() {
+        return state.value() instanceof Value.Int;
+    }
+
     @Override
     protected void encode(Encoder out) {
         KeyRows.writeRow(key, state, holdsOnlyCopy, out);

@@ -16,7 +16,7 @@ public abstract class CachedRow extends HashChains.Item {
     /// Whether the store had a row for it, or the leader has written it since.
     boolean existed;
 
-    /// Whether it existed before its last write.
+    /// Whether it existed before its last write, or was [#isLikelyReused] after it.
     boolean isReused;
 
     boolean isLoaded;
@@ -56,6 +56,11 @@ public abstract class CachedRow extends HashChains.Item {
     /// Whether the last write leaves a row in the store.
     protected boolean exists() {
         return true;
+    }
+
+    /// Whether that row is worth keeping in memory even if it is new.
+    protected boolean isLikelyReused() {
+        return false;
     }
 
     /// Writes that row.

@@ -93,7 +93,7 @@ public final class RecentRows {
 
         /// Replaces the key's row. One that is null or does not fit only removes the old one.
         ///
-        /// @param isReused whether the key had a row before, so that this is at least its second use
+        /// @param isReused whether this is at least its second use, or it is likely to have one
         public void put(Bytes key, int keyHash, byte @Nullable [] row, boolean isReused) {
             if (row == null) {
                 remove(keyHash);

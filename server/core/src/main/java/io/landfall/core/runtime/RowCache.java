@@ -112,7 +112,7 @@ public final class RowCache<R extends CachedRow> {
     public void written(R row) {
         Writes<R> writes = latest == null ? new Writes<>() : latest;
         latest = writes;
-        row.isReused = row.existed;
+        row.isReused = row.existed || row.isLikelyReused();
         row.existed = true;
         int bytes;
         if (row.isOnlyItsBytes()) {
