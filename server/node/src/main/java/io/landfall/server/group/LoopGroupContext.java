@@ -23,7 +23,7 @@ import java.util.function.LongSupplier;
 /// Gives a group the loop, network and store that it shares with others.
 final class LoopGroupContext implements GroupContext {
     /// See `journal/flat-leaders.md`.
-    private static final long COMMIT_PACE_NANOS = Long.getLong("pace", 4_000_000);
+    private static final long COMMIT_PACE_NANOS = 4_000_000;
 
     /// A loop that is busy for less than the first share of its time keeps no pace, and from the second on all of it.
     private static final double EASY_STRAIN = 0.1;
