@@ -32,11 +32,36 @@ Two changes show only on real nodes, in all of the loop's groups. Telling the bu
 | Before | 11.1 | 10.1 | 12.1 | 5.1 | 2.8 | 4.3 | 4.5 | 50.2 | 129 |
 | Before, in the same sitting as the next | 11.5 | 8.4 | 11.6 | 5.2 | 2.6 | 4.0 | 3.8 | 47.1 | 137 |
 | All but the last change | 6.5 | 5.3 | 7.7 | 5.1 | 2.3 | 3.1 | 3.9 | 34.1 | 145 |
-V3ROW
+| **On 32 cores at 40,000 a second,** before | 12.6 | 11.0 | 13.9 | 19.8 | 3.2 | 6.5 | 5.3 | 72.2 | 142 |
+| The same, with all of those changes and those made elsewhere meanwhile | 7.7 | 7.0 | 10.4 | 19.6 | 2.6 | 4.9 | 4.9 | 57.0 | 143 |
 
-The plumbing includes some of the coordinator's code, which the profiler cannot tell apart once it is inlined. 2.2 µs are the store's filter and RocksDB.
+The plumbing includes some of the coordinator's code, which the profiler cannot tell apart once it is inlined. The store's filter and RocksDB are 2.2 µs of those figures on 11 cores, and 18 on 32.
+**The aim was under 30 µs, and it was missed.** Each row is one run. The two changes below came after them.
 
-PACE
+## New integers stay cached
+
+On 32 cores, 0.35 reads of a booking's two missed the cache, and each took about 40 µs of the loop in RocksDB. A new row went to the cache's smaller log, which inserts overwrite in seconds at that rate. So a lane that had been
+loaded, or a shipper's first balance, was gone before its second use. The small machine never showed it, since its log lasted as long as a run.
+
+A new integer now goes straight to the larger log. It is usually a counter, and small. `WrittenRowsTest` shows that it survives a flood of inserts. **The gain is at most 14 µs, and was not measured.**
+It costs a workload that inserts integers and never reads them: those now push out other rows, oldest first.
+
+## A pace for commits
+
+Each entry costs its leader and four followers more than a decision in it does, and at the usual beat most hold one or two. An earlier [pace for all rounds](link-batches.md) was deleted, because it made hot keys slow.
+But a commit frees its keys when it is *decided*, so only its own caller waits for its round. A round that has nothing but commits and watermarks now starts no sooner than 4 ms after the last, unless anybody waits
+for a key. Any new part or confirmed read takes it along at once. A loop that is busy for less than a tenth of its time keeps no pace, and from a quarter on all of it. The ledger's pace uses the same `RoundPacer`.
+
+On 11 cores with `--beat 1`, for a booking:
+
+| Version | Rate | Pace | Rounds | Wire, B | Loops, µs | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| First | 6,000 | none | 6.76 | 7,656 | 340 | 8.5 | 66 |
+| First | 6,000 | 4 ms | 5.29 | 7,176 | 331 | 10.1 | 31 |
+| Present, with the ledger's pace | 8,000 | 4 ms | 4.52 | 6,604 | 258 | 17.6 | 84 |
+
+So it saves a fifth of the rounds, and costs about 1.5 ms. The CPU that it saves is within the noise of one pair of runs. The run that was to match the last row lost four cores to other machines, had a p99 of 1.1 s, and says nothing.
+The first version had a timer of its own in `ProposalBatcher`, and did not let a reader's turn start the round. The simulator has no beat and so no pace. `ProtocolFuzzTest` gives each node 0, 4 or 8 ms.
 
 ## What it costs elsewhere
 
