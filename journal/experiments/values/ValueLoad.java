@@ -45,7 +45,7 @@ public class ValueLoad {
     static final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     static final Group[] groups = new Group[GROUPS];
     static RocksStore store;
-    static long now, logBytes, applyNanos;
+    static long now, logBytes, applyNanos, glimpseNanos;
     static final Map<String, long[]> kinds = new ConcurrentSkipListMap<>();
     static final boolean COUNTS = Boolean.getBoolean("counts");
     static final SpareBuffers spares = new SpareBuffers(256 << 20);
@@ -71,7 +71,7 @@ public class ValueLoad {
             now += TICK_MILLIS * 1_000_000L;
             while (!timers.isEmpty() && timers.peek().at <= now) timers.remove().task.run();
             applyNanos += System.nanoTime() - began;
-            if (logBytes > 256 << 20 && flush.isDone()) {
+            if (logBytes > Long.getLong("checkpointMiB", 256) << 20 && flush.isDone()) {
                 logBytes = 0;
                 for (Group group : groups) group.replica.save(() -> {});
                 flush = CompletableFuture.allOf(Arrays.stream(groups).map(g -> g.saving).toArray(CompletableFuture[]::new))
@@ -84,28 +84,26 @@ public class ValueLoad {
             if (tick % 200 == 0) peak = Math.max(peak, size(folder));
             worstLag = Math.max(worstLag, System.nanoTime() - start - now);
             if (tick == 10_000 / TICK_MILLIS) { // The compilers have finished.
+                long pausedAt = System.nanoTime();
+                saveAndFlush();
+                start += System.nanoTime() - pausedAt;
                 before = cpu();
                 counted = bookings;
-                applyNanos = 0;
+                applyNanos = glimpseNanos = 0;
             }
         }
-        for (Group group : groups) group.replica.save(() -> {});
-        for (Group group : groups) group.saving.join();
-        drain();
-        long flushing = System.nanoTime();
-        store.flush().join();
-        System.out.printf("The last flush took %.0f ms.%n", (System.nanoTime() - flushing) / 1e6);
+        System.out.printf("The last flush took %.0f ms.%n", saveAndFlush() / 1e6);
         Map<String, Long> after = cpu(), then = before;
         long measured = bookings - counted;
         System.out.printf("%d bookings, at most %.1f s late. us of CPU each:", bookings, worstLag / 1e9);
         after.forEach((name, ticks) -> System.out.printf(" %s %.2f", name, (ticks - then.getOrDefault(name, 0L)) * 1e4 / measured));
-        System.out.printf(" apply %.2f", applyNanos / 1e3 / measured);
+        System.out.printf(" apply %.2f glimpse %.2f", applyNanos / 1e3 / measured, glimpseNanos / 1e3 / measured);
         for (var kind : kinds.entrySet()) {
             System.out.printf("%n  %-16s %.3f rows, %.0f bytes", kind.getKey(), 1.0 * kind.getValue()[0] / bookings, 1.0 * kind.getValue()[1] / bookings);
         }
         long written = Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(1).split(" ")[1]);
         System.out.printf("%nBytes each: %d written, %d stored, %d at the peak.%n", written / bookings, size(folder) / bookings, peak / bookings);
-        for (int pass = 0; pass < 2; pass++) { // The first pass compiles the code, and loads indexes and filters.
+        for (int pass = 0; pass < 2 && !Boolean.getBoolean("noReads"); pass++) { // The first pass compiles the code, and loads indexes and filters.
             long all = bookings;
             String figures = time("an order", 20_000, () -> {
                         long number = random.nextLong(all);
@@ -114,9 +112,27 @@ public class ValueLoad {
                     + time("a lane", 20_000, () -> ask(SHARDS + 60 + random.nextInt(60), new ToCollection.Read(List.of(lane()))))
                     + time("a page of orders", 60, () -> ask(orders(random.nextLong(all)), new ToCollection.Scan(
                             Bytes.EMPTY, Bytes.of("order/" + random.nextInt(10)), Bytes.EMPTY, 1000)));
+            figures += time("the store's lookup of an order", 50_000, () -> {
+                long number = random.nextLong(all);
+                Objects.requireNonNull(store.readNow(orders(number), rows -> rows.get(Store.Table.KEYS, ("order/" + id(number)).getBytes())));
+                return null;
+            }) + time("its scan of one order", 5_000, () -> store.readNow(orders(random.nextLong(all)), rows -> {
+                rows.scan(Store.Table.KEYS, ("order/" + id(random.nextLong())).getBytes(), (_, _) -> false);
+                return null;
+            }));
             if (pass == 1) System.out.println("us to read:" + figures);
         }
         io.landfall.replication.loop.Halt.exit(0); // Any other exit waits for RocksDB's threads.
+    }
+
+    static long saveAndFlush() {
+        for (Group group : groups) group.replica.save(() -> {});
+        for (Group group : groups) group.saving.join();
+        drain();
+        logBytes = 0;
+        long began = System.nanoTime();
+        store.flush().join();
+        return System.nanoTime() - began;
     }
 
     static void book(long number) {
@@ -217,7 +233,7 @@ public class ValueLoad {
             Encoder notes = new Encoder().flag(false); // Every document is its key's first value.
             for (Part.Touch touch : touches) notes.flag(touch.revision() == 0);
             ticket.write(ends[(int) (entries % 4)].number(3)).number(++revision).array(notes.toArray());
-            if (number % 5 == 0) for (Part.Touch touch : touches) store.glimpse(number, touch.key().array());
+            if (number % 5 == 0) for (Part.Touch touch : touches) glimpse(touch.key());
             last = ticket;
         }
 
@@ -225,7 +241,13 @@ public class ValueLoad {
             new TransactionHeader(id, 1, 1, 10_000).write(ticket.write(entry.number(0))).integers(List.of(21, 82, 143, 204));
             new CallOrigin(random.nextInt(1 << 30), random.nextLong()).write(entry).number(1_800_000_000_000L);
             ticket.write(ends[(int) (entries % 4)].number(1)).number(2).bytes(id.name()).array(noise(45));
-            if (number % 5 == 0) store.glimpse(number, id.name().array());
+            if (number % 5 == 0) glimpse(id.name());
+        }
+
+        void glimpse(Bytes key) {
+            long began = System.nanoTime();
+            store.glimpse(number, key.array());
+            glimpseNanos += System.nanoTime() - began;
         }
 
         /// Ends this tick's entry. Each shard's watermark comes once a second, and lags by a thousand bookings.
