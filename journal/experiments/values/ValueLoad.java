@@ -104,7 +104,7 @@ public class ValueLoad {
         long written = Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(1).split(" ")[1]);
         System.out.printf("%nBytes each: %d written, %d stored, %d at the peak.%n", written / bookings, size(folder) / bookings, peak / bookings);
         for (int pass = 0; pass < 2 && !Boolean.getBoolean("noReads"); pass++) { // The first pass compiles the code, and loads indexes and filters.
-            long all = bookings;
+            long all = bookings - rate * 4L * TICK_MILLIS / 1000; // The last are only staged.
             String figures = time("an order", 20_000, () -> {
                         long number = random.nextLong(all);
                         return ask(orders(number), new ToCollection.Read(List.of(Bytes.of("order/" + id(number)))));

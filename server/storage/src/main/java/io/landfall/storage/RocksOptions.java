@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Properties;
+import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -22,7 +23,7 @@ import org.rocksdb.RateLimiter;
 
 /// RocksDB's options, and the native objects behind them. `journal/storage.md` has the measurements.
 ///
-/// Memory is taken only as it is used, and is at most the cache and three sets of buffers: about 1.6 GiB.
+/// Memory is taken only as it is used, and is at most the cache, two sets of its buffers and ours: about 1.7 GiB.
 /// A node with a heap under 3 GiB has a small share of its machine, and takes less in proportion.
 final class RocksOptions implements AutoCloseable {
     private static final long MIB = 1 << 20;
@@ -35,9 +36,12 @@ final class RocksOptions implements AutoCloseable {
     private static final long ALL_BUFFERS_BYTES = 400 * SCALED_MIB;
 
     /// For the [WriteBuffers]. As [#ALL_BUFFERS_BYTES], it should last from one checkpoint to the next.
-    static final long WRITE_BUFFERS_BYTES = 384 * SCALED_MIB;
+    static final long WRITE_BUFFERS_BYTES = 320 * SCALED_MIB;
 
     private static final long SMALL_BUFFER_BYTES = 32 * SCALED_MIB;
+
+    private static final int LEAST_MERGED_RUNS = 12;
+    private static final int MOST_MERGED_RUNS = 20;
 
     private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
     private final Cache cache = own(new HyperClockCache(CACHE_BYTES, 0, -1, false));
@@ -107,17 +111,19 @@ final class RocksOptions implements AutoCloseable {
                 .setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
     }
 
-    /// Tiered compaction rewrites each row far less often than levelled, the more so as it waits for eight runs.
+    /// Tiered compaction rewrites each row far less often than levelled, the more so the more runs it waits for. A cold
+    /// read asks every run. The number is drawn, or all families of all nodes would merge at the same moment.
     private ColumnFamilyOptions tiered(Properties withoutSetters) {
+        int runs = ThreadLocalRandom.current().nextInt(LEAST_MERGED_RUNS, MOST_MERGED_RUNS + 1);
         // Without `max_read_amp`, more runs than the trigger would force uneven merges.
         withoutSetters.put(
                 "compaction_options_universal",
-                "{min_merge_width=8;max_read_amp=24;max_size_amplification_percent=400}");
+                "{min_merge_width=" + runs + ";max_read_amp=36;max_size_amplification_percent=400}");
         return family(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(withoutSetters), LARGE_BUFFER_BYTES)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 // A level for each run. In level 0 a run is one file however large, and its filter is pinned.
                 .setNumLevels(24)
-                .setLevel0FileNumCompactionTrigger(8)
+                .setLevel0FileNumCompactionTrigger(runs)
                 .setTargetFileSizeBase(256 * MIB)
                 .setTableFormatConfig(blocks().setFilterPolicy(own(new BloomFilter(10)))
                         .setPartitionFilters(true)

@@ -42,7 +42,7 @@ final class WriteBuffers implements AutoCloseable {
         this.database = database;
         this.generations = generations;
         pool = new ChunkPool(bytes);
-        mostBytesOfOne = (int) (bytes / 48);
+        mostBytesOfOne = (int) (bytes / 40);
         this.lanes = Stream.generate(Lane::new).limit(lanes).toList();
     }
 
