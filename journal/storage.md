@@ -47,6 +47,7 @@ inserting into the write buffer, and 0.4 for lookups. The run was too short to s
 ## Since then
 
 Blob files were never compacted, so a copy left its old history behind. [Ageing](ageing.md) says how that space is now given back.
+Saves now wait in [write buffers of our own](write-buffers.md), and more runs are merged at once.
 
 ## The second pass
 
