@@ -35,7 +35,7 @@ It stores 780 bytes, before and after. So the files had no fat, and a young stor
 
 Unsorted, a row cost 1,750 to insert. So most of the gain is in the order, and needs no ingestion.
 
-**Ingestion would save about 11 µs more, and was not built** beyond a throwaway, which gained 22 in all. The Java binding cannot ingest into several families atomically, so the applied index would need a redo record of ours,
+**Ingestion would save about 11 µs more by that table, and up to 20 on a busy machine. It was not built** beyond a throwaway, which gained 22 in all. The Java binding cannot ingest into several families atomically, so the applied index would need a redo record of ours,
 which salvage and `export` would have to honour in a folder that they may not write. Reads would have to merge a frozen run. And by RocksDB's source, `SstFileWriter` drops its file from the page cache, with no switch in Java,
 so recent keys and every first merge would be read from a disk that is the next limit. That last point was not measured.
 
@@ -48,7 +48,16 @@ Replicas also leave open parts and tickets encoded in their log entries (`Logged
 
 `ValueLoad` at 40,000 a second, alternately, in µs for a booking over five replicas. The two changes show in different columns.
 
-@@TABLE@@
+| | `a215f06b` | After |
+| --- | --- | --- |
+| Saving | 50; 50; 51 | 13; 13; 14 |
+| Draining | | 25; 26; 25 |
+| Flushing | 22; 22; 22 | 20; 20; 20 |
+| **The stores** | **72; 73; 73** | **58; 59; 59** |
+| Leaders' lookups, with no cache of rows (by the clock) | 20; 18; 20 | 13; 14; 12 |
+| Applying (by the clock) | 45; 36; 45 | 38; 38; 32 |
+
+So the buffers gain 14, and 6 in lookups. Encoded parts gain about 5, which is within the spread. `Decoder` and `Encoder` became quicker between those builds too.
 
 On five real nodes at 9,000 a second, saving went from 65 µs to 16 between checkpoints, and applying from 22 to 19. The draining and the flush come on top of the 16, all at once at each checkpoint.
 A window of 12 s therefore sees none of them or more than twice their share. The first such profile seemed to show no gain at all.
@@ -93,7 +102,7 @@ The guess was that 32 would nearly halve the passes. It does not, since RocksDB 
 Sixteen saves a tenth of the bytes and nearly that of the CPU, and makes cold reads a third slower. Each family draws its number from 12 to 20, because with one number all twenty families of five nodes merged in the same seconds.
 The effect of that on p99 was not measured. **It also flatters short runs:** at 40,000 a second the first merge now comes after 80 s or more, and no longer after 55.
 
-**Merging is now the larger cost of an old store:** about 65 µs a booking at 50 million, against about 50 for all the rest. No setting of RocksDB's changes that much.
+**Merging is now the larger cost of an old store:** about 65 µs a booking at 50 million, against about 60 for all the rest. No setting of RocksDB's changes that much.
 
 ## What it costs elsewhere
 
@@ -103,7 +112,7 @@ The effect of that on p99 was not measured. **It also flatters short runs:** at 
 | Restart | The same log is replayed, since checkpoints are as they were |
 | Takeover | The first lookup indexes the group's buffer, off the loop: 3.6 and 4.7 ms for 5,000 rows, against 1.8 and 0.9 for a lookup before. The open parts are decoded then |
 | Scans | The first after 5,000 rows drains them: 7 to 14 ms, against 1 to 3. A group that is scanned all the time gains nothing from its buffer |
-| A flush | 2.2 s against 1.5, at 40,000 a second |
+| A flush | 1.7 to 2.2 s against 1.0 to 1.1, at 40,000 a second |
 | Memory | Outside the heap, [bulk writes](experiments/write-buffers/BulkWrites.java) peaked at 1,330 MiB against 660, without the cache. The buffers were then cut from 384 MiB to 320 |
 | Bulk writes | 300 and 381 MB/s, against 227 and 349 |
 
