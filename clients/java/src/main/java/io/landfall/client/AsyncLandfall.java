@@ -102,7 +102,8 @@ public final class AsyncLandfall {
     }
 
     public CompletableFuture<Outcome> submit(Transaction transaction) {
-        return admit(deadline -> Ledger.forNewCall(cluster, "").submit(transaction.toBuilder(), deadline));
+        return admit(deadline ->
+                Ledger.forNewCall(cluster, "").submit(transaction.toBuilder(), EncodedParts.NONE, deadline));
     }
 
     public CompletableFuture<Optional<Outcome>> lookup(String id) {

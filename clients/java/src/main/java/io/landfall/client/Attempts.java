@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
-import io.landfall.api.Check;
 import io.landfall.api.Declined;
 import io.landfall.api.Entry;
-import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.Reason;
@@ -63,7 +61,6 @@ final class Attempts {
     private final Consumer<Attempts> function;
     private final Set<PartOutcome> failedInserts = new HashSet<>();
     private final Set<CheckByHand.Miss> misses = new HashSet<>();
-    private Turn turn = Turn.getDefaultInstance();
     private long beganNanos;
 
     /** When runs and their reads end. A submit may use all the time, since its outcome needs no settling. */
@@ -103,10 +100,6 @@ final class Attempts {
         beganNanos = System.nanoTime();
         runsDeadline = walk.deadline() - Math.max(0, Math.min(SETTLE_NANOS, (walk.deadline() - beganNanos) / 4));
         since = cluster.clock().now(runsDeadline);
-        turn = Turn.newBuilder()
-                .setName(name)
-                .setWhole(checksWholeCollections())
-                .build();
         start();
     }
 
@@ -152,7 +145,7 @@ final class Attempts {
         } else if (draft.checkedStandIn()) {
             runAgain();
         } else {
-            walk.then(submit(ledger, transaction(draft), walk.deadline()), (outcome, failure) -> {
+            walk.then(submit(ledger, header(), draft, walk.deadline()), (outcome, failure) -> {
                 if (failure == null) {
                     onOutcome(outcome, draft);
                 } else {
@@ -309,15 +302,12 @@ final class Attempts {
      * @param onHopeless takes a check by hand that has failed in an earlier run too, and so would in every later one
      */
     private void ifReadsHeld(ReadingDraft draft, Runnable verdict, Consumer<CheckByHand> onHopeless) {
-        List<Part> checks = draft.checksOfReads();
         if (draft.readProvisionalValue()) {
             runAgain();
-        } else if (checks.stream().mapToInt(Part::getChecksCount).sum() > 1
-                || checks.stream().anyMatch(Part::hasRevision)
-                || !draft.unreadChecksByHand().isEmpty()) {
+        } else if (draft.dependsOnMoreThanOneRead()) {
             String id = checksNeedTheName ? Ledger.idUnder(name) : Ledger.idForChecks(name);
-            Transaction.Builder transaction = Transaction.newBuilder().setId(id).addAllParts(checks);
-            walk.then(submit(new Ledger(cluster), transaction, runsDeadline), (checked, error) -> {
+            Transaction.Builder header = Transaction.newBuilder().setId(id);
+            walk.then(submit(new Ledger(cluster), header, draft.checksOfReads(), runsDeadline), (checked, error) -> {
                 if (error instanceof LandfallException e
                         && e.code() == Status.Code.PERMISSION_DENIED
                         && Ledger.isTimed(id)) {
@@ -338,9 +328,9 @@ final class Attempts {
             });
         } else if (draft.readTentatively()) {
             releaseTurns(draft);
-            Check check = checks.get(0).getChecks(0);
-            readKey(checks.get(0).getCollection(), check.getKey(), now -> {
-                if (now.getRevision() == check.getRevision()) {
+            ReadingDraft.Seen only = draft.onlyRead();
+            readKey(only.collection(), only.key(), now -> {
+                if (now.getRevision() == only.revision()) {
                     onReadsHeld(draft, verdict);
                 } else {
                     runAgain();
@@ -389,7 +379,7 @@ final class Attempts {
 
     private void readKey(String collection, String key, Consumer<Entry> next) {
         var request = ReadRequest.newBuilder().setCollection(collection).addKeys(key);
-        walk.then(read(request.build()), (answer, error) -> {
+        walk.then(read(request, null), (answer, error) -> {
             if (error == null) {
                 next.accept(answer.getRead().getEntries(0));
             } else {
@@ -399,20 +389,20 @@ final class Attempts {
     }
 
     private void releaseTurns(ReadingDraft draft) {
-        for (ReadRequest read : draft.takeTurns()) {
-            ReadRequest.Builder release =
-                    read.toBuilder().setTurn(turn.toBuilder().setRelease(true));
+        for (ReadingDraft.Read read : draft.takeTurns()) {
+            ReadRequest.Builder release = read.request().setTurn(ownTurn().setRelease(true));
             cluster.call(Call.newBuilder().setRead(release), System.nanoTime() + RELEASE_NANOS, Until.ANSWERED);
         }
     }
 
-    private CompletableFuture<Outcome> submit(Ledger via, Transaction.Builder transaction, long deadline) {
-        return since.thenCompose(
-                time -> via.submit(transaction.setSinceMicros(time.micros()).setDatedByPing(time.byPing()), deadline));
+    private CompletableFuture<Outcome> submit(Ledger via, Transaction.Builder header, Draft draft, long deadline) {
+        EncodedParts parts = draft.encode();
+        return since.thenCompose(time ->
+                via.submit(header.setSinceMicros(time.micros()).setDatedByPing(time.byPing()), parts, deadline));
     }
 
-    private Transaction.Builder transaction(ReadingDraft draft) {
-        Transaction.Builder transaction = draft.toBuilder(walk.id());
+    private Transaction.Builder header() {
+        Transaction.Builder transaction = Transaction.newBuilder().setId(walk.id());
         if (settings.hold != null) {
             transaction.setHold(Ledger.duration(settings.hold.toNanos()));
         }
@@ -427,8 +417,7 @@ final class Attempts {
     }
 
     /** The turn that a read takes, if any. Mere checks share their keys, so they queue only after a loss, and together. */
-    @Nullable
-    Turn turn(boolean mayWrite) {
+    Turn.@Nullable Builder turn(boolean mayWrite) {
         boolean isRetry = walk.number() > 1 || tornRuns > 0;
         return switch (settings.turns) {
             case NEVER -> null;
@@ -438,12 +427,13 @@ final class Attempts {
     }
 
     /** A node knows only the deadline of one try, and not that of the whole call. */
-    private Turn turnWithPatience(boolean mayWrite) {
+    private Turn.Builder turnWithPatience(boolean mayWrite) {
         long millis = Math.min(settings.patience.toMillis(), (walk.deadline() - System.nanoTime()) / 2_000_000);
-        return turn.toBuilder()
-                .setShared(!mayWrite)
-                .setPatienceMillis((int) Math.max(0, Math.min(millis, Integer.MAX_VALUE)))
-                .build();
+        return ownTurn().setShared(!mayWrite).setPatienceMillis((int) Math.max(0, Math.min(millis, Integer.MAX_VALUE)));
+    }
+
+    private Turn.Builder ownTurn() {
+        return Turn.newBuilder().setName(name).setWhole(checksWholeCollections());
     }
 
     boolean mayReadTentatively() {
@@ -454,16 +444,13 @@ final class Attempts {
         return settings.checks == Settings.Checks.WHOLE_COLLECTION;
     }
 
-    CompletableFuture<Answer> read(ReadRequest request) {
-        Call.Builder call = Call.newBuilder().setRead(request).setBegun(hasRead || walk.number() > 1);
+    CompletableFuture<Answer> read(ReadRequest.Builder request, Turn.@Nullable Builder turn) {
+        boolean begun = hasRead || walk.number() > 1;
         return since.thenCompose(time -> {
-            if (request.hasTurn()) {
-                call.getReadBuilder()
-                        .getTurnBuilder()
-                        .setSinceMicros(time.micros())
-                        .setDatedByPing(time.byPing());
+            if (turn != null) {
+                request.setTurn(turn.setSinceMicros(time.micros()).setDatedByPing(time.byPing()));
             }
-            return cluster.call(call, runsDeadline, Until.ANSWERED);
+            return cluster.call(Call.newBuilder().setRead(request).setBegun(begun), runsDeadline, Until.ANSWERED);
         });
     }
 

@@ -1,6 +1,6 @@
 package io.landfall.client;
 
-import io.landfall.api.CallOrBuilder;
+import io.landfall.api.Call;
 import io.landfall.api.Part;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -41,16 +41,20 @@ final class BulkQueue {
         this.cluster = cluster;
     }
 
-    static boolean isBulk(CallOrBuilder call) {
-        return bytesOf(call) > BULK_BYTES;
+    static boolean isBulk(Exchange exchange) {
+        return bytesOf(exchange) > BULK_BYTES;
     }
 
-    private static long bytesOf(CallOrBuilder call) {
+    private static long bytesOf(Exchange exchange) {
+        Call call = exchange.call();
         if (call.hasRead()) {
             return 2L * call.getRead().getSerializedSize()
                     + (long) KEY_BYTES * call.getRead().getKeysCount();
         }
-        long bytes = 2L * call.getSubmit().getSerializedSize();
+        EncodedParts encoded = exchange.parts();
+        long bytes =
+                2L * (call.getSubmit().getSerializedSize() + encoded.fields().size())
+                        + (long) KEY_BYTES * encoded.keys();
         for (Part part : call.getSubmit().getPartsList()) {
             bytes += (long) KEY_BYTES * (part.getChecksCount() + part.getActionsCount());
         }
@@ -58,7 +62,7 @@ final class BulkQueue {
     }
 
     void add(Exchange exchange, long deadline) {
-        Waiter waiter = new Waiter(exchange, bytesOf(exchange.call()), deadline, deadline - System.nanoTime());
+        Waiter waiter = new Waiter(exchange, bytesOf(exchange), deadline, deadline - System.nanoTime());
         long number;
         synchronized (this) {
             number = ++lastNumber;

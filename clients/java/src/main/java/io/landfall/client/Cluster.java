@@ -67,14 +67,16 @@ final class Cluster implements Window.Host, AutoCloseable {
      * @param deadline on the clock of {@link System#nanoTime}
      */
     CompletableFuture<Answer> call(Call.Builder builder, long deadline, Exchange.Until until) {
+        return call(builder, EncodedParts.NONE, deadline, until);
+    }
+
+    /** @param parts those of a submit that the builder lacks */
+    CompletableFuture<Answer> call(Call.Builder builder, EncodedParts parts, long deadline, Exchange.Until until) {
         Call call = builder.build();
-        Exchange exchange = new Exchange(this, call, deadline, until);
-        if (!Unicode.isWellFormed(call)) {
-            exchange.fail(new LandfallException(
-                    Status.Code.INVALID_ARGUMENT,
-                    "A key, name or text has half a surrogate pair, which UTF-8 cannot hold. Nothing was sent. Cut strings"
-                            + " between code points, or use bytes."));
-        } else if (BulkQueue.isBulk(call)) {
+        Exchange exchange = new Exchange(this, call, parts, deadline, until);
+        if (!parts.wellFormed() || !Unicode.isWellFormed(call)) {
+            exchange.fail(Unicode.refusal());
+        } else if (BulkQueue.isBulk(exchange)) {
             bulk.add(exchange, deadline);
         } else {
             send(exchange, null);

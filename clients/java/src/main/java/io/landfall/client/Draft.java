@@ -1,13 +1,13 @@
 package io.landfall.client;
 
-import com.google.protobuf.ByteString;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.landfall.api.Action;
 import io.landfall.api.Add;
 import io.landfall.api.Check;
-import io.landfall.api.Delete;
 import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
-import io.landfall.api.Put;
 import io.landfall.api.Reason;
 import io.landfall.api.Transaction;
 import java.util.LinkedHashMap;
@@ -24,27 +24,31 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public sealed class Draft permits ReadingDraft {
+    /** Beside its text, for the tags and lengths of a part, a check or an action. */
+    private static final int FRAMING_BYTES = 16;
+
     private static final class PartDraft {
         final Map<String, Long> checks = new LinkedHashMap<>(4);
-        final Map<String, Action> actions = new LinkedHashMap<>(4);
+        final Map<String, DraftAction> actions = new LinkedHashMap<>(4);
 
         @Nullable
         Long revision;
     }
 
     private final Map<String, PartDraft> parts = new LinkedHashMap<>();
+    private int expectedBytes = 2 * FRAMING_BYTES;
     private boolean ended;
 
     public Draft put(String collection, String key, String text) {
-        return put(collection, Put.newBuilder().setKey(key).setText(text));
+        return act(collection, key, new DraftAction.PutText(requireNonNull(text)));
     }
 
     public Draft put(String collection, String key, long integer) {
-        return put(collection, Put.newBuilder().setKey(key).setInt(integer));
+        return act(collection, key, new DraftAction.PutInt(integer));
     }
 
     public Draft put(String collection, String key, byte[] bytes) {
-        return put(collection, Put.newBuilder().setKey(key).setBytes(ByteString.copyFrom(bytes)));
+        return act(collection, key, new DraftAction.PutBytes(bytes));
     }
 
     /** A put that is valid only if the key is absent, or this transaction has deleted it. */
@@ -61,10 +65,7 @@ public sealed class Draft permits ReadingDraft {
     }
 
     public Draft delete(String collection, String key) {
-        return act(
-                collection,
-                key,
-                Action.newBuilder().setDelete(Delete.newBuilder().setKey(key)));
+        return act(collection, key, new DraftAction.DeleteKey());
     }
 
     /** Adds to an integer, or to 0 if the key is absent. It needs no read, so rivals run side by side. */
@@ -82,14 +83,7 @@ public sealed class Draft permits ReadingDraft {
         if (actionOn(collection, key) != null) {
             throw new IllegalStateException("This transaction already writes " + key + ". Make it one action.");
         }
-        Add.Builder add = Add.newBuilder().setKey(key).setDelta(delta);
-        if (min != Long.MIN_VALUE) {
-            add.setMin(min);
-        }
-        if (max != Long.MAX_VALUE) {
-            add.setMax(max);
-        }
-        return act(collection, key, Action.newBuilder().setAdd(add));
+        return act(collection, key, new DraftAction.AddInt(delta, min, max));
     }
 
     /**
@@ -138,6 +132,7 @@ public sealed class Draft permits ReadingDraft {
     }
 
     synchronized Draft addCheck(String collection, String key, long revision) {
+        expectedBytes += FRAMING_BYTES + key.length();
         Long earlier = part(collection).checks.putIfAbsent(key, revision);
         if (earlier != null && earlier != revision) {
             onContradiction(collection, key, earlier == 0 || revision == 0);
@@ -152,24 +147,54 @@ public sealed class Draft permits ReadingDraft {
         return this;
     }
 
+    /** @throws LandfallException if a key, name or text has half a surrogate pair */
     public Transaction build(String id) {
         return toBuilder(id).build();
     }
 
     /** For setting a hold or a timeout. */
-    public synchronized Transaction.Builder toBuilder(String id) {
-        Transaction.Builder transaction = Transaction.newBuilder().setId(id);
-        parts.forEach((collection, draft) -> {
-            Part.Builder part = Part.newBuilder().setCollection(collection);
-            if (draft.revision != null) {
-                part.setRevision(draft.revision);
+    public Transaction.Builder toBuilder(String id) {
+        EncodedParts encoded = encode();
+        if (!encoded.wellFormed()) {
+            throw Unicode.refusal();
+        }
+        try {
+            return Transaction.newBuilder().mergeFrom(encoded.fields()).setId(id);
+        } catch (InvalidProtocolBufferException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+
+    synchronized EncodedParts encode() {
+        FieldWriter out = new FieldWriter(Math.max(0, expectedBytes));
+        int keys = 0;
+        for (Map.Entry<String, PartDraft> each : parts.entrySet()) {
+            int part = out.begin(Transaction.PARTS_FIELD_NUMBER);
+            out.text(Part.COLLECTION_FIELD_NUMBER, each.getKey());
+            write(each.getValue(), out);
+            out.end(part);
+            keys += each.getValue().checks.size() + each.getValue().actions.size();
+        }
+        return new EncodedParts(out.finish(), keys, out.isWellFormed());
+    }
+
+    private static void write(PartDraft part, FieldWriter out) {
+        if (part.revision != null) {
+            out.unsigned(Part.REVISION_FIELD_NUMBER, part.revision);
+        }
+        for (Map.Entry<String, Long> each : part.checks.entrySet()) {
+            int check = out.begin(Part.CHECKS_FIELD_NUMBER);
+            out.text(Check.KEY_FIELD_NUMBER, each.getKey());
+            if (each.getValue() != 0) {
+                out.unsigned(Check.REVISION_FIELD_NUMBER, each.getValue());
             }
-            draft.checks.forEach((key, revision) ->
-                    part.addChecks(Check.newBuilder().setKey(key).setRevision(revision)));
-            draft.actions.forEach((key, action) -> part.addActions(action));
-            transaction.addParts(part);
-        });
-        return transaction;
+            out.end(check);
+        }
+        for (Map.Entry<String, DraftAction> each : part.actions.entrySet()) {
+            int action = out.begin(Part.ACTIONS_FIELD_NUMBER);
+            each.getValue().write(each.getKey(), out);
+            out.end(action);
+        }
     }
 
     /** A key that this transaction has deleted is absent to it, whatever is stored. */
@@ -184,15 +209,14 @@ public sealed class Draft permits ReadingDraft {
     }
 
     synchronized boolean deletes(String collection, String key) {
-        Action action = actionOn(collection, key);
-        return action != null && action.hasDelete();
+        return actionOn(collection, key) instanceof DraftAction.DeleteKey;
     }
 
     void onContradiction(String collection, String key, boolean eitherIsAbsent) {
         throw new IllegalStateException(key + " in " + collection + " is expected to be at two different revisions.");
     }
 
-    synchronized @Nullable Action actionOn(String collection, String key) {
+    synchronized @Nullable DraftAction actionOn(String collection, String key) {
         PartDraft part = parts.get(collection);
         return part == null ? null : part.actions.get(key);
     }
@@ -205,16 +229,14 @@ public sealed class Draft permits ReadingDraft {
         return parts.isEmpty();
     }
 
-    private Draft put(String collection, Put.Builder put) {
-        return act(collection, put.getKey(), Action.newBuilder().setPut(put));
-    }
-
-    private synchronized Draft act(String collection, String key, Action.Builder action) {
+    private synchronized Draft act(String collection, String key, DraftAction action) {
         if (ended) {
             throw new IllegalStateException("The function has finished, so this write of " + key
                     + " would never be sent. Return a stage that completes after it.");
         }
-        part(collection).actions.put(key, action.build());
+        int bytes = FRAMING_BYTES + key.length() + action.valueBytes();
+        DraftAction replaced = part(collection).actions.put(key, action);
+        expectedBytes += replaced == null ? bytes : action.valueBytes() - replaced.valueBytes();
         return this;
     }
 
@@ -224,6 +246,12 @@ public sealed class Draft permits ReadingDraft {
     }
 
     private PartDraft part(String collection) {
-        return parts.computeIfAbsent(collection, unused -> new PartDraft());
+        PartDraft part = parts.get(collection);
+        if (part == null) {
+            expectedBytes += FRAMING_BYTES + collection.length();
+            part = new PartDraft();
+            parts.put(collection, part);
+        }
+        return part;
     }
 }

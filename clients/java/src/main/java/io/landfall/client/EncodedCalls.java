@@ -7,6 +7,7 @@ import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.landfall.api.Call;
 import io.landfall.api.Calls;
+import io.landfall.api.Transaction;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,6 +61,22 @@ final class EncodedCalls {
     EncodedCalls(long lingerNanos) {
         lingerMicros = (int) Math.max(0, Math.min(lingerNanos / 1_000, Integer.MAX_VALUE));
         length = CodedOutputStream.computeUInt32Size(Calls.LINGER_MICROS_FIELD_NUMBER, lingerMicros);
+    }
+
+    /** A {@link Call} with nothing but that transaction, completed by those parts. */
+    static byte[] submit(Transaction header, EncodedParts parts) {
+        int size = header.getSerializedSize() + parts.fields().size();
+        byte[] call = new byte[CodedOutputStream.computeUInt32Size(Call.SUBMIT_FIELD_NUMBER, size) + size];
+        CodedOutputStream out = CodedOutputStream.newInstance(call);
+        try {
+            out.writeTag(Call.SUBMIT_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            out.writeUInt32NoTag(size);
+            header.writeTo(out);
+            out.writeRawBytes(parts.fields());
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+        return call;
     }
 
     /** @param request a {@link Call} without its tag and deadline */

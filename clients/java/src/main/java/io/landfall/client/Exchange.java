@@ -49,6 +49,7 @@ final class Exchange {
 
     private final Cluster cluster;
     private final Call call;
+    private final EncodedParts parts;
     private byte @Nullable [] request;
 
     private final Until until;
@@ -69,7 +70,8 @@ final class Exchange {
     private String lastProblem = "no node answered";
     private @Nullable Answer lastPending;
 
-    Exchange(Cluster cluster, Call call, long deadline, Until until) {
+    Exchange(Cluster cluster, Call call, EncodedParts parts, long deadline, Until until) {
+        this.parts = parts;
         this.cluster = cluster;
         this.call = call;
         this.deadline = deadline;
@@ -80,6 +82,11 @@ final class Exchange {
 
     Call call() {
         return call;
+    }
+
+    /** Those of a submit that its call lacks. */
+    EncodedParts parts() {
+        return parts;
     }
 
     /** That is asked for the deadline until the call is first sent, since it may wait at its link too. */
@@ -110,7 +117,7 @@ final class Exchange {
     /** Not before it is first sent, so that a long queue of bulk calls is not held twice. */
     void encode() {
         if (request == null) {
-            request = call.toByteArray();
+            request = parts.fields().isEmpty() ? call.toByteArray() : EncodedCalls.submit(call.getSubmit(), parts);
         }
     }
 
@@ -205,7 +212,7 @@ final class Exchange {
                     return;
                 }
                 // Bulk calls have their own share of a node, so their refusals say nothing about the others.
-                if (!BulkQueue.isBulk(call)) {
+                if (!BulkQueue.isBulk(this)) {
                     cluster.window().refused();
                 }
                 if (cluster.waitsOutOverload() || mayHaveArrived) {

@@ -48,18 +48,19 @@ record Ledger(Cluster cluster, int callId, String fingerprint) {
     }
 
     /** Asks again by submitting again, because a pending transaction may not have reached the ledger at all. */
-    CompletableFuture<Outcome> submit(Transaction.Builder transaction, long deadline) {
+    CompletableFuture<Outcome> submit(Transaction.Builder transaction, EncodedParts moreParts, long deadline) {
         if (transaction.getCallId() == 0) {
             transaction.setCallId(callId);
         }
         if (!fingerprint.isEmpty()) {
             transaction.setFingerprint(fingerprint);
         }
-        return untilFinal(transaction.getId(), Call.newBuilder().setSubmit(transaction), deadline);
+        return untilFinal(transaction.getId(), Call.newBuilder().setSubmit(transaction), moreParts, deadline);
     }
 
     CompletableFuture<Outcome> resolve(String id, long deadline) {
-        return untilFinal(id, Call.newBuilder().setResolve(about(id).setWait(RESOLVE_WAIT)), deadline);
+        return untilFinal(
+                id, Call.newBuilder().setResolve(about(id).setWait(RESOLVE_WAIT)), EncodedParts.NONE, deadline);
     }
 
     CompletableFuture<Outcome> decline(String name, Declined why, long deadline) {
@@ -68,7 +69,7 @@ record Ledger(Cluster cluster, int callId, String fingerprint) {
                 .setWhy(why.toBuilder().setNote(shortened(why.getNote())))
                 .setCallId(callId)
                 .setFingerprint(fingerprint);
-        return untilFinal(name, Call.newBuilder().setDecline(request), deadline);
+        return untilFinal(name, Call.newBuilder().setDecline(request), EncodedParts.NONE, deadline);
     }
 
     CompletableFuture<Optional<Outcome>> lookup(String id, long deadline) {
@@ -104,8 +105,8 @@ record Ledger(Cluster cluster, int callId, String fingerprint) {
         return OutcomeRequest.newBuilder().setId(id).setCallId(callId).setFingerprint(fingerprint);
     }
 
-    private CompletableFuture<Outcome> untilFinal(String id, Call.Builder call, long deadline) {
-        return cluster.call(call, deadline, Until.FINAL).handle((answer, error) -> {
+    private CompletableFuture<Outcome> untilFinal(String id, Call.Builder call, EncodedParts parts, long deadline) {
+        return cluster.call(call, parts, deadline, Until.FINAL).handle((answer, error) -> {
             if (error == null) {
                 return Outcome.of(answer.getOutcome());
             }

@@ -1,12 +1,11 @@
 package io.landfall.client;
 
-import io.landfall.api.Action;
+import static java.util.Objects.requireNonNull;
+
 import io.landfall.api.Answer;
 import io.landfall.api.Declined;
 import io.landfall.api.Entry;
-import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
-import io.landfall.api.Put;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.Reason;
@@ -25,13 +24,26 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     private record Key(String collection, String key) {}
 
+    /** Keys that were asked for together. */
+    record Read(String collection, List<String> keys, boolean tentative) {
+        ReadRequest.Builder request() {
+            return ReadRequest.newBuilder()
+                    .setCollection(collection)
+                    .addAllKeys(keys)
+                    .setTentative(tentative);
+        }
+    }
+
+    /** A key, and the revision at which it was read. */
+    record Seen(String collection, String key, long revision) {}
+
     private final Attempts attempts;
     private final int attempt;
     private final Map<Key, Entry> seen = new HashMap<>(8);
     /** The oldest revision at which it read each collection, if it checks whole collections. */
     private final Map<String, Long> seenWhole = new HashMap<>();
 
-    private final List<ReadRequest> turns = new ArrayList<>(4);
+    private final List<Read> turns = new ArrayList<>(4);
     private final List<CheckByHand> byHand = new ArrayList<>();
     private @Nullable Declined refusal;
     private boolean tentative;
@@ -101,36 +113,34 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     }
 
     CompletableFuture<List<Entry>> fetch(String collection, List<String> keys, boolean mayWrite) {
-        ReadRequest.Builder builder =
-                ReadRequest.newBuilder().setCollection(collection).setTentative(attempts.mayReadTentatively());
-        Turn turn = attempts.turn(mayWrite);
-        ReadRequest request;
+        Turn.Builder turn = attempts.turn(mayWrite);
+        Read read = new Read(collection, new ArrayList<>(keys.size()), attempts.mayReadTentatively());
         // As of now: the function may write these keys before the answer comes.
-        List<@Nullable Action> own = new ArrayList<>(keys.size());
+        List<@Nullable DraftAction> own = new ArrayList<>(keys.size());
         synchronized (this) {
             for (String key : keys) {
-                own.add(actionOn(collection, key));
+                own.add(actionOn(requireNonNull(collection), requireNonNull(key)));
                 if (!seen.containsKey(new Key(collection, key)) && !overwrites(collection, key)) {
-                    builder.addKeys(key);
+                    read.keys().add(key);
                 }
             }
             boolean needsRevision = attempts.checksWholeCollections() && !seenWhole.containsKey(collection);
-            if (builder.getKeysCount() == 0 && !keys.isEmpty() && !needsRevision) {
+            if (read.keys().isEmpty() && !keys.isEmpty() && !needsRevision) {
                 return CompletableFuture.completedFuture(view(collection, keys, own, mayWrite));
             }
-            request = (turn == null ? builder : builder.setTurn(turn)).build();
             if (turn != null) {
-                turns.add(request);
+                turns.add(read);
             }
             openReads++;
         }
-        return attempts.read(request).handle((answer, error) -> onRead(collection, keys, own, mayWrite, answer, error));
+        return attempts.read(read.request(), turn)
+                .handle((answer, error) -> onRead(collection, keys, own, mayWrite, answer, error));
     }
 
     private synchronized List<Entry> onRead(
             String collection,
             List<String> keys,
-            List<@Nullable Action> own,
+            List<@Nullable DraftAction> own,
             boolean mayWrite,
             Answer answer,
             @Nullable Throwable error) {
@@ -155,11 +165,11 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     }
 
     private boolean overwrites(String collection, String key) {
-        Action action = actionOn(collection, key);
-        return action != null && !action.hasAdd();
+        DraftAction action = actionOn(collection, key);
+        return action != null && !(action instanceof DraftAction.AddInt);
     }
 
-    private List<Entry> view(String collection, List<String> keys, List<@Nullable Action> own, boolean mayWrite) {
+    private List<Entry> view(String collection, List<String> keys, List<@Nullable DraftAction> own, boolean mayWrite) {
         List<Entry> entries = new ArrayList<>(keys.size());
         for (String key : keys) {
             entries.add(view(seen.get(new Key(collection, key)), key, own.get(entries.size())));
@@ -169,24 +179,12 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     }
 
     /** The stored entry with this attempt's own action applied. */
-    private static Entry view(@Nullable Entry stored, String key, @Nullable Action own) {
+    private static Entry view(@Nullable Entry stored, String key, @Nullable DraftAction own) {
         if (stored != null && own == null) {
             return stored;
         }
-        if (own == null || own.hasDelete()) {
-            return Entry.newBuilder().setKey(key).build();
-        }
         Entry.Builder entry = stored == null ? Entry.newBuilder().setKey(key) : stored.toBuilder();
-        if (own.hasAdd()) {
-            return entry.setInt(Math.addExact(asInt(entry.build()), own.getAdd().getDelta()))
-                    .build();
-        }
-        Put put = own.getPut();
-        return switch (put.getValueCase()) {
-            case TEXT -> entry.setText(put.getText()).build();
-            case BYTES -> entry.setBytes(put.getBytes()).build();
-            case INT, VALUE_NOT_SET -> entry.setInt(put.getInt()).build();
-        };
+        return own == null ? entry.build() : own.applyTo(entry);
     }
 
     static long asInt(Entry entry) {
@@ -231,12 +229,24 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     }
 
     /** Parts that check all that it read or checked by hand, and do nothing else. */
-    synchronized List<Part> checksOfReads() {
+    synchronized Draft checksOfReads() {
         Draft checks = new Draft();
         seen.forEach((key, entry) -> checks.expect(key.collection(), key.key(), entry.getRevision()));
         seenWhole.forEach(checks::expectCollection);
         unreadChecksByHand().forEach(check -> check.addTo(checks));
-        return checks.toBuilder("").getPartsList();
+        return checks;
+    }
+
+    /** Whether it takes a transaction to show that all it read or checked by hand held together. */
+    synchronized boolean dependsOnMoreThanOneRead() {
+        return seen.size() > 1 || !seenWhole.isEmpty() || !unreadChecksByHand().isEmpty();
+    }
+
+    /** Call only if it has read exactly one key. */
+    synchronized Seen onlyRead() {
+        Map.Entry<Key, Entry> only = seen.entrySet().iterator().next();
+        return new Seen(
+                only.getKey().collection(), only.getKey().key(), only.getValue().getRevision());
     }
 
     /** Those of whole collections, and of keys that it did not also read through this draft. */
@@ -306,8 +316,8 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
     }
 
     /** The reads that took a turn. Each is returned once. */
-    synchronized List<ReadRequest> takeTurns() {
-        List<ReadRequest> taken = List.copyOf(turns);
+    synchronized List<Read> takeTurns() {
+        List<Read> taken = List.copyOf(turns);
         turns.clear();
         return taken;
     }

@@ -1,6 +1,7 @@
 package io.landfall.client;
 
 import com.google.protobuf.MessageOrBuilder;
+import io.grpc.Status;
 import io.landfall.api.Action;
 import io.landfall.api.CallOrBuilder;
 import io.landfall.api.Part;
@@ -14,6 +15,13 @@ import java.util.List;
  */
 final class Unicode {
     private Unicode() {}
+
+    static LandfallException refusal() {
+        return new LandfallException(
+                Status.Code.INVALID_ARGUMENT,
+                "A key, name or text has half a surrogate pair, which UTF-8 cannot hold. Nothing was sent. Cut strings"
+                        + " between code points, or use bytes.");
+    }
 
     /** A booking's calls are walked by hand, because reflection builds a map for every message. */
     static boolean isWellFormed(CallOrBuilder call) {
@@ -61,7 +69,7 @@ final class Unicode {
         return !(value instanceof String text) || isWellFormed(text);
     }
 
-    private static boolean isWellFormed(String text) {
+    static boolean isWellFormed(String text) {
         for (int i = 0; i < text.length(); i++) {
             char next = text.charAt(i);
             if (Character.isSurrogate(next)

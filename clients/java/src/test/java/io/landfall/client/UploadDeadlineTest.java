@@ -20,6 +20,7 @@ class UploadDeadlineTest {
     private final Exchange upload = new Exchange(
             cluster,
             Call.newBuilder().setSubmit(Transaction.getDefaultInstance()).build(),
+            EncodedParts.NONE,
             putOffTo.get(),
             Exchange.Until.FINAL);
 
