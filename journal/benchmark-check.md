@@ -55,3 +55,18 @@ batch belongs to no one booking. The clocks' alignment was tried with the benchm
 **A run on separate machines traced no booking.** A node gave all its hops in one answer of 3 MB or more, which is charged to the budget at ten times its
 length. Three generators are three tenants, each may then hold 32 MiB, and the benchmark took the refusal for a node that was down. One machine
 never showed it, until a second source address called the nodes meanwhile. Hops now come in pages, and the benchmark names a node that does not give them.
+
+## Comparing the replicas
+
+The check read only what leaders answer. A follower that stored something else went unseen until it led, and followers and leaders share less and less code.
+
+| Option | Verdict |
+| --- | --- |
+| Each node's changes alone, which could already be read locally | Not enough. A counter's row is in no change |
+| A digest that each node computes of its own rows | Not built. It would save the transfer, but is one more call whose answer must be trusted, and replicas may lay equal rows out differently |
+| **Each voter's own changes and keys, through the public API** | Chosen. A scan gained `local`. The leader's digest is taken while it is checked against the answers |
+
+A node that is down or behind is left out and fails nothing, since the benchmark also runs beside faults. `replicas_compared` shows that.
+
+**Cost.** The check reads six times as much. It took 12 s for 390,000 bookings in 90 collections, on eleven cores. The ledger's replicas cannot be read locally, and are not compared.
+`ReplicasTest` holds the comparison to eleven kinds of difference. No wrong replica has been planted in a real node.
