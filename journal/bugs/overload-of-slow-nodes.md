@@ -49,6 +49,9 @@ The first flood after a calm is still a whole allowance. A cluster of which only
 
 **Test.** `WindowTest.swampedNodesGoOnServingThoughTheirAllowanceTakesLongerThanTheDeadline`, in a model of one queue. Its first form was the known issue's test, which failed.
 
+The Node.js and Python clients stay with one node, and ping it only while a call waits and there is another to ask. They follow the latest ping for 3 s, and their limit has the same rule, which is tested only as arithmetic.
+With one address they send no pings, so the known issue stands for them.
+
 ## A generator that starved its own bookings
 
 With 16 to 48 clients, some overloaded runs shed nothing and starved 94%. With 32 clients on three cores, the generator's thread started bookings up to 8.5 s late. Each window had room, so the thread did the work of starting them all,

@@ -18,8 +18,14 @@ export class Fitness {
   #left = -Infinity;
   #longestTripMs = 0;
 
-  /** @param ping resolves once its try has ended, with the route if the node gave one */
-  constructor(private readonly ping: () => Promise<Route | undefined>) {}
+  /**
+   * @param ping resolves once its try has ended, with the route if the node gave one
+   * @param onQueued is told how long each ping waited inside the node
+   */
+  constructor(
+    private readonly ping: () => Promise<Route | undefined>,
+    private readonly onQueued: (micros: number) => void,
+  ) {}
 
   /**
    * For a call that has been waiting.
@@ -49,6 +55,7 @@ export class Fitness {
     this.#isPingOpen = false;
     if (route) {
       const now = performance.now();
+      this.onQueued(route.queuedMicros);
       this.#saidUnfit = route.unfit ? now : -Infinity;
       this.#longestTripMs = Math.max(now - asked, (this.#longestTripMs * 7) / 8);
     }

@@ -14,27 +14,49 @@ const FIRST_SIZE = 64;
 const HEADROOM = 2;
 /** A delay counts for at most this many targets, so that one slow node in five slows nobody's other work. */
 const MOST_LOAD = 2;
+/** A ping that waits this long in a node shows that it is short of CPU. A commit then takes over a second. */
+const SWAMPED_MICROS = 100_000;
+/** Pings are sent only while calls wait, so the latest counts for this long. */
+const SWAMPED_MS = 3000;
+/** A swamped node is given as many calls as it has ended in this time, which is that of one try. */
+const MOST_WORK_MS = 2000;
+const BLIND_GROWTH = 1 / 16;
 
 /** A number of calls that may run at once, moved so that their mean delay stays at a target. */
 export class Limit {
   size = FIRST_SIZE;
   #delayMs = 0;
   #samples = 0;
+  /** Calls that have lately ended, fading so that it is their rate times `MOST_WORK_MS`. */
+  #ended = 0;
+  /** An allowance suits nodes with cores of their own. For others it can be more work than a deadline has room for. */
+  #mostFloor = Infinity;
 
   constructor(private readonly targetMs: number) {}
+
+  countEnd(): void {
+    this.#ended++;
+  }
 
   observe(delayMs: number): void {
     this.#delayMs += Math.min(delayMs, MOST_LOAD * this.targetMs);
     this.#samples++;
   }
 
-  /** Acts on the delays since the last review, in which at most `peak` calls ran. It is never cut below `floor`. */
-  review(running: number, peak: number, floor: number): void {
-    const least = Math.max(1, Math.floor(floor));
-    const load = this.#samples === 0 ? 0 : this.#delayMs / this.targetMs / this.#samples;
+  /**
+   * Acts on the delays of the last `ms`, in which at most `peak` calls ran. It is cut below `floor` only if the node is
+   * swamped. Its answers then come only to resends, which are not timed.
+   */
+  review(running: number, peak: number, floor: number, swamped = false, ms = REVIEW_MS): void {
+    this.#ended *= Math.exp(-ms / MOST_WORK_MS);
+    // It recovers slowly, or each pause in the swamping would let a whole allowance in.
+    this.#mostFloor = Math.max(FIRST_SIZE, this.#ended, swamped ? 0 : this.#mostFloor * (1 + BLIND_GROWTH));
+    const least = Math.max(1, Math.floor(Math.min(floor, this.#mostFloor)));
+    const untimedLoad = swamped ? MOST_LOAD : 0;
+    const load = this.#samples === 0 ? untimedLoad : this.#delayMs / this.targetMs / this.#samples;
     if (load <= 1) {
       // Calls that wait for a key or a dead collection give no samples, and must not shut the others out.
-      const growth = this.#samples === 0 ? 1 / 16 : (1 - load) ** 2;
+      const growth = this.#samples === 0 ? BLIND_GROWTH : (1 - load) ** 2;
       this.size = Math.floor(Math.min(this.size + 1 + this.size * growth, Math.max(FIRST_SIZE, HEADROOM * peak)));
     } else if (running <= this.size) {
       // While more are running than it allows, the last cut has yet to take effect.
@@ -70,6 +92,7 @@ export class Window {
   #startsSinceOldest = 0;
   /** Calls that have been shed since none last waited. */
   #lost = 0;
+  #swampedUntil = -Infinity;
   #timer?: NodeJS.Timeout;
 
   // Since the last review.
@@ -92,6 +115,7 @@ export class Window {
 
   leave(): void {
     this.#running--;
+    this.#limit.countEnd();
     this.#admitNext();
     if (this.#running === 0 && this.#oldest === this.#waiting.length) {
       // An idle client must not keep its process alive.
@@ -106,6 +130,11 @@ export class Window {
     this.#limit.observe(delayMs);
     this.#samples++;
     this.#distanceMs += Math.max(0, tookMs - delayMs);
+  }
+
+  /** Takes in how long a ping waited inside its node. Distance, disks and keys do not count towards that. */
+  observePing(queuedMicros: number): void {
+    this.#swampedUntil = queuedMicros > SWAMPED_MICROS ? performance.now() + SWAMPED_MS : -Infinity;
   }
 
   #countStart(): void {
@@ -145,7 +174,7 @@ export class Window {
   #review(): void {
     const now = performance.now();
     if (now - this.#reviewed >= Math.max(0.9 * REVIEW_MS, this.#distanceMs / Math.max(1, this.#samples))) {
-      this.#limit.review(this.#running, this.#peak, this.allowance);
+      this.#limit.review(this.#running, this.#peak, this.allowance, now < this.#swampedUntil, now - this.#reviewed);
       this.#reviewed = now;
       this.#peak = this.#running;
       this.#samples = 0;

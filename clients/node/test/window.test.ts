@@ -17,6 +17,22 @@ test("a limit doubles without delay, stands at its target, and falls by a quarte
   assert.deepEqual([review(Infinity, 80, 100), review(Infinity, 100, 100)], [100, 100], "others cause the delay");
 });
 
+test("a swamped node gets what it has lately ended, and its allowance back slowly", () => {
+  const limit = new Limit(50);
+  const review = (swamped: boolean) => {
+    for (let call = 0; call < 20; call++) {
+      limit.countEnd();
+    }
+    limit.review(limit.size, limit.size, 2560, swamped);
+    return limit.size;
+  };
+  assert.equal(review(false), 2560);
+  const swamped = Array.from({ length: 100 }, () => review(true)).at(-1)!;
+  assert.ok(swamped > 350 && swamped <= 400, `200 a second for 2 s, not ${swamped}`);
+  assert.ok(review(false) < 450);
+  assert.ok(Array.from({ length: 40 }, () => review(false)).at(-1)! >= 2560);
+});
+
 test("a window starts small, serves the newest first but not only, and sheds what has waited too long", async () => {
   const window = new Window();
   const started: number[] = [];

@@ -2,6 +2,7 @@
 
 import math
 import threading
+from collections.abc import Callable
 from time import monotonic
 
 from landfall._session import Reply, Session, frame
@@ -16,8 +17,10 @@ _VERDICT_SECONDS = 1
 class Fitness:
     """Nothing is sent while calls are answered promptly. Those that wait share one ping."""
 
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: Session, on_queued: Callable[[int], None]) -> None:
+        """`on_queued` is told how many microseconds each ping waited inside the node."""
         self.session = session
+        self._on_queued = on_queued
         self._lock = threading.Lock()
         self._ping: int | None = None
         self._pinged = -math.inf
@@ -43,6 +46,7 @@ class Fitness:
 
     def put(self, item: Reply) -> None:
         if isinstance(item.answer, pb.Answer) and item.answer.HasField("route"):
+            self._on_queued(item.answer.route.queued_micros)
             self._said_unfit = item.arrived if item.answer.route.unfit else -math.inf
             self._longest_trip = max(item.arrived - self._pinged, self._longest_trip * 7 / 8)
         self._ping = None

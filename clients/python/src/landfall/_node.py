@@ -2,6 +2,7 @@
 
 import math
 import threading
+from collections.abc import Callable
 from time import monotonic
 
 from landfall._credentials import Credentials
@@ -44,12 +45,12 @@ class Node:
                     session.close()
         return session
 
-    def is_unfit(self, large: bool) -> bool:
+    def is_unfit(self, large: bool, on_queued: Callable[[int], None]) -> bool:
         """For a call that has been waiting. A large one is too costly to repeat for a short silence."""
         session = self.session(large=False)
         fitness = self._fitness
         if fitness is None or fitness.session is not session:
-            fitness = self._fitness = Fitness(session)
+            fitness = self._fitness = Fitness(session, on_queued)
         fitness.probe()
         return fitness.says_unfit() or (not large and fitness.is_quiet())
 

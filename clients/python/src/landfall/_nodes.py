@@ -149,7 +149,7 @@ class _Exchange:
                 self._on_broken(node, LandfallError(Code.UNAVAILABLE, f"{node.address} did not answer"))
                 node.replace_if_silent(copy.large, copy.session)
                 break
-            elif may_move and node.is_unfit(copy.large):
+            elif may_move and node.is_unfit(copy.large, self._nodes.window.observe_ping):
                 node.failed = monotonic()
                 self._problem = f"{node.address} cannot serve"
                 break

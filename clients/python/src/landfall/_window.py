@@ -4,6 +4,7 @@ A whole `transact` is one call, so it is admitted once. The excess waits here, w
 holds no turns. docs/concepts/overload.md has the rules, which all the clients share.
 """
 
+import math
 import threading
 import time
 from collections import OrderedDict
@@ -17,6 +18,13 @@ _TARGET_SECONDS = 0.03
 # A delay counts for at most this many targets, so that one slow node in five slows nobody's other work.
 _MOST_LOAD = 2
 _REVIEW_SECONDS = 0.1
+# A ping that waits this long in a node shows that it is short of CPU. A commit then takes over a second.
+_SWAMPED_MICROS = 100_000
+# Pings are sent only while calls wait, so the latest counts for this long.
+_SWAMPED_SECONDS = 3
+# A swamped node is given as many calls as it has ended in this time, which is that of one try.
+_MOST_WORK_SECONDS = 2
+_BLIND_GROWTH = 1 / 16
 _FIRST_SIZE = 64
 # A limit is at most this many times what lately ran, or a surge after a calm would all be let through at once.
 _HEADROOM = 2
@@ -38,6 +46,13 @@ class Limit:
         self._samples = 0
         self._delay = 0.0
         self._distance = 0.0
+        # Calls that have lately ended, fading so that it is their rate times _MOST_WORK_SECONDS.
+        self._ended = 0.0
+        # An allowance suits nodes with cores of their own. For others it can be more work than a deadline has room for.
+        self._most_floor = math.inf
+
+    def count_end(self) -> None:
+        self._ended += 1
 
     def observe(self, took: float, delay: float) -> None:
         self._samples += 1
@@ -48,16 +63,21 @@ class Limit:
         """A distant cluster is given a round trip to show the effect of each change."""
         return now - self._reviewed >= max(_REVIEW_SECONDS, self._distance / (self._samples or 1))
 
-    def review(self, now: float, running: int, peak: int, floor: int) -> None:
-        load = self._delay / _TARGET_SECONDS / (self._samples or 1)
+    def review(self, now: float, running: int, peak: int, floor: int, swamped: bool) -> None:
+        """A swamped node answers only resends, which are not timed."""
+        self._ended *= math.exp((self._reviewed - now) / _MOST_WORK_SECONDS)
+        # It recovers slowly, or each pause in the swamping would let a whole allowance in.
+        self._most_floor = max(_FIRST_SIZE, self._ended, 0 if swamped else self._most_floor * (1 + _BLIND_GROWTH))
+        untimed_load = _MOST_LOAD if swamped else 0
+        load = self._delay / _TARGET_SECONDS / self._samples if self._samples else untimed_load
         if load <= 1:
             # Calls that wait for a key or a dead collection give no samples, and must not shut the others out.
-            growth = (1 - load) ** 2 if self._samples else 1 / 16
+            growth = (1 - load) ** 2 if self._samples else _BLIND_GROWTH
             self.size = int(min(self.size + 1 + self.size * growth, max(_FIRST_SIZE, _HEADROOM * peak)))
         elif running <= self.size:
             # While more are running than it allows, the last cut has yet to take effect.
             self.size = int(min(self.size, peak) * (1 - (load - 1) / 4))
-        self.size = max(self.size, floor, 1)
+        self.size = max(self.size, int(min(floor, self._most_floor)), 1)
         self._reviewed, self._samples, self._delay, self._distance = now, 0, 0, 0
 
 
@@ -74,6 +94,7 @@ class Window:
         self._peak = 0
         self._starts_since_oldest = 0
         self._shed = 0
+        self._swamped_until = -math.inf
         self._ticking = False
 
     async def enter(self, deadline: float) -> None:
@@ -103,6 +124,7 @@ class Window:
     def leave(self) -> None:
         with self._lock:
             self._running -= 1
+            self._limit.count_end()
             self._admit()
 
     def observe(self, took: float, delay: float, allowance: int) -> None:
@@ -110,6 +132,10 @@ class Window:
         with self._lock:
             self._allowance = allowance
             self._limit.observe(took, delay)
+
+    def observe_ping(self, queued_micros: int) -> None:
+        """Takes in how long a ping waited inside its node. Distance, disks and keys do not count towards that."""
+        self._swamped_until = monotonic() + _SWAMPED_SECONDS if queued_micros > _SWAMPED_MICROS else -math.inf
 
     def refused(self) -> None:
         with self._lock:
@@ -135,7 +161,7 @@ class Window:
     def _admit(self) -> None:
         now = monotonic()
         if self._limit.is_due(now):
-            self._limit.review(now, self._running, self._peak, self._allowance)
+            self._limit.review(now, self._running, self._peak, self._allowance, now < self._swamped_until)
             self._peak = self._running
         while self._waiting and self._running < self._limit.size:
             oldests_turn = self._starts_since_oldest >= _STARTS_PER_OLDEST

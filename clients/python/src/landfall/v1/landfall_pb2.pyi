@@ -589,16 +589,18 @@ class Timing(_message.Message):
     def __init__(self, node_micros: _Optional[int] = ..., delay_micros: _Optional[int] = ..., allowance: _Optional[int] = ...) -> None: ...
 
 class Route(_message.Message):
-    __slots__ = ("node", "ledger_shards", "wall_micros", "unfit")
+    __slots__ = ("node", "ledger_shards", "wall_micros", "unfit", "queued_micros")
     NODE_FIELD_NUMBER: _ClassVar[int]
     LEDGER_SHARDS_FIELD_NUMBER: _ClassVar[int]
     WALL_MICROS_FIELD_NUMBER: _ClassVar[int]
     UNFIT_FIELD_NUMBER: _ClassVar[int]
+    QUEUED_MICROS_FIELD_NUMBER: _ClassVar[int]
     node: int
     ledger_shards: int
     wall_micros: int
     unfit: bool
-    def __init__(self, node: _Optional[int] = ..., ledger_shards: _Optional[int] = ..., wall_micros: _Optional[int] = ..., unfit: bool = ...) -> None: ...
+    queued_micros: int
+    def __init__(self, node: _Optional[int] = ..., ledger_shards: _Optional[int] = ..., wall_micros: _Optional[int] = ..., unfit: bool = ..., queued_micros: _Optional[int] = ...) -> None: ...
 
 class Failure(_message.Message):
     __slots__ = ("code", "message", "retry_after_millis", "first", "pruned_through", "fate", "other_request", "saturated_key")

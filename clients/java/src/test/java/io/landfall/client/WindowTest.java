@@ -1,6 +1,7 @@
 package io.landfall.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status.Code;
 import java.util.ArrayList;
@@ -90,7 +91,7 @@ class WindowTest {
     private long busyUntilNanos;
 
     /** A ping crosses the queue once, and a call a dozen times. */
-    private final long swampedFromNanos = 1_200 * MS;
+    private long swampedFromNanos = 1_200 * MS;
 
     @Test
     void anOverloadIsServedNearTheCeilingAndEndsWithItsCause() {
@@ -110,14 +111,29 @@ class WindowTest {
     @ValueSource(booleans = {true, false})
     void swampedNodesGoOnServingThoughTheirAllowanceTakesLongerThanTheDeadline(boolean lateAnswersAreTimed) {
         int ceiling = 200;
+        offerTenTimes(ceiling, lateAnswersAreTimed);
+
+        for (int second = 20; second < 40; second++) {
+            assertThat(succeededIn(second)).as("second %d", second).isGreaterThan(ceiling / 2);
+        }
+    }
+
+    /** See "Nodes that are very short of CPU" among the known issues. Every client's window has the same rules. */
+    @Test
+    void knownIssueNothingIsInTimeForAClientThatNeverHearsOfIt() {
+        swampedFromNanos = Long.MAX_VALUE;
+        int ceiling = 200;
+        offerTenTimes(ceiling, true);
+
+        long served = succeededIn(35);
+        assertThatThrownBy(() -> assertThat(served).isGreaterThan(ceiling / 2)).isInstanceOf(AssertionError.class);
+    }
+
+    private void offerTenTimes(int ceiling, boolean lateAnswersAreTimed) {
         allowance = 2_560;
         for (int i = 0; i < 10 * ceiling * 40; i++) {
             enter(window, 10 * SECOND, call -> serveUntilTheDeadline(call, ceiling, lateAnswersAreTimed));
             pass(SECOND / (10 * ceiling));
-        }
-
-        for (int second = 20; second < 40; second++) {
-            assertThat(succeededIn(second)).as("second %d", second).isGreaterThan(ceiling / 2);
         }
     }
 
