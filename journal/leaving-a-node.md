@@ -20,3 +20,18 @@ A wrong guess is made cheap, so that it can be made early: the connection stays,
 The silence that is borne grows by twice the ping's longest recent trip, so a far node, or one that has just paused, is not left again and again.
 
 **A wrong first version** heard only whole messages and reports of progress. It moved a read whose 2 MB answer had been arriving for 200 ms, which `SlowLinkTest` showed. Every frame now counts.
+
+## Results
+
+The longest wait of a booking with no rival, in ms, at 300 a second. Five nodes and the client shared three cores with other work, and the worst wait with no fault was 34 to 193. Each figure is one fault.
+
+| Fault | Before | This change alone | With the peers' judgement, which sets the flag |
+| --- | --- | --- | --- |
+| One node frozen | 1,516 to 1,717, at 2,000 a second | 1,395 | 917 |
+| Two frozen | | 1,730 | 935 |
+| Two cut off | up to 24,000, at 500 a second | | 942, **3,892** |
+| One deaf | 6,000, at 500 a second | | 572, 927, **1,732** |
+| One mute | | | 609 |
+
+By itself the change gains little, since a booking also waits for the elections. **The limit of 1 s was missed twice in eight faults, and the aim of 300 ms always.**
+In the run of 3,892 the first elections came 1.4 s after the cut. Then 26 bookings that had begun over 3 s all ended at once, so one group probably took that long to elect. The wait of 1,732 was not examined.
