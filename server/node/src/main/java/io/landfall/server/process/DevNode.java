@@ -183,7 +183,7 @@ final class DevNode implements Backend {
     /// Always allowed, so that applications can test what they do about a partial.
     @Override
     public void setFaults(Faults faults) {
-        if (faults.getLinksCount() > 0 || faults.getHangLog() || faults.getHangStore()) {
+        if (faults.toBuilder().clearStalls().clearStepDown().build().getSerializedSize() > 0) {
             throw ApiException.invalid("`landfall dev` takes only stalls and stepDown: use `landfall cluster up`");
         }
         nodeService().setFaults(faults);
