@@ -26,6 +26,16 @@ Timed from launching `./landfall dev --collections a,b` to the answer of a two-p
 | With the JDK's ahead-of-time cache | 1.06, 1.07, 1.06 | 183 |
 | The start that makes the cache | 13.1 | |
 
+Those runs had a load average of about 25 on 32 cores. At 75 to 85, ten later runs through `./landfall` took 1.4 to 3.9 s, and seven missed the 2 s. A log of class initialization showed 0.37 s of 1.2 s spent on reading the options of every command.
+The command now reads only those of the one that is named. Alternating, at a load average of over 100, through the tarball's script:
+
+| | All commands | Only the named one |
+| --- | --- | --- |
+| `dev`, first commit, s | 1.62, 2.28, 1.69, 2.60, 2.09 | 1.53, 1.62, 2.31, 2.30, 1.70 |
+| `get --help`, ms | 1044, 839, 785, 1176, 941 | 617, 568, 516, 779, 631 |
+
+The gain of about 0.3 s is plain in the second row, and within the noise in the first.
+
 The cache is made before the first start serves. Made in the background, it would miss a second start that follows at once, and compete with the tests. Its client runs in another process, so that the node does not load the client's classes at each start.
 We had planned to keep RocksDB's library unpacked too, and did not need to: it is unpacked while the API starts.
 

@@ -24,7 +24,7 @@ class EmptyOptionsTest {
     }
 
     private static void parse(String command, String value) {
-        new CommandLine(Main.class)
+        Main.commandLine()
                 .parseArgs(Stream.concat(Stream.of(command.split(" ")), Stream.of(value))
                         .toArray(String[]::new));
     }
