@@ -11,6 +11,7 @@ import io.landfall.core.runtime.ProposalBatcher;
 import io.landfall.core.runtime.Replica;
 import io.landfall.core.runtime.SavedSet;
 import io.landfall.core.runtime.UnsavedRecords;
+import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import io.landfall.core.wire.Numbered;
@@ -25,12 +26,15 @@ public final class LedgerReplica extends Replica {
     /// What a shard's log entries are made of.
     enum Decision implements Numbered {
         BEGIN(0),
+        /// Formats up to 7 logged this, and then the row with its key.
         CLOSE(1),
         PUT(2),
         OPEN_PARTIAL(3),
         CLOSE_PARTIAL(4),
         HORIZON(5),
-        CLOCK(6);
+        CLOCK(6),
+        /// Closes a ticket and puts the row of its ID. BEGIN has the ID, so the key is left out.
+        CLOSE_WITH_ROW(7);
 
         private static final Numbering<Decision> ALL = Numbering.of(values());
 
@@ -72,6 +76,7 @@ public final class LedgerReplica extends Replica {
         switch (entry.choice(Decision.ALL)) {
             case BEGIN -> begin(Ticket.read(entry), entry);
             case CLOSE -> close(Ticket.read(entry));
+            case CLOSE_WITH_ROW -> putRowOf(close(Ticket.read(entry)), entry);
             case PUT -> put(entry);
             case OPEN_PARTIAL -> partials.opened(TransactionId.read(entry));
             case CLOSE_PARTIAL -> partials.closed(TransactionId.read(entry));
@@ -89,6 +94,14 @@ public final class LedgerReplica extends Replica {
         unsavedRows.add(bytes).raw(entry.buffer(), start, bytes);
     }
 
+    private void putRowOf(TransactionId id, Decoder entry) {
+        Bytes key = IdKeys.of(id.bytes());
+        int start = entry.position();
+        entry.skipArray();
+        int bytes = entry.position() - start;
+        unsavedRows.add(key.array().length + bytes).bytes(key).raw(entry.buffer(), start, bytes);
+    }
+
     /// Tickets begin in order, which is what lets a watermark speak for all those below it.
     private void begin(Ticket ticket, Decoder entry) {
         if (lastBegun != null && !lastBegun.isBefore(ticket)) {
@@ -100,10 +113,11 @@ public final class LedgerReplica extends Replica {
         open.putLogged(ticket, entry, start);
     }
 
-    private void close(Ticket ticket) {
-        if (open.removeLogged(ticket) == null) {
-            requireNonNull(open.remove(ticket));
-        }
+    /// Returns its ID, with which a [BeginRecord] starts.
+    private TransactionId close(Ticket ticket) {
+        return open.removeLogged(ticket) instanceof Decoder begin
+                ? TransactionId.read(begin)
+                : requireNonNull(open.remove(ticket)).header().id();
     }
 
     @Override

@@ -128,10 +128,11 @@ public final class LedgerShard {
 
     /// Closes the ticket that the ID is bound to, and records its outcome, in one step.
     public void close(Ticket ticket, LedgerRecord record, BeginRecord binding, TransactionOutcome outcome) {
-        Encoder decision = ticket.write(proposals.decideQuietly().choice(LedgerReplica.Decision.CLOSE));
+        Encoder decision = proposals.decideQuietly();
         bindRequest(record, binding.origin());
         record(
                 decision,
+                ticket,
                 record,
                 binding.header().fingerprint(),
                 binding.header().sinceMicros(),
@@ -146,7 +147,7 @@ public final class LedgerShard {
     public void lose(LedgerRecord record, @Nullable TransactionHeader header, int call, TransactionOutcome loss) {
         long fingerprint = header == null ? IdRow.ANY_CONTENT : header.fingerprint();
         TransactionOutcome stamped = loss.stamped(new AttemptStamp(context.wallMillis(), call));
-        record(proposals.decide(), record, fingerprint, header == null ? 0 : header.sinceMicros(), stamped);
+        record(proposals.decide(), null, record, fingerprint, header == null ? 0 : header.sinceMicros(), stamped);
     }
 
     /// Ends a name that is not decided, and of which no attempt is open.
@@ -220,8 +221,14 @@ public final class LedgerShard {
         return cache.trim();
     }
 
+    /// @param closing the ticket that the ID is bound to, if any
     private void record(
-            Encoder decision, LedgerRecord record, long fingerprint, long sinceMicros, TransactionOutcome outcome) {
+            Encoder decision,
+            @Nullable Ticket closing,
+            LedgerRecord record,
+            long fingerprint,
+            long sinceMicros,
+            TransactionOutcome outcome) {
         if (record.outcome() != null) {
             throw new IllegalStateException(record.id + " already has an outcome");
         }
@@ -234,7 +241,11 @@ public final class LedgerShard {
             record.name.closure = Closure.open();
             record.id.write(decision.choice(LedgerReplica.Decision.OPEN_PARTIAL));
         }
-        put(decision, record.own);
+        if (closing == null) {
+            put(decision, record.own);
+        } else {
+            writeRow(closing.write(decision.choice(LedgerReplica.Decision.CLOSE_WITH_ROW)), record.own);
+        }
         if (record.id.attempt() > 1 && outcome.landed()) {
             record.name.landedAttempt = record.id.attempt();
             put(decision, record.name);
@@ -264,7 +275,12 @@ public final class LedgerShard {
     }
 
     private void put(Encoder decision, IdRow row) {
-        decision.choice(LedgerReplica.Decision.PUT).bytes(row.key).array(row.encode());
+        writeRow(decision.choice(LedgerReplica.Decision.PUT).bytes(row.key), row);
+    }
+
+    /// Ends a decision that has said which row it writes.
+    private void writeRow(Encoder decision, IdRow row) {
+        decision.array(row.encode());
         cache.written(row);
         row.wasStored = false;
         boolean ofPartial =
