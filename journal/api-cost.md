@@ -5,7 +5,7 @@
 A booking makes two reads and a submit. In a profile of five nodes, their way from the socket to a leader and back took about 115 of 430 µs: 33 in protobuf and the checks, 34 in HTTP/2 and sockets,
 24 in the gateway and its messages, and 25 in the coordinator. A session decoded each call into protobuf objects, walked them for unknown fields, measured them twice, and built the protocol's objects from them, only to encode those.
 
-**The floor.** A booking's calls are about 900 bytes and its answers 450. Read once, hashed and copied twice, that is 2 to 3 µs. Its twelve messages between groups and its ticket need about 30 cold cache lines, or 4 µs.
+**The floor,** estimated. A booking's calls are about 900 bytes and its answers 450. Read once, hashed and copied twice, that is 2 to 3 µs. Its twelve messages between groups and its ticket need about 30 cold cache lines, or 4 µs.
 A session's thread must wake, read and write once in a beat. On this virtual machine each of those system calls takes about 15 µs, which is 10 µs for a booking at the rate below, and less at any higher one. So the floor is near 17.
 
 ## Method
@@ -26,11 +26,23 @@ Figures are µs for a booking over all nodes, from 12 s of a CPU profile. **Tota
 | Tickets and calls in rings (`SequenceMap`) | finding a ticket | 1.3 | 0.5 |
 | | **all of the coordinator** | 16.5 | **17.1: no gain shown** |
 | One-byte numbers on a path short enough to inline | encoding and decoding messages | 5.1 | 4.7, within the noise |
-| An outcome is logged without its key | bytes in the ledger's log, counted | 170 | 133 |
+| [The ledger's pace](ledger-pace.md) | the loops | 168, 173 | 167, 168 |
+| An outcome is logged without its key | bytes in the ledger's log, reckoned from the encoding | 150 | 116 |
 
 The first column's run was overloaded, so its batches were larger, and it understates the old cost. The nodes allocated 65 KB for a booking, and then 60.
 
-AB_TABLE
+Switched on and off every 3 s within one run, the API's beat took its threads from 90 and 87 µs to 62, and the client from 103 and 96 to 92. Staging took as long as before.
+A run like that with the default beat was overloaded, and showed no gain: 75 and 81 µs with the beat, and 65 and 83 without.
+
+**At 40,000 a second on 32 cores,** with default settings, one profile before all of this and one after:
+
+| | Before | After |
+| --- | --- | --- |
+| The API's threads | 48.2 | 27.5 |
+| The gateway, starting calls and answering them | 10.9 | 8.1 |
+| The coordinator, with what it sends | 21.2 | 20.2 |
+| Decoding messages | 5.8 | 5.9 |
+| **Together** | **86** | **62** |
 
 ## One path for three interfaces
 
@@ -56,7 +68,7 @@ In one thread, the best of five runs on a busy host, in µs:
 - **Reading a `PartReply` in place** could save at most its 0.5 µs of decoding. Not built.
 - **Handing Armeria plain bytes** was slower than handing it a message: it copies any other type through a new block of 8 KiB. Encoded answers therefore travel as unknown fields of an `Answers`.
 - **The compilers were suspected,** since they were still busy. Only 7% of the API's samples were in code that C2 had not compiled.
-- [From the client to a leader](client-path.md) rejected handing answers over at the end of a turn, because of the packets that would remain. It halves the cost of sending all the same.
+- [From the client to a leader](client-path.md) rejected handing answers over at the end of a turn, because of the packets that would remain. With the encoded answers, it halves the cost of sending all the same.
 
 ## What it costs
 
@@ -65,5 +77,5 @@ A short submit or read is charged by its length alone.
 
 ## What is left
 
-The API's threads have about 55 µs at this rate, and the loops 35 of this path. **The aim of 45 for both was missed.** Checking takes 14, where a warm thread needs 4. Armeria and Netty take about 20 and the kernel 15, nearly all for each message and not for each call,
+**The aim of 45 µs was missed:** this path has 62 at 40,000 a second, and about 90 at 9,000. At the lower rate, checking takes 14, where a warm thread needs 4. Armeria and Netty take about 20 and the kernel 15, nearly all for each message and not for each call,
 so they shrink as the rate rises. Two things were not tried: a client that lingers for the node's whole beat, and framing the session ourselves below Armeria's gRPC layer, which has about 5.
