@@ -133,8 +133,10 @@ class ConnectionsTest(unittest.TestCase):
                 assert os.waitpid(child, 0)[1] == 0 and busy.is_alive()
         """
         node = ScriptedNode(self)
-        subprocess.run([sys.executable, "-c", program, node.address], check=True)
-        self.assertGreaterEqual(sum(read.keys == ["child"] for read in node.requests("read")), 10)
+        for own_support in ("0", "1"):
+            environment = {**os.environ, "GRPC_ENABLE_FORK_SUPPORT": own_support}
+            subprocess.run([sys.executable, "-c", program, node.address], env=environment, check=True, timeout=120)
+        self.assertGreaterEqual(sum(read.keys == ["child"] for read in node.requests("read")), 20)
 
     def test_no_error_repeats_a_token(self):
         secret, address = "eyJ.secret", ScriptedNode(self).address

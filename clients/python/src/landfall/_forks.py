@@ -5,6 +5,7 @@ So every connection is closed first. Calls are safe to repeat, so those that wer
 """
 
 import contextlib
+import functools
 import os
 import threading
 import time
@@ -29,6 +30,7 @@ class Inherited(Protocol):
 inherited: weakref.WeakSet[Inherited] = weakref.WeakSet()
 _forking = threading.Lock()
 _has_connected = threading.Event()
+_forker = threading.local()
 _connected: dict[threading.Thread, Callable[[], None]] = {}
 
 
@@ -45,8 +47,22 @@ def connecting(hang_up: Callable[[], None]) -> Iterator[None]:
         del _connected[thread]
 
 
+@functools.cache
+def precede_grpc() -> None:
+    """Call once gRPC has made a channel.
+
+    With GRPC_ENABLE_FORK_SUPPORT it has then added a hook, which pauses the threads that ours waits for. The newest
+    hook runs first.
+    """
+    if hasattr(os, "register_at_fork"):
+        os.register_at_fork(before=_before)
+
+
 def _before() -> None:
+    if getattr(_forker, "is_ready", False):
+        return
     _forking.acquire()
+    _forker.is_ready = True
     connected = _connected.copy()
     for hang_up in connected.values():
         hang_up()
@@ -66,11 +82,16 @@ def _grpc_may_run() -> bool:
         return True
 
 
-def _in_child() -> None:
+def _after() -> None:
+    _forker.is_ready = False
     _forking.release()
+
+
+def _in_child() -> None:
+    _after()
     for each in inherited:
         each.start_afresh()
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_before, after_in_parent=_forking.release, after_in_child=_in_child)
+    os.register_at_fork(before=_before, after_in_parent=_after, after_in_child=_in_child)

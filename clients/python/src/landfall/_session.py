@@ -56,7 +56,7 @@ class Session:
         self._credentials = credentials
         self._unsent: SimpleQueue[bytes] = SimpleQueue()
         self._open: dict[int, Receiver] = {}
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # The collector may close a dropped client on any thread, at any line.
         self._stream: grpc.Future | None = None
         self._answered = False
         self._retired = False
@@ -109,6 +109,7 @@ class Session:
         try:
             headers = (*self._credentials.headers(), _PROGRESS_HEADER)
             with _forks.connecting(self.close), self._credentials.channel_to(self._address) as channel:
+                _forks.precede_grpc()
                 stream = channel.stream_stream(_METHOD)(self._messages(), metadata=headers)
                 with self._lock:
                     self._stream = stream
