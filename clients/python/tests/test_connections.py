@@ -15,8 +15,10 @@ from scripted import PONG, Link, ScriptedNode, eventually, sound
 
 from landfall import AsyncLandfall, Code, Draft, Landfall, LandfallError, Pending
 
-# A first try lasts as long, so a call with this deadline succeeds only if it leaves a node early.
-HASTY = 2
+# With these, a call succeeds only if it leaves a node before its try is over.
+endless_tries = mock.patch("landfall._nodes._TRY_SECONDS", 600)
+# On a busy machine, a sound node may seem to have fallen silent.
+never_quiet = mock.patch("landfall._fitness._QUIET_SECONDS", 600)
 
 
 def waiting(unfit):
@@ -36,24 +38,30 @@ class ConnectionsTest(unittest.TestCase):
             call()
         self.assertEqual(raised.exception.code, code)
 
+    @endless_tries
+    @never_quiet
     def test_a_node_that_says_it_is_unfit_is_left_and_not_asked_again(self):
         unfit = ScriptedNode(self, waiting(unfit=True))
-        landfall = self.client(unfit, ScriptedNode(self), deadline=HASTY)
+        landfall = self.client(unfit, ScriptedNode(self))
         for _ in range(3):
             self.assertIsNone(landfall.get("c", "k"))
         self.assertEqual(len(unfit.requests("read")), 1)
 
+    @endless_tries
     def test_a_node_that_falls_silent_is_left(self):
         link = Link(self, ScriptedNode(self))
-        landfall = self.client(link, ScriptedNode(self), deadline=HASTY)
+        landfall = self.client(link, ScriptedNode(self))
         landfall.get("c", "k")
         link.forget()
         self.assertIsNone(landfall.get("c", "k"))
 
+    @never_quiet
     def test_a_call_that_waits_at_a_fit_node_stays_there(self):
-        landfall = self.client(ScriptedNode(self, waiting(unfit=False)), ScriptedNode(self), deadline=HASTY)
+        landfall = self.client(ScriptedNode(self, waiting(unfit=False)), ScriptedNode(self), deadline=2)
         self.assert_fails(Code.DEADLINE_EXCEEDED, lambda: landfall.get("c", "k"))
 
+    @endless_tries
+    @never_quiet
     def test_nodes_without_a_majority_are_asked_once(self):
         cut_off = [ScriptedNode(self, lambda _: {"failure": {"code": Code.UNAVAILABLE}}) for _ in range(2)]
         landfall = self.client(*cut_off, ScriptedNode(self))
