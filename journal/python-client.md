@@ -65,3 +65,15 @@ behind them. Every count was right. A smaller window would cure that, but would 
 
 It follows the Java client's rules with no timer. A call that has waited 0.2 s has its node pinged, and moves on if the answer says `unfit` or does not come. Its first copy stays open, and whichever
 answers first counts. The Node.js client does the same.
+
+The longest wait of a booking with no rival, in seconds. Six clients of each kind booked ten times a second on five local nodes, all in one run, and every booking committed:
+
+| | Two nodes cut off from the others, three times | One node frozen, twice |
+| --- | --- | --- |
+| Node.js before | 6.1, 6.0, 6.1 | 2.3, 0.4 |
+| Node.js | 1.3, 1.0, 1.1 | 0.6, 0.4 |
+| Python | 1.1, 1.0, 1.0 | 0.6, 0.6 |
+
+## Versions
+
+Its own tests, but for those of the `.proto` files, also passed on Python 3.10 and 3.14, on grpcio 1.51 and 1.83, and on protobuf 4.21 and 7.35. Those were conda-forge's and Debian's builds. PyPI's wheels have not been tried.
