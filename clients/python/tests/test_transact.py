@@ -180,7 +180,7 @@ class WindowTest(unittest.TestCase):
 
         def review(delay):
             limit.observe(delay, delay)
-            limit.review(0, limit.size, limit.size, floor=10)
+            limit.review(time.monotonic(), limit.size, limit.size, floor=10, swamped=False)
             return limit.size
 
         self.assertEqual([review(0), review(0), review(1), review(1)], [128, 256, 192, 144])
