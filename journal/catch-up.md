@@ -22,7 +22,19 @@ In the simulator, 23,574 missed entries of 400 groups took 11,351 reads without 
 | A restart | 102 | 63 |
 | CPU-seconds of all nodes in the first 4 s | 22.6, 18.7, 15.6, 19.7 | 20.4, 17.0, 15.1, 19.2 |
 
-So it gains little at this rate, where a loop leads few busy groups and a block has few of their entries. The gain in reads grows with both. The slow second of a thaw is there before the pass has begun, so it has another cause:
-the node works through its sockets' backlog while it is already being called.
+So it gains little at this rate, where a loop leads few busy groups and a block has few of their entries. The gain in reads grows with both.
+
+**A slow start, not taken.** A loop with time to spare sends all that was missed at once, to a node whose code for that is cold. [This patch](experiments/catch-up-slow-start.patch) begins at twice the writes, and grows from there.
+Beside earlier runs it looked like a gain, as it had in the prototype. A control on the same commit, which also [shuns](shunning.md), showed none. One run each, set up as above; the slow start's had a noisier machine.
+
+| p99 in ms after the return | At once | Slow start |
+| --- | --- | --- |
+| A healed cut, the run's first fault | 153 | 152 |
+| Two thaws | 59, 41 | 64, 57 |
+| A restart | 52 | 52 |
+| Blocks read | 208,489 | 133,967 |
+
+It would keep a member behind for seconds longer, so it is left out. Thaws are better here than in the first table, probably because a node that has just woken now tells clients to go round it.
+A run's first return is still the slowest, with a second of 216 ms. That it comes only once suggests code being compiled.
 
 **What it costs.** A group with a voter to spare catches up half a second later. The pace, and the bound on what is on its way, are as they were.

@@ -39,14 +39,17 @@ Every booking committed, and a scan at the end agreed with every answer. Each fi
 
 | Longest wait, for a fault of 4 s | Neither change | The client's alone | The nodes' alone | Both |
 | --- | --- | --- | --- | --- |
-| Frozen | 1,935, 1,623 | 1,738 | 1,323 | 753, 558 |
-| Cut off | 2,050 | 2,063 | 2,041 | 556 |
+| Frozen | 1,935, 1,623 | 1,738 | 1,323 | 753, 558, 631, 532 |
+| Cut off | 2,050 | 2,063 | 2,041 | 556, 697, 1,209 |
 | Deaf | 4,329 | 4,976 | 2,068 | 678 |
 | Mute | | 2,062 | | 537 |
 | Two frozen | | 2,052 | | 759 |
 | Two cut off | | 4,160 | | 664 |
 
-The nodes' change alone did not yet tell clients that a node is unfit. The aim of 300 ms is missed: silence takes 250 ms at the least, and more after a pause of the collector.
+The later runs with both were at 5,000 a second. The cut of 1,209 came seconds after an overload, whose pauses had made the nodes patient. The nodes' change alone did not yet tell clients that a node is unfit. The aim of 300 ms is missed: silence takes 250 ms at the least, and more after a pause of the collector.
+
+**No false alarm.** At the lowest priority on a machine with three times as many runnable threads as cores, two minutes at 1,500 a second shunned nobody, with a p99 of 422 ms. There were seven more elections than groups.
+A cold start that was overloaded for 15 s, with waits of 9 s, shunned nobody and had no extra election. Each was one run.
 
 **What it costs.** Under traffic, 40 small messages a second to each peer. A shunned node's share of the leaders goes to the others, so one costs a fifth of the ceiling while it lasts.
 
