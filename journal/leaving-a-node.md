@@ -36,3 +36,7 @@ The longest wait of a booking with no rival, in ms, at 300 a second. Five nodes 
 By itself the change gains little, since a booking also waits for the elections. **The limit of 1 s was missed twice in eight faults, and the aim of 300 ms always.**
 In the run of 3,892 the first elections came 1.4 s after the cut. Then 26 bookings that had begun over 3 s all ended at once, so one group probably took that long to elect. The wait of 1,732 was not examined.
 The Node.js and Python clients [ping only while a call waits](python-client.md#leaving-a-node).
+
+
+The scene that had shown 24 s, two nodes cut off for 30 s at 500 a second, then gave 551 and 813 ms at the cut, and under 200 for the rest of it.
+**The return costs more:** 1,809 and 1,061 ms there, and once 3,662. The nodes were then catching up on three cores beside a polling `status`. That was not examined.
