@@ -39,5 +39,8 @@ A smaller fault showed in the new seeds: `status` went on asking for an order fo
 - `short-lease.pml` holds in 1.3 million states, and catches four planted mistakes: no wait, no doubt, and the two holes. The same four are in `testing/planted-bugs`.
 - `FormerMembers` had avoided two restored disks within a lease. It no longer does, and 35 of 400 seeds now play this very scene. All 400 pass. Seed 1000000000106 first forked, rightly:
   a cancelled drain had given an emptied node its votes back, so three present disks were bad. The scene now checks that both have left.
+- On real processes, once each: the first scene, and the one with early empty nodes, gave no wrong answer and asked. In the first, the three drains took 13, 15 and 54 s. With two emptied disks, a power cut of 5 s served 15 s after the start with no order, and one of 40 s asked.
+
+Not examined: two lagging followers that both leave knowing only the learners, beside one restored disk and four empty ones. Reading found no rule against it, and no way to set it up without winning a race twice.
 
 No further rule should be added to leases and witnesses. If they lose data again, replace them with the fourth option above.
