@@ -58,9 +58,13 @@ On 11 cores with `--beat 1`, for a booking:
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | First | 6,000 | none | 6.76 | 7,656 | 340 | 8.5 | 66 |
 | First | 6,000 | 4 ms | 5.29 | 7,176 | 331 | 10.1 | 31 |
+| Present, with the ledger's pace | 6,000 | none | 6.85 | 7,747 | 335 | 8.5 | 47 |
+| Present, with the ledger's pace | 6,000 | 4 ms | 6.39 | 7,028 | 359 | 8.2 | 20 |
 | Present, with the ledger's pace | 8,000 | 4 ms | 4.52 | 6,604 | 258 | 17.6 | 84 |
 
-So it saves a fifth of the rounds, and costs about 1.5 ms. The CPU that it saves is within the noise of one pair of runs. The run that was to match the last row lost four cores to other machines, had a p99 of 1.1 s, and says nothing.
+The first version saved a fifth of the rounds, and cost about 1.5 ms. **The present one saved only 7%, and no CPU:** its loops took 7% more, in a run whose API threads, which it does not touch, took 11% more.
+Those loops were probably too idle to keep the whole pace, and a reader's turn now starts the round. Both pairs sent 6 to 9% fewer bytes. It needs a comparison on 32 cores, and should go if that shows no gain.
+The run that was to match the last row lost four cores to other machines, had a p99 of 1.1 s, and says nothing.
 The first version had a timer of its own in `ProposalBatcher`, and did not let a reader's turn start the round. The simulator has no beat and so no pace. `ProtocolFuzzTest` gives each node 0, 4 or 8 ms.
 
 ## What it costs elsewhere
