@@ -211,6 +211,7 @@ public final class RocksStore implements Store {
     @Override
     public CompletableFuture<Void> flush() {
         return run(flushes, () -> {
+            buffers.dropIdleIndexes();
             buffers.drainAll(_ -> true);
             database.flush();
         });
@@ -283,6 +284,10 @@ public final class RocksStore implements Store {
     /// Does now what is otherwise done about twice a minute.
     void reclaim() {
         reclaimer.reclaim();
+    }
+
+    boolean indexesBufferOf(int group) {
+        return buffers.hasIndex(group);
     }
 
     /// Does now what RocksDB does whenever its own buffers are full.

@@ -47,6 +47,15 @@ final class WriteBuffer {
         return size;
     }
 
+    boolean hasIndex() {
+        lock.lock();
+        try {
+            return index != null;
+        } finally {
+            lock.unlock();
+        }
+    }
+
     /// Whether it deletes any key or history.
     boolean holdsDeletion() {
         return holdsDeletion;

@@ -65,7 +65,13 @@ final class WriteBuffers implements AutoCloseable {
     private void inLane(int group, EncodedRows write, Consumer<Lane> task) {
         database.requireOpen();
         database.backgroundRate().count(write.size());
-        inLane(group, task);
+        try {
+            inLane(group, task);
+        } catch (OutOfMemoryError e) {
+            // Memory outside the heap does not end the JVM when it runs out, and a later write must not land alone.
+            throw database.fail(
+                    new StoreFailure(StoreFailure.Kind.OTHER, "group " + group + " failed to save: " + e, e));
+        }
     }
 
     private void inLane(int group, Consumer<Lane> task) {
@@ -102,6 +108,20 @@ final class WriteBuffers implements AutoCloseable {
             lane.batches.write(generations.live().of(group), lane.drained);
             buffer.clear();
         }
+    }
+
+    /// A buffer keeps its index for the next rows. One that has had none since it was last drained gives it up.
+    void dropIdleIndexes() {
+        byGroup.forEach((group, buffer) -> inLane(group, _ -> {
+            if (buffer.size() == 0) {
+                buffer.clear();
+            }
+        }));
+    }
+
+    boolean hasIndex(int group) {
+        WriteBuffer buffer = byGroup.get(group);
+        return buffer != null && buffer.hasIndex();
     }
 
     /// As [Database#get]. The result is right if the prefix is still the live one afterwards.

@@ -51,6 +51,22 @@ class WriteBuffersTest {
     }
 
     @Test
+    void aGroupThatFallsQuietGivesUpItsIndex() {
+        store.write(1, rows -> rows.put(Table.KEYS, bytes("key"), bytes("value")))
+                .join();
+        assertThat(text(store.glimpse(1, bytes("key")).row())).isEqualTo("value");
+        store.flush().join();
+        assertThat(store.indexesBufferOf(1)).isTrue();
+
+        store.flush().join();
+        assertThat(store.indexesBufferOf(1)).isFalse();
+        assertThat(text(store.lookUp(List.of(new Store.Lookup(1, bytes("key"), 100)))
+                        .join()
+                        .getFirst()))
+                .isEqualTo("value");
+    }
+
+    @Test
     void readsSeeEveryWriteAndACrashLeavesEachGroupAsOneOfItsWritesDid() {
         for (int group = 0; group < GROUPS; group++) {
             moments.add(new ArrayList<>(List.of(new TreeMap<>())));

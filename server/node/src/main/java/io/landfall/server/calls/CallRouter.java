@@ -154,6 +154,8 @@ public final class CallRouter {
             exchange.gateway.metrics().count(Metric.OVERLOADED, 1);
             exchange.overloaded("the cluster is overloaded");
         } else {
+            // Asking whether it is new work reads a submit again.
+            job.call.planned();
             exchange.group = job.plan.group;
             job.plan.steps.accept(exchange);
         }
@@ -171,9 +173,11 @@ public final class CallRouter {
                             0, exchange -> exchange.fail(Status.Code.NOT_FOUND, String.valueOf(unknown.getMessage())))
                     : new Plan(
                             0,
-                            exchange -> withFreshCatalog(
-                                    exchange,
-                                    newer -> plan(call, newer, true).steps.accept(exchange)));
+                            exchange -> withFreshCatalog(exchange, newer -> {
+                                Plan again = plan(call, newer, true);
+                                call.planned();
+                                again.steps.accept(exchange);
+                            }));
         }
     }
 

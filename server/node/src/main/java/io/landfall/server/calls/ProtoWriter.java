@@ -74,7 +74,10 @@ final class ProtoWriter {
         Encoder full = out;
         out = kept;
         if (!full.equals(kept)) {
-            return UnsafeByteOperations.unsafeWrap(full.buffer(), 0, full.size());
+            // An answer that waits is charged for twice its size, and no more.
+            return full.size() < full.buffer().length / 2
+                    ? ByteString.copyFrom(full.buffer(), 0, full.size())
+                    : UnsafeByteOperations.unsafeWrap(full.buffer(), 0, full.size());
         }
         ByteString message = ByteString.copyFrom(kept.buffer(), 0, kept.size());
         kept.recycle();
