@@ -14,6 +14,7 @@ The lanes that judge no time run at a low priority. No seed, length or bound cha
 | --- | --- | --- |
 | All lanes on all cores | 9.1 | A test of the store passed its 60 s limit, with 150 threads runnable. One more failure was a real one, in the lease |
 | Six cores for the other modules, and the rest for the system tests | 9.2 | All 2,723 tests passed |
+| The same, with the new clients' tests, and a build beside it | 11.5 | The kernel killed a JVM of the simulator: three had grown to 10 to 17 GB. Each test JVM now has 6 GB at most |
 
 The machine is busy throughout, so what is left is CPU: the simulator's tests, the nodes of the system tests, Spin and Error Prone.
 

@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    private static final int THREADS = Math.min(24, Runtime.getRuntime().availableProcessors());
+    private static final int THREADS = Math.min(16, Runtime.getRuntime().availableProcessors());
 
     private static final List<String> RARE_PATHS = List.of(
             "partial",

@@ -37,7 +37,8 @@ class SlowRoundsTest {
         long limit = WORST_PLACEMENT_MILLIS + ALLOWANCE_MILLIS;
         List<Long> ofEightRuns = new ArrayList<>();
         for (int seed = 1; seed <= 8; seed++) {
-            List<Long> millis = insertMillis(seed, DEPTH, FAR, _ -> {});
+            // The p99 of a usual run rests on its twenty slowest inserts, and varies by 5 ms with the seed.
+            List<Long> millis = insertMillis(seed, DEPTH, FAR, 4 * INSERTS, _ -> {});
             assertThat(percentile(50, millis)).isLessThan(limit);
             assertThat(percentile(99, millis)).isLessThanOrEqualTo(limit);
             assertThat(millis.getLast())
@@ -45,7 +46,6 @@ class SlowRoundsTest {
                     .isLessThan(WORST_PLACEMENT_MILLIS + 2 * FAR.toMillis());
             ofEightRuns.addAll(millis);
         }
-        // One run's p99 rests on its twenty slowest inserts, and varies by 5 ms with the seed.
         Collections.sort(ofEightRuns);
         assertThat(percentile(99, ofEightRuns)).isLessThan(limit);
     }
@@ -79,6 +79,11 @@ class SlowRoundsTest {
     }
 
     private static List<Long> insertMillis(long seed, int depth, Duration oneWay, Consumer<SimulatedCluster> trouble) {
+        return insertMillis(seed, depth, oneWay, INSERTS, trouble);
+    }
+
+    private static List<Long> insertMillis(
+            long seed, int depth, Duration oneWay, int inserts, Consumer<SimulatedCluster> trouble) {
         World world = new World(seed);
         Plan plan = plan(depth);
         SimulatedCluster cluster = new SimulatedCluster(world, plan);
@@ -93,7 +98,7 @@ class SlowRoundsTest {
         world.runFor(Duration.ofSeconds(10));
 
         List<Long> millis = new ArrayList<>();
-        for (int i = 0; i < INSERTS; i++) {
+        for (int i = 0; i < inserts; i++) {
             Call.Builder insert = insert("t" + i, plan.collections());
             world.after(
                     i * GAP_NANOS,
@@ -102,7 +107,7 @@ class SlowRoundsTest {
                         millis.add((result.endNanos() - result.startNanos()) / 1_000_000);
                     }));
         }
-        assertThat(world.runUntil(() -> millis.size() == INSERTS, Duration.ofSeconds(20)))
+        assertThat(world.runUntil(() -> millis.size() == inserts, Duration.ofSeconds(20)))
                 .isTrue();
         Collections.sort(millis);
         System.out.printf(
