@@ -21,7 +21,7 @@ That is no proof. [The known issues](../docs/known-issues.md) break promises tha
 that keeps restored disks from starting a former cluster. Nobody else has attacked its last form. These runs after the last fixes did not test:
 
 - Separate machines, or a power cut that loses a file's name.
-- Peak load, but for [its speed](../docs/performance.md#what-the-last-fixes-cost). Overload and hostile clients, but for those reproductions. Relays.
+- Peak load, but for [its speed](earlier-figures.md#what-the-last-fixes-cost). Overload and hostile clients, but for those reproductions. Relays.
 - An upgrade, `export` and `import`, the console, and most commands. Testers tried most of those at `46133bc1`, or beside their fixes.
 
 **The runs and figures in the sections below are from earlier builds.** Recovery, placement and the API have changed since.

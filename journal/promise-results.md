@@ -28,7 +28,7 @@ and reviews of the code found the rest. So where a row was broken, a run under l
 | P21 | **Broken:** two hot keys commit nothing under overload; blind writers starve a reader; a caller's wrong clock starves the others | **Broken:** a slow `transact` function can starve, and overloaded keys that are read together serve far less than they could (known issues). No half-landing in M or Q. On crossing keys all 60 rivals committed with no fault. Amid the faults of M most were refused or timed out, which was not judged. **Mended:** [functions of over 200 ms starved](bugs/slow-function-starves.md); [an idle name held a key](bugs/idle-name-holds-a-key.md) |
 | P22 | Kept | Kept in C, M, Q and Z3 |
 | P23 | **Broken:** a burst of commits deadlocks every group; a successor renews a transaction for ever | Kept in C, Z2 and Z10, and with a dying successor in P. Its bugs' cases passed [later](promise-check.md#the-third-check) |
-| P24 | Kept on one 32-core machine, in six runs of 28 s. In three zones the rate is carried, but p99 misses 100 ms | Not checked in these runs. [Carried](../docs/performance.md#what-the-last-fixes-cost) at `2879086` on one machine, in three runs of 28 s |
+| P24 | Kept on one 32-core machine, in six runs of 28 s. In three zones the rate is carried, but p99 misses 100 ms | Not checked in these runs. [Carried](earlier-figures.md#what-the-last-fixes-cost) at `2879086` on one machine, in three runs of 28 s |
 | P25 | Kept | Kept in H to N and Q |
 | P26 | Kept | Kept in H, I, L, M, N and Q |
 | P27 | Kept | Kept in M, N and Q |
