@@ -167,7 +167,11 @@ final class Link implements Session.Listener {
         for (Answer answer : answers.getAnswersList()) {
             Exchange exchange = unanswered.remove(answer.getTag());
             if (exchange != null) {
+                boolean wasBulk = exchange.isBulk();
                 exchange.onAnswer(answer, this);
+                if (wasBulk) {
+                    restartBulkTriesBehind(answer.getTag());
+                }
             } else if (answer.getTag() == 0) {
                 onPingAnswered(answer);
             }
@@ -175,6 +179,19 @@ final class Link implements Session.Listener {
         if (fitness.saysUnfit()) {
             moveCallsIfUnfit();
         }
+    }
+
+    /**
+     * The buffers on the way can hold more uploads than cross in one try. Sending those again would only lengthen the
+     * queue, and the answers to their first copies would be dropped.
+     */
+    private void restartBulkTriesBehind(long answeredTag) {
+        long now = System.nanoTime();
+        unanswered.forEach((tag, exchange) -> {
+            if (tag > answeredTag && exchange.isBulk()) {
+                exchange.onProgress(now);
+            }
+        });
     }
 
     private void onPingAnswered(Answer answer) {

@@ -113,6 +113,21 @@ class SlowLinkTest {
             var outcomes = upload(landfall.withDeadline(Duration.ofSeconds(12)), 120, 70_000);
             assertThat(outcomes.get(119).join()).isInstanceOf(Outcome.Committed.class);
         }
+        System.out.println("CALLS " + node.calls.size());
+    }
+
+    @Test
+    void uploadsAreNotSentAgainWhileThoseAheadOfThemAreAnswered() {
+        try (Landfall landfall = Landfall.connect(slowAddress)) {
+            landfall.read("c", "small");
+            // One upload alone first, since a cold process may take a whole try over it.
+            upload(landfall.withDeadline(Duration.ofMinutes(1)), 1, 70_000)
+                    .get(0)
+                    .join();
+            node.calls.clear();
+            upload(landfall.withDeadline(Duration.ofMinutes(1)), 80, 70_000).forEach(CompletableFuture::join);
+        }
+        assertThat(node.calls.stream().map(call -> call.getSubmit().getId())).doesNotHaveDuplicates();
     }
 
     @Test
