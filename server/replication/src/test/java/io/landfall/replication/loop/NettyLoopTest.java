@@ -47,16 +47,43 @@ class NettyLoopTest {
         assertThat(List.of(ran.take(), ran.take(), ran.take())).containsExactly("task", "after", "last");
     }
 
+    /// The loop reads its clock inside `schedule`, and may be paused there, so a timer's time is known only within
+    /// bounds.
+    private static final class Timer {
+        long earliest;
+        long latest;
+        long ranAt;
+    }
+
     @Test
     void timersRunInOrderOfTheirTimeAndNeverEarly() throws Exception {
-        long start = loop.nanoTime();
+        BlockingQueue<Timer> fired = new LinkedBlockingQueue<>();
+        int[] millis = {50, 50, 90, 10, 70, 30, 50, 20, 80};
         loop.execute(() -> {
-            loop.schedule(3_600_000_000_000L, () -> ran.add("in an hour"));
-            loop.schedule(50_000_000, () -> loop.schedule(1_000_000, () -> ran.add("second")));
-            loop.schedule(50_000_000, () -> ran.add("first"));
+            setTimer(3_600_000, fired, () -> {});
+            for (int delay : millis) {
+                setTimer(delay, fired, () -> setTimer(1, fired, () -> {}));
+            }
         });
-        assertThat(List.of(ran.take(), ran.take())).containsExactly("first", "second");
-        assertThat(loop.nanoTime() - start).isGreaterThan(51_000_000);
+        long reached = Long.MIN_VALUE;
+        for (int i = 0; i < 2 * millis.length; i++) {
+            Timer timer = fired.take();
+            assertThat(timer.ranAt).isGreaterThanOrEqualTo(timer.earliest);
+            assertThat(timer.latest).isGreaterThanOrEqualTo(reached);
+            reached = Math.max(reached, timer.earliest);
+        }
+    }
+
+    private void setTimer(int millis, BlockingQueue<Timer> fired, Runnable then) {
+        long nanos = millis * 1_000_000L;
+        Timer timer = new Timer();
+        timer.earliest = loop.nanoTime() + nanos;
+        loop.schedule(nanos, () -> {
+            timer.ranAt = loop.nanoTime();
+            fired.add(timer);
+            then.run();
+        });
+        timer.latest = loop.nanoTime() + nanos;
     }
 
     @Test
