@@ -1,5 +1,6 @@
 export { Landfall, type Options, type TransactOptions } from "./landfall.js";
 export { LandfallError } from "./nodes.js";
+export type { Range, ScanOptions } from "./scan.js";
 export { type Bounds, canBeRedone, Tx, type Value } from "./tx.js";
 export {
   Fate_State as FateState,

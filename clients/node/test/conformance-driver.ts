@@ -72,6 +72,8 @@ async function perform(client: Landfall, call: string, [first = "", ...rest]: st
       return (await client.read(first, rest)).entries.map(showEntry);
     case "scan":
       return (await until(client.scan(first, { prefix: second }))).map(showEntry);
+    case "scanReverse":
+      return (await until(client.scan(first, { prefix: second, reverse: true, limit: Number(third) }))).map(showEntry);
     case "changes":
       return (await until(client.changes(first, BigInt(second)))).map(showChange);
     case "followChanges": {

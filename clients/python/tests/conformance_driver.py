@@ -130,6 +130,8 @@ async def perform(client, words):
             return show_entries((await done(client.read(collection, keys))).entries)
         case ["scan", collection, prefix]:
             return show_entries(await until(client.scan(collection, prefix=prefix)))
+        case ["scanReverse", collection, prefix, limit]:
+            return show_entries(await until(client.scan(collection, prefix=prefix, reverse=True, limit=int(limit))))
         case ["changes", collection, after]:
             return show_changes(await until(client.changes(collection, int(after))))
         case ["followChanges", collection, after, count]:

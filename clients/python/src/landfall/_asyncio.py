@@ -63,8 +63,17 @@ class AsyncLandfall(BaseClient):
     async def read(self, collection: str, keys: Iterable[str]) -> Reading:
         return await self._read(collection, keys)
 
-    def scan(self, collection: str, *, prefix: str = "", start: str = "", end: str = "") -> AsyncIterator[Entry]:
-        return _items(self._scan(collection, prefix, start, end))
+    def scan(
+        self,
+        collection: str,
+        *,
+        prefix: str = "",
+        start: str = "",
+        end: str = "",
+        reverse: bool = False,
+        limit: int | None = None,
+    ) -> AsyncIterator[Entry]:
+        return _items(self._scan(collection, prefix, start, end, reverse=reverse, limit=limit))
 
     def changes(self, collection: str, after: int = 0) -> AsyncIterator[Change]:
         return _items(self._changes(collection, after, follow=False))

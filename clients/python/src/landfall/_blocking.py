@@ -92,9 +92,21 @@ class Landfall(BaseClient):
         """An up-to-date read of these keys, all at one revision."""
         return finish(self._read(collection, keys))
 
-    def scan(self, collection: str, *, prefix: str = "", start: str = "", end: str = "") -> Iterator[Entry]:
-        """Keys in order, from `start` and before `end`. Each page is fetched when it is needed, at its own revision."""
-        return _items(self._scan(collection, prefix, start, end))
+    def scan(
+        self,
+        collection: str,
+        *,
+        prefix: str = "",
+        start: str = "",
+        end: str = "",
+        reverse: bool = False,
+        limit: int | None = None,
+    ) -> Iterator[Entry]:
+        """Keys from `start` and before `end`, in order or in reverse, and `limit` of them at most.
+
+        Each page is fetched when it is needed, at its own revision.
+        """
+        return _items(self._scan(collection, prefix, start, end, reverse=reverse, limit=limit))
 
     def changes(self, collection: str, after: int = 0) -> Iterator[Change]:
         """The commit order, from the revision after this one until it has caught up."""

@@ -23,6 +23,7 @@ from landfall._values import (
     change_of,
     entries_of,
     require_keys,
+    require_limit,
     require_revision,
     require_text,
 )
@@ -35,6 +36,7 @@ Pages: TypeAlias = AsyncGenerator[list[T], None]
 
 # Shorter than the time that a call stays with one node.
 _FOLLOW_WAIT_SECONDS = 1
+_FIRST_PAGE = 1000
 # A reader who has gone past the first page probably wants it all.
 _LATER_PAGES = 10_000
 
@@ -95,19 +97,25 @@ class BaseClient:
         read = (await self._call(pb.Call(read=request))).read
         return Reading(read.revision, entries_of(read.entries))
 
-    async def _scan(self, collection: str, prefix: str, start: str, end: str) -> Pages[Entry]:
+    async def _scan(
+        self, collection: str, prefix: str, start: str, end: str, *, reverse: bool, limit: int | None
+    ) -> Pages[Entry]:
         call = pb.Call()
         call.scan.collection = require_text("The collection", collection)
         call.scan.prefix = require_text("The prefix", prefix)
         call.scan.start = require_text("The start", start)
         call.scan.end = require_text("The end", end)
-        while True:
+        call.scan.reverse = reverse
+        left = require_limit(limit)
+        call.scan.limit = min(left, _FIRST_PAGE)
+        while left > 0:
             page = (await self._call(call)).scan
             yield entries_of(page.entries)
             if not page.next_page_token:
                 return
             call.scan.page_token = page.next_page_token
-            call.scan.limit = _LATER_PAGES
+            left -= len(page.entries)
+            call.scan.limit = min(left, _LATER_PAGES)
 
     async def _changes(self, collection: str, after: int, *, follow: bool) -> Pages[Change]:
         call = pb.Call()

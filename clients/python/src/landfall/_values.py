@@ -82,6 +82,13 @@ def require_revision(revision: object) -> int:
     return number
 
 
+def require_limit(limit: object) -> int:
+    number = 2**63 if limit is None else require_integer("The limit", limit)
+    if number < 0:
+        raise ValueError("The limit must not be negative.")
+    return number
+
+
 def require_value(value: object) -> Value:
     """A buffer is copied, since its owner may change it before it is sent."""
     if isinstance(value, str):

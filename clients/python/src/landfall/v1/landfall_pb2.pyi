@@ -129,7 +129,7 @@ class Entry(_message.Message):
     def __init__(self, key: _Optional[str] = ..., revision: _Optional[int] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., transaction: _Optional[str] = ..., provisional: bool = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("collection", "prefix", "start", "end", "limit", "page_token", "local")
+    __slots__ = ("collection", "prefix", "start", "end", "limit", "page_token", "local", "reverse")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
@@ -137,6 +137,7 @@ class ScanRequest(_message.Message):
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     LOCAL_FIELD_NUMBER: _ClassVar[int]
+    REVERSE_FIELD_NUMBER: _ClassVar[int]
     collection: str
     prefix: str
     start: str
@@ -144,7 +145,8 @@ class ScanRequest(_message.Message):
     limit: int
     page_token: str
     local: bool
-    def __init__(self, collection: _Optional[str] = ..., prefix: _Optional[str] = ..., start: _Optional[str] = ..., end: _Optional[str] = ..., limit: _Optional[int] = ..., page_token: _Optional[str] = ..., local: bool = ...) -> None: ...
+    reverse: bool
+    def __init__(self, collection: _Optional[str] = ..., prefix: _Optional[str] = ..., start: _Optional[str] = ..., end: _Optional[str] = ..., limit: _Optional[int] = ..., page_token: _Optional[str] = ..., local: bool = ..., reverse: bool = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("revision", "entries", "next_page_token")

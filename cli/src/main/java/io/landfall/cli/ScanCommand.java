@@ -28,6 +28,9 @@ final class ScanCommand implements Runnable {
     @Option(names = "--end", paramLabel = "KEY", description = "Up to this key, and without it.")
     String end = "";
 
+    @Option(names = "--reverse", description = "From the last key to the first.")
+    boolean reverse;
+
     @Mixin
     LimitOption limit = new LimitOption();
 
@@ -40,7 +43,8 @@ final class ScanCommand implements Runnable {
                 .setCollection(collection)
                 .setPrefix(prefix)
                 .setStart(start)
-                .setEnd(end);
+                .setEnd(end)
+                .setReverse(reverse);
         try (Landfall landfall = connection.open()) {
             long left = limit.get();
             ScanResponse page =

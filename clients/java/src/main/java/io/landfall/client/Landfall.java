@@ -116,7 +116,18 @@ public final class Landfall implements AutoCloseable {
 
     /** Every key with this prefix, in order. Pages are fetched as they are needed, each at its own revision. */
     public Stream<Entry> scan(String collection, String prefix) {
-        var request = ScanRequest.newBuilder().setCollection(collection).setPrefix(prefix);
+        return entries(ScanRequest.newBuilder().setCollection(collection).setPrefix(prefix));
+    }
+
+    /** The same, from the last key to the first. */
+    public Stream<Entry> scanReverse(String collection, String prefix) {
+        return entries(ScanRequest.newBuilder()
+                .setCollection(collection)
+                .setPrefix(prefix)
+                .setReverse(true));
+    }
+
+    private Stream<Entry> entries(ScanRequest.Builder request) {
         return pages(
                         page(AsyncLandfall::scan, request.build()),
                         page -> !page.getNextPageToken().isEmpty(),

@@ -92,6 +92,33 @@ final class ReadSnapshot implements Store.View, AutoCloseable {
         }
     }
 
+    @Override
+    public void scanBack(Table table, byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+        database.run(rocks -> {
+            ColumnFamilyHandle family = database.families().of(table, prefix.group());
+            StoreReadRetries retries = new StoreReadRetries();
+            byte[] visited = prefix.before(end);
+            while (true) {
+                try (ReadOptions options = options().setFillCache(false);
+                        Slice lower = new Slice(prefix.before(start));
+                        Slice upper = new Slice(visited);
+                        RocksIterator rows = rocks.newIterator(
+                                family, options.setIterateLowerBound(lower).setIterateUpperBound(upper))) {
+                    for (rows.seekToLast(); rows.isValid(); rows.prev()) {
+                        visited = rows.key();
+                        if (!visitor.test(Arrays.copyOfRange(visited, KeyPrefix.BYTES, visited.length), rows.value())) {
+                            return;
+                        }
+                    }
+                    rows.status();
+                    return;
+                } catch (RocksDBException e) {
+                    retries.pauseOrThrow(e);
+                }
+            }
+        });
+    }
+
     private void requireOpen() {
         if (closed) {
             throw new IllegalStateException("this view of the store is closed");

@@ -61,6 +61,10 @@ public interface Store extends AutoCloseable {
         /// Visits rows in the unsigned order of their keys, from `start` inclusive, until the visitor returns
         /// false.
         void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor);
+
+        /// Visits rows downward, from the last before `end` to `start` inclusive, until the visitor returns false.
+        /// `start` must not be above `end`.
+        void scanBack(Table table, byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor);
     }
 
     /// One row of [Table#KEYS].

@@ -81,6 +81,9 @@ class ConformanceTest {
                     .hasSize(2_500)
                     .isSorted()
                     .doesNotHaveDuplicates();
+            List<String> downward = client.list("scan", orders, own).reversed();
+            assertThat(client.list("scanReverse", orders, own, 9_999)).isEqualTo(downward);
+            assertThat(client.list("scanReverse", orders, own, 1_001)).isEqualTo(downward.subList(0, 1_001));
         });
     }
 

@@ -86,6 +86,8 @@ final class JavaDriver implements ClientDriver {
                         .orElse("unknown");
             case "read" -> entries(client.read(first, rest).getEntriesList().stream());
             case "scan" -> entries(client.scan(first, rest.getFirst()));
+            case "scanReverse" ->
+                entries(client.scanReverse(first, rest.getFirst()).limit(Long.parseLong(rest.getLast())));
             case "changes" -> changes(client.changes(first, Long.parseLong(rest.getFirst())));
             case "followChanges" ->
                 changes(client.followChanges(first, Long.parseLong(rest.getFirst()))

@@ -2,6 +2,7 @@ package io.landfall.core.collection;
 
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.KeyRange;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.Value;
 import io.landfall.core.runtime.GroupRows;
@@ -12,6 +13,7 @@ import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// A collection's present values, one row of [GroupRows.Table#KEYS] for each key that exists.
@@ -105,10 +107,10 @@ final class KeyRows {
         List<Bytes> keys = new ArrayList<>();
         List<KeyState> states = new ArrayList<>();
         PageBudget budget = new PageBudget(request.limit(), sizes);
-        Bytes start = request.start().compareTo(request.prefix()) > 0 ? request.start() : request.prefix();
-        rows.scan(GroupRows.Table.KEYS, start.array(), (stored, row) -> {
+        KeyRange range = request.range();
+        BiPredicate<byte[], byte[]> visitor = (stored, row) -> {
             Bytes key = new Bytes(stored);
-            if (!key.startsWith(request.prefix()) || (!request.end().isEmpty() && key.compareTo(request.end()) >= 0)) {
+            if (!range.contains(key)) {
                 return false;
             }
             keys.add(key);
@@ -118,8 +120,18 @@ final class KeyRows {
             states.add(state(key, row));
             budget.spend(stored.length + states.getLast().size());
             return true;
-        });
-        Bytes next = keys.size() > states.size() ? keys.removeLast() : Bytes.EMPTY;
+        };
+        if (!request.reverse()) {
+            rows.scan(GroupRows.Table.KEYS, range.start().array(), visitor);
+        } else if (!range.isEmpty()) {
+            rows.scanBack(
+                    GroupRows.Table.KEYS, range.start().array(), range.end().array(), visitor);
+        }
+        Bytes next = Bytes.EMPTY;
+        if (keys.size() > states.size()) {
+            Bytes beyond = keys.removeLast();
+            next = request.reverse() ? keys.getLast() : beyond;
+        }
         return new ToGateway.Page(keys, new ToGateway.KeyStates(CommitHistory.revision(rows), states), next);
     }
 }

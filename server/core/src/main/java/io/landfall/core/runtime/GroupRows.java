@@ -52,6 +52,10 @@ public interface GroupRows {
 
         /// Visits rows in key order from `start`, until the visitor returns false.
         void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor);
+
+        /// Visits rows downward, from the last before `end` to `start` inclusive, until the visitor returns false.
+        /// `start` must not be above `end`.
+        void scanBack(Table table, byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor);
     }
 
     /// Atomic, and in order. `writes` runs on another thread, so it must use only what nothing else will change.

@@ -32,7 +32,16 @@ final class Tables implements GroupRows.View, GroupRows.Writer {
 
     @Override
     public void scan(GroupRows.Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
-        for (var row : new TreeMap<>(of(table).tailMap(new Bytes(start))).entrySet()) {
+        visit(of(table).tailMap(new Bytes(start), true), visitor);
+    }
+
+    @Override
+    public void scanBack(GroupRows.Table table, byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+        visit(of(table).subMap(new Bytes(start), true, new Bytes(end), false).descendingMap(), visitor);
+    }
+
+    private static void visit(NavigableMap<Bytes, byte[]> rows, BiPredicate<byte[], byte[]> visitor) {
+        for (var row : new TreeMap<>(rows).entrySet()) {
             if (!visitor.test(row.getKey().array(), row.getValue())) {
                 return;
             }

@@ -168,11 +168,18 @@ public final class RequestMapper {
     static ToCollection scan(ScanRequest request) {
         Bytes start = NameRules.bound(request.getStartBytes());
         Bytes resume = NameRules.fromToken(request.getPageToken());
+        Bytes end = NameRules.bound(request.getEndBytes());
+        if (!request.getReverse()) {
+            start = resume.compareTo(start) > 0 ? resume : start;
+        } else if (!resume.isEmpty() && (end.isEmpty() || resume.compareTo(end) < 0)) {
+            end = resume;
+        }
         ToCollection.Scan scan = new ToCollection.Scan(
                 NameRules.bound(request.getPrefixBytes()),
-                resume.compareTo(start) > 0 ? resume : start,
-                NameRules.bound(request.getEndBytes()),
-                limit(request.getLimit(), RequestLimits.DEFAULT_PAGE, RequestLimits.PAGE));
+                start,
+                end,
+                limit(request.getLimit(), RequestLimits.DEFAULT_PAGE, RequestLimits.PAGE),
+                request.getReverse());
         return request.getLocal() ? new ToCollection.ScanLocally(scan) : scan;
     }
 

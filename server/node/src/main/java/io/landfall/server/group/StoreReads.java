@@ -88,10 +88,19 @@ final class StoreReads {
 
         @Override
         public void scan(GroupRows.Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
-            rows.scan(table, start, (key, row) -> {
+            rows.scan(table, start, stoppable(visitor));
+        }
+
+        @Override
+        public void scanBack(GroupRows.Table table, byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+            rows.scanBack(table, start, end, stoppable(visitor));
+        }
+
+        private BiPredicate<byte[], byte[]> stoppable(BiPredicate<byte[], byte[]> visitor) {
+            return (key, row) -> {
                 stopIfGone();
                 return visitor.test(key, row);
-            });
+            };
         }
 
         private void stopIfGone() {

@@ -83,6 +83,11 @@ public final class StoredRows implements GroupRows {
             public void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
                 rows.scan(stored(table), start, visitor);
             }
+
+            @Override
+            public void scanBack(Table table, byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+                rows.scanBack(stored(table), start, end, visitor);
+            }
         };
     }
 

@@ -342,8 +342,22 @@ final class SimulatedStore implements Store {
         public void scan(Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {
             byte[] nextTable = {(byte) (table.ordinal() + 1)};
             requireReadable(nextTable);
-            for (var row :
-                    group.rows.subMap(Rows.prefixed(table, start), nextTable).entrySet()) {
+            visit(group.rows.subMap(Rows.prefixed(table, start), nextTable), visitor);
+        }
+
+        @Override
+        public void scanBack(Table table, byte[] start, byte[] end, BiPredicate<byte[], byte[]> visitor) {
+            byte[] first = Rows.prefixed(table, start);
+            requireReadable(first);
+            visit(
+                    group.rows
+                            .subMap(first, true, Rows.prefixed(table, end), false)
+                            .descendingMap(),
+                    visitor);
+        }
+
+        private void visit(Map<byte[], byte[]> rows, BiPredicate<byte[], byte[]> visitor) {
+            for (var row : rows.entrySet()) {
                 requireReadable(row.getKey());
                 byte[] key = Arrays.copyOfRange(row.getKey(), 1, row.getKey().length);
                 if (!visitor.test(key, row.getValue().clone())) {

@@ -236,6 +236,26 @@ class StoreContractTest {
             assertThat(keys(1, KEYS)).containsExactly("old");
         }
 
+        @Test
+        void aScanBackStaysWithinItsBoundsAndItsGroup() {
+            for (int group = 0; group < 3; group++) {
+                put(group, KEYS, "a", "b", "c" + group, "d");
+            }
+            put(1, HISTORY, "bb");
+            assertThat(keysBack("", "z", 9)).containsExactly("d", "c1", "b", "a");
+            assertThat(keysBack("b", "d", 9)).containsExactly("c1", "b");
+            assertThat(keysBack("", "z", 2)).containsExactly("d", "c1");
+            assertThat(keysBack("b", "b", 9)).isEmpty();
+        }
+
+        private List<String> keysBack(String start, String end, int most) {
+            return rig.store().readNow(1, rows -> {
+                List<String> keys = new ArrayList<>();
+                rows.scanBack(KEYS, bytes(start), bytes(end), (key, _) -> keys.add(text(key)) && keys.size() < most);
+                return keys;
+            });
+        }
+
         private void put(int group, Table table, String... keys) {
             rig.await(rig.store().write(group, rows -> List.of(keys).forEach(key -> rows.put(table, bytes(key), KEY))));
         }
