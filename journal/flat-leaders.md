@@ -46,7 +46,7 @@ loaded, or a shipper's first balance, was gone before its second use. The small 
 A new integer now goes straight to the larger log. It is usually a counter, and small. `WrittenRowsTest` shows that it survives a flood of inserts. **The gain is at most 14 µs, and was not measured.**
 It costs a workload that inserts integers and never reads them: those now push out other rows, oldest first.
 
-## A pace for commits
+## A pace for commits, since removed
 
 Each entry costs its leader and four followers more than a decision in it does, and at the usual beat most hold one or two. An earlier [pace for all rounds](link-batches.md) was deleted, because it made hot keys slow.
 But a commit frees its keys when it is *decided*, so only its own caller waits for its round. A round that has nothing but commits and watermarks now starts no sooner than 4 ms after the last, unless anybody waits
@@ -65,7 +65,7 @@ On 11 cores with `--beat 1`, for a booking:
 The first version saved a fifth of the rounds, and cost about 1.5 ms. **The present one saved only 7%, and no CPU:** its loops took 7% more, in a run whose API threads, which it does not touch, took 11% more.
 Those loops were probably too idle to keep the whole pace, and a reader's turn now starts the round. Both pairs sent 6 to 9% fewer bytes. It needs a comparison on 32 cores, and should go if that shows no gain.
 The run that was to match the last row lost four cores to other machines, had a p99 of 1.1 s, and says nothing.
-On 32 cores at 40,000 a second, alternately, the nodes took 355, 337 and 350 µs a booking with the pace (steal 4.5, 0.3, 4.1), and 331, 354 and 368 without (0.9, 4.9, 2.9). It saved about a sixth of the rounds, and **no CPU that those runs could show.** It has yet to be removed.
+On 32 cores at 40,000 a second, alternately, the nodes took 355, 337 and 350 µs a booking with the pace (steal 4.5, 0.3, 4.1), and 331, 354 and 368 without (0.9, 4.9, 2.9). It saved about a sixth of the rounds, and **no CPU that those runs could show.** So it was removed. [The patch](experiments/speed/commit-pace.patch) puts it back.
 
 The first version had a timer of its own in `ProposalBatcher`, and did not let a reader's turn start the round. The simulator has no beat and so no pace. `ProtocolFuzzTest` gives each node 0, 4 or 8 ms.
 

@@ -16,7 +16,6 @@ import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.HashChains;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.runtime.ProposalBatcher;
-import io.landfall.core.runtime.RoundPacer;
 import io.landfall.core.runtime.RowCache;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
@@ -40,7 +39,6 @@ final class PartTable {
 
     private final GroupContext context;
     private final ProposalBatcher proposals;
-    private final RoundPacer pacer;
     private final RowCache<KeyLock> cache;
     private final KeyLock whole;
     private final HashChains<LivePart> live = new HashChains<>();
@@ -66,13 +64,11 @@ final class PartTable {
     PartTable(
             GroupContext context,
             ProposalBatcher proposals,
-            RoundPacer pacer,
             RowCache<KeyLock> cache,
             KeyLock whole,
             CollectionReplica replica) {
         this.context = context;
         this.proposals = proposals;
-        this.pacer = pacer;
         this.cache = cache;
         this.whole = whole;
         deletions = new RecentDeletions(replica.revision());
@@ -287,8 +283,6 @@ final class PartTable {
     }
 
     /// The part must be staged with no rival ahead of it, or have just passed admission.
-    ///
-    /// Its keys are free from now on, and whoever takes them starts a round. So only its own caller waits.
     void commit(LivePart part) {
         if (!part.isStaged()) {
             reserve(part);
@@ -319,7 +313,6 @@ final class PartTable {
             whole.state = new KeyState(revision, transaction, Value.absent());
         }
         finish(part, new PartState.Committed(revision));
-        pacer.oweRound();
     }
 
     /// Refuses a part that was never staged, and drops one that was.
@@ -345,8 +338,7 @@ final class PartTable {
     /// Forgets finished parts only. An open one stays until it has asked the ledger, which gives its ID an outcome.
     void forget(Watermark told) {
         Watermark watermark = watermarks.loweredToFit(told, context.sizes().listedTickets());
-        watermark.write(proposals.decideQuietly().choice(CollectionReplica.Decision.FORGET));
-        pacer.oweRound();
+        watermark.write(proposals.decide().choice(CollectionReplica.Decision.FORGET));
         raise(watermark);
         receipts.forget(watermark);
         chargeForBodies(receipts.bodyBytes());
@@ -411,7 +403,7 @@ final class PartTable {
         Map<LivePart, Bytes> losers = revoked.overtakenBy(part);
         boolean isSpread = !losers.isEmpty()
                 && overtakingBytes(losers.values()) > context.sizes().fullBytes();
-        Encoder decision = proposals.decideQuietly();
+        Encoder decision = proposals.decide();
         if (isSpread) {
             CollectionReplica.Decision.COMMIT_WAITS.of(part.ticket, decision);
         }
@@ -464,7 +456,7 @@ final class PartTable {
     /// The answer goes with the round of the decision.
     private void tellAsker(LivePart part, PartState partState) {
         if (part.asker != null) {
-            proposals.answerQuietly(
+            proposals.answer(
                     part.asker,
                     new ToLedger.PartReply(
                             part.ticket,

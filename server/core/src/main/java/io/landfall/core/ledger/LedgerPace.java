@@ -4,14 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.ProposalBatcher;
-import io.landfall.core.runtime.RoundPacer;
 import io.landfall.core.runtime.RunningMedian;
 
-/// The pace of a shard's rounds.
+/// Spaces the rounds of a busy shard that nobody is waiting for yet, since each entry costs five members as much as
+/// several transactions do. It bears only on time.
 ///
 /// A BEGIN must be durable by the time that its parts are staged, which takes a round too, and two trips besides. So
-/// it may use half of that difference. A commit is answered before its row is logged.
-/// See `journal/ledger-pace.md`.
+/// it may use half of that difference. A commit is answered before its row is logged. The first round after a pause
+/// starts at once, and so does any that an answer waits for. See `journal/ledger-pace.md`.
 final class LedgerPace {
     private static final long MOST_PACE_NANOS = MILLISECONDS.toNanos(10);
 
@@ -21,13 +21,17 @@ final class LedgerPace {
     private final GroupContext context;
     private final ProposalBatcher proposals;
     private final RunningMedian usualRound = new RunningMedian(UNTIMED_ROUND_NANOS);
-    private final RoundPacer pacer;
+    private final Runnable onTimer = this::onTimer;
     private long paceNanos;
+    private long startedNanos;
+
+    /// Whether something has been decided or held quietly since the last round started.
+    private boolean isOwed;
 
     LedgerPace(GroupContext context, ProposalBatcher proposals) {
         this.context = context;
         this.proposals = proposals;
-        pacer = new RoundPacer(context, proposals, () -> paceNanos);
+        startedNanos = context.nanoTime();
     }
 
     void stagingTakes(long usualNanos) {
@@ -36,13 +40,29 @@ final class LedgerPace {
 
     /// Call after deciding or holding something quietly.
     void oweRound() {
-        pacer.oweRound();
+        if (!isOwed) {
+            isOwed = true;
+            long earlyNanos = startedNanos + paceNanos - context.nanoTime();
+            if (earlyNanos > 0) {
+                context.schedule(earlyNanos, onTimer);
+            } else {
+                proposals.request();
+            }
+        }
     }
 
     void roundStarts() {
-        if (pacer.roundStarts()) {
-            long now = context.nanoTime();
+        long now = context.nanoTime();
+        startedNanos = now;
+        if (isOwed) {
+            isOwed = false;
             proposals.holdQuietly(() -> usualRound.record(context.nanoTime() - now));
+        }
+    }
+
+    private void onTimer() {
+        if (isOwed) {
+            proposals.request();
         }
     }
 }

@@ -85,11 +85,6 @@ public interface GroupContext {
         return 0;
     }
 
-    /// How long after one of a collection's rounds the next may start, if it has only commits and watermarks.
-    default long commitPaceNanos() {
-        return 0;
-    }
-
     /// How long to wait for an answer that usually comes well within this time. Longer where each hop is.
     default long patienceNanos(long usualNanos) {
         return usualNanos;

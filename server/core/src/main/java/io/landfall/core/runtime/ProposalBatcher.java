@@ -145,13 +145,8 @@ public final class ProposalBatcher {
     }
 
     public void answer(ReplyAddress to, Message message) {
-        answerQuietly(to, message);
-        request();
-    }
-
-    /// As [#answer], but the caller must [#request] a round before long.
-    public void answerQuietly(ReplyAddress to, Message message) {
         add(new HeldAnswer(to, message));
+        request();
     }
 
     private void add(Held next) {

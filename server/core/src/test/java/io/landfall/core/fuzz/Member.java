@@ -104,12 +104,6 @@ final class Member implements GroupContext {
         return budget;
     }
 
-    /// Each node has its own: none, 4 ms or 8.
-    @Override
-    public long commitPaceNanos() {
-        return clockOffsetNanos % 3 * 4 * Scene.MILLI;
-    }
-
     @Override
     public long nanoTime() {
         return clockOffsetNanos + scene.nowNanos();

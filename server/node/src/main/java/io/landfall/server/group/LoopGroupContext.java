@@ -22,14 +22,6 @@ import java.util.function.LongSupplier;
 
 /// Gives a group the loop, network and store that it shares with others.
 final class LoopGroupContext implements GroupContext {
-    /// See `journal/flat-leaders.md`.
-    private static final long COMMIT_PACE_NANOS = 4_000_000;
-
-    /// A loop that is busy for less than the first share of its time keeps no pace, and from the second on all of it.
-    private static final double EASY_STRAIN = 0.1;
-
-    private static final double FULL_STRAIN = 0.25;
-
     private final int group;
     private final MessageBus bus;
     private final LeaderCache leaderCache;
@@ -156,13 +148,6 @@ final class LoopGroupContext implements GroupContext {
     @Override
     public long beatNanos() {
         return bus.loop().beatNanos();
-    }
-
-    @Override
-    public long commitPaceNanos() {
-        return beatNanos() == 0
-                ? 0
-                : COMMIT_PACE_NANOS - bus.loop().hasteNanos(COMMIT_PACE_NANOS, EASY_STRAIN, FULL_STRAIN);
     }
 
     @Override
