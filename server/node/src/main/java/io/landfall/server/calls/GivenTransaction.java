@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.landfall.api.Transaction;
 import io.landfall.core.wire.Bytes;
 import io.landfall.server.common.ApiException;
+import io.landfall.server.common.RequestLimits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class GivenTransaction {
     final byte[] encoded;
     final List<GivenPart> parts = new ArrayList<>(4);
     Bytes id = Bytes.EMPTY;
+    private int partsGiven;
 
     @Nullable
     GivenDuration timeout;
@@ -46,7 +48,7 @@ public final class GivenTransaction {
                     case Transaction.TIMEOUT_FIELD_NUMBER << FIELD | SIZED ->
                         timeout = GivenDuration.read(fields, timeout);
                     case Transaction.HOLD_FIELD_NUMBER << FIELD | SIZED -> hold = GivenDuration.read(fields, hold);
-                    case Transaction.PARTS_FIELD_NUMBER << FIELD | SIZED -> parts.add(new GivenPart(fields));
+                    case Transaction.PARTS_FIELD_NUMBER << FIELD | SIZED -> readPart(fields);
                     case Transaction.SINCE_MICROS_FIELD_NUMBER << FIELD -> sinceMicros = fields.in.readInt64();
                     case Transaction.DATED_BY_PING_FIELD_NUMBER << FIELD -> datedByPing = fields.in.readBool();
                     case Transaction.CALL_ID_FIELD_NUMBER << FIELD | FIXED32 -> callId = fields.in.readFixed32();
@@ -59,6 +61,22 @@ public final class GivenTransaction {
         } catch (IOException e) {
             throw ApiException.malformed(e);
         }
+        if (partsGiven > RequestLimits.PARTS) {
+            throw wrongPartCount();
+        }
+    }
+
+    /// Parts past the limit are only counted, since two bytes would make a hundred times as many of objects.
+    private void readPart(ProtoReader fields) throws IOException {
+        if (++partsGiven <= RequestLimits.PARTS) {
+            parts.add(new GivenPart(fields));
+        } else {
+            fields.binary();
+        }
+    }
+
+    ApiException wrongPartCount() {
+        return ApiException.invalid("a transaction needs 1 to " + RequestLimits.PARTS + " parts, not " + partsGiven);
     }
 
     public String id() {

@@ -218,9 +218,8 @@ public final class RequestMapper {
     }
 
     private static void requireWithinLimits(GivenTransaction given) {
-        if (given.partCount() == 0 || given.partCount() > RequestLimits.PARTS) {
-            throw ApiException.invalid(
-                    "a transaction needs 1 to " + RequestLimits.PARTS + " parts, not " + given.partCount());
+        if (given.partCount() == 0) {
+            throw given.wrongPartCount();
         }
         int keys = 0;
         for (int i = 0; i < given.partCount(); i++) {

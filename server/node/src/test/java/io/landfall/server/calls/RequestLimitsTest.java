@@ -1,8 +1,11 @@
 package io.landfall.server.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.landfall.api.Call;
+import io.landfall.api.Part;
 import io.landfall.api.Put;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.Transaction;
@@ -19,6 +22,21 @@ class RequestLimitsTest {
         assertThat(RequestChecks.accepts(
                         Call.newBuilder().setRead(read.addKeys("k")).build()))
                 .isFalse();
+    }
+
+    /// Building the last part would have found its unknown field.
+    @Test
+    void partsPastTheLimitAreCountedAndNotBuilt() {
+        UnknownFieldSet unknown = UnknownFieldSet.newBuilder()
+                .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                .build();
+        byte[] encoded = Transaction.newBuilder()
+                .addAllParts(Collections.nCopies(99, Part.getDefaultInstance()))
+                .addParts(Part.newBuilder().setUnknownFields(unknown))
+                .build()
+                .toByteArray();
+
+        assertThatThrownBy(() -> new GivenTransaction(encoded)).hasMessageContaining("1 to 64 parts, not 100");
     }
 
     @Test
