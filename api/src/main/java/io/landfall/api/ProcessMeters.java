@@ -64,6 +64,14 @@ public final class ProcessMeters {
                 machine.putSent(counts[0], sent.build());
             }
         }
+        // A line of names, and then one of counts.
+        List<String> tcp = lines("/proc/net/snmp").stream()
+                .filter(line -> line.startsWith("Tcp:"))
+                .toList();
+        int segments = tcp.size() == 2 ? List.of(fields(tcp.get(0))).indexOf("OutSegs") : -1;
+        if (segments > 0) {
+            machine.setTcpSegments(sum(fields(tcp.get(1)), segments));
+        }
         // A process's own count would be several times too high. It grows by a whole folio of the page cache, up to
         // megabytes, whenever a log that has been synced is appended to.
         for (String line : lines("/proc/vmstat")) {

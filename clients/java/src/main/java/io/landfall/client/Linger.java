@@ -1,5 +1,6 @@
 package io.landfall.client;
 
+import io.landfall.api.PacketBudget;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * adds about that share to the trip, wherever the node is. The trip grows when the network or the threads at either end
  * are busy, and the messages then grow with it. The rate of calls would be no guide: the same rate is cheap on one
  * machine, and dear between zones.
+ *
+ * <p>A process that calls many nodes would still send too many packets, so it may be longer: the gap that the process's
+ * {@link PacketBudget} gives this link.
  */
 final class Linger {
     /** A busy node takes up calls and gives answers about this often, so a longer wait would gain little. */
@@ -20,7 +24,13 @@ final class Linger {
 
     private static final int MESSAGES_PER_TRIP = 4;
 
+    /** For all clients of this process, since they share its machine. */
+    private static final PacketBudget OVER_THE_NETWORK = usualBudget(false);
+
+    private static final PacketBudget OVER_LOOPBACK = usualBudget(true);
+
     private final @Nullable Duration fixed;
+    private long gapNanos;
     private long nanos;
     private long tripNanos;
     private int trips;
@@ -28,6 +38,19 @@ final class Linger {
     /** @param fixed the application's choice, if it made one */
     Linger(@Nullable Duration fixed) {
         this.fixed = fixed;
+    }
+
+    private static PacketBudget usualBudget(boolean overLoopback) {
+        return new PacketBudget(PacketBudget.usualWritesPerSecond(overLoopback), System.nanoTime());
+    }
+
+    static PacketBudget.Share newShare(String address) {
+        return (PacketBudget.isLoopback(address) ? OVER_LOOPBACK : OVER_THE_NETWORK).newShare();
+    }
+
+    /** A caller that waits for each answer has nothing to batch, so a gap would only slow it. */
+    void sent(long nanosOfGap, int openCalls) {
+        gapNanos = openCalls > 1 ? nanosOfGap : 0;
     }
 
     void observe(long nanosOfTrip) {
@@ -44,6 +67,6 @@ final class Linger {
     }
 
     long nanos() {
-        return fixed == null ? nanos : fixed.toNanos();
+        return fixed == null ? Math.max(nanos, gapNanos) : fixed.toNanos();
     }
 }

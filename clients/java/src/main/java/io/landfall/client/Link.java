@@ -5,6 +5,7 @@ import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.landfall.api.Answer;
 import io.landfall.api.Answers;
 import io.landfall.api.Pacer;
+import io.landfall.api.PacketBudget;
 import io.landfall.api.Timing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,6 +52,7 @@ final class Link implements Session.Listener {
     private final String address;
     private final EventLoop loop;
     private final Linger linger;
+    private final PacketBudget.Share packets;
     private final Pacer pacer;
     private final Cluster cluster;
     private final Unsent unsent = new Unsent();
@@ -85,6 +87,7 @@ final class Link implements Session.Listener {
         this.address = address;
         this.loop = loop;
         this.linger = linger;
+        packets = Linger.newShare(address);
         pacer = new Pacer(loop, System::nanoTime, this::flush);
         this.cluster = cluster;
         this.problem = address + ": has not answered yet";
@@ -109,11 +112,16 @@ final class Link implements Session.Listener {
     /** Says whether it sent anything. */
     private boolean flush() {
         long now = System.nanoTime();
+        long tagBefore = lastTag;
         boolean sent = false;
         while (up && session != null && session.isReady() && !unsent.isEmpty()) {
             sent = true;
             byte[] message = nextMessage(now);
             session.send(message);
+        }
+        if (sent) {
+            linger.sent(packets.wrote((int) (lastTag - tagBefore), now), unanswered.size());
+            pacer.setLinger(linger.nanos());
         }
         if (!up) {
             handBackUnsent();

@@ -22,6 +22,14 @@ class LingerTest {
     }
 
     @Test
+    void theBudgetsGapLengthensItUnlessCallsComeOneAtATime() {
+        linger.sent(5_000_000, 2);
+        assertThat(microsAfter(2_000)).isEqualTo(5_000);
+        linger.sent(5_000_000, 1);
+        assertThat(microsAfter(2_000)).isEqualTo(500);
+    }
+
+    @Test
     void theApplicationsChoiceStands() {
         Linger fixed = new Linger(Duration.ofMillis(20));
         fixed.observe(1_000_000);

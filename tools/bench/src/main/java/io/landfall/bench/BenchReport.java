@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.base.Joiner;
 import io.landfall.bench.hops.Breakdown;
 import io.landfall.bench.traffic.Demand;
 import io.landfall.bench.verify.Audit;
@@ -196,6 +197,20 @@ record BenchReport(
                 perNode.mostConnections(),
                 perNode.messagesPerSecond(),
                 perNode.framesPerSecond());
+        out.printf(
+                Locale.ROOT,
+                "It made %,.0f socket writes a second (the busiest %,.0f), %,.0f of them to peers, with a mean gap of %.2f ms. The busiest machine sent %,.0f TCP segments a second.%n",
+                perNode.writesPerSecond(),
+                perNode.mostWritesPerSecond(),
+                perNode.peerWritesPerSecond(),
+                perNode.gapMs(),
+                machines.stream()
+                        .mapToDouble(Usage.MachineUse::tcpSegmentsPerSecond)
+                        .max()
+                        .orElse(0));
+        out.printf(
+                "A booking's messages between nodes: %s.%n",
+                Joiner.on(", ").withKeyValueSeparator(" ").join(perBooking.peerMessagesByKind()));
         printMachines(out);
         out.printf(
                 Locale.ROOT,

@@ -29,14 +29,39 @@ record Usage(
         Map<Long, MachineUse> machinesById) {
 
     /// All but the connections are for each second.
-    record ProcessUse(double cores, double allocatedBytes, long connections, double messages, double frames) {
+    record ProcessUse(
+            double cores,
+            double allocatedBytes,
+            long connections,
+            double messages,
+            double frames,
+            double peerWrites,
+            double writes,
+            double gapMicros,
+            Map<String, Double> messagesByKind) {
         static ProcessUse between(NodeStatus before, NodeStatus after, double seconds) {
             return new ProcessUse(
                     (after.getCpuMillis() - before.getCpuMillis()) / 1e3 / seconds,
                     (after.getAllocatedBytes() - before.getAllocatedBytes()) / seconds,
                     count(after, "peer_connections_opened") - count(after, "peer_connections_closed"),
                     (count(after, "peer_messages") - count(before, "peer_messages")) / seconds,
-                    (count(after, "peer_frames") - count(before, "peer_frames")) / seconds);
+                    (count(after, "peer_frames") - count(before, "peer_frames")) / seconds,
+                    (count(after, "peer_writes") - count(before, "peer_writes")) / seconds,
+                    (count(after, "paced_writes") - count(before, "paced_writes")) / seconds,
+                    (count(after, "paced_gap_micros") - count(before, "paced_gap_micros")) / seconds,
+                    byKind(before, after, seconds));
+        }
+
+        /// The network's channels, and the protocol's messages that the application's channel carries.
+        private static Map<String, Double> byKind(NodeStatus before, NodeStatus after, double seconds) {
+            Map<String, Double> rates = new TreeMap<>();
+            for (String counter : after.getCountersMap().keySet()) {
+                String kind = counter.replaceFirst("^peer_messages_", "").replaceFirst("^sent_", "application.");
+                if (!kind.equals(counter)) {
+                    rates.put(kind, (count(after, counter) - count(before, counter)) / seconds);
+                }
+            }
+            return rates;
         }
 
         private static long count(NodeStatus status, String counter) {
@@ -52,6 +77,7 @@ record Usage(
             double stealCores,
             double sentBytesPerSecond,
             double sentPacketsPerSecond,
+            double tcpSegmentsPerSecond,
             double writtenBytesPerSecond) {
         static MachineUse between(String name, Machine before, Machine after, double seconds) {
             Machine.Sent sent = after.getSentMap().entrySet().stream()
@@ -65,6 +91,7 @@ record Usage(
                     rounded((after.getStealMillis() - before.getStealMillis()) / 1e3 / seconds),
                     Math.rint(sent.getBytes() / seconds),
                     Math.rint(sent.getPackets() / seconds),
+                    Math.rint((after.getTcpSegments() - before.getTcpSegments()) / seconds),
                     Math.rint((after.getWrittenBytes() - before.getWrittenBytes()) / seconds));
         }
 
@@ -77,13 +104,20 @@ record Usage(
     }
 
     /// Means, and the figures of the busiest node.
+    ///
+    /// @param writesPerSecond to the sockets of peers and sessions
+    /// @param gapMs how long the packet budget kept a connection from writing again, on average
     record PerNode(
             double cores,
             double mostCores,
             double connections,
             long mostConnections,
             double messagesPerSecond,
-            double framesPerSecond) {}
+            double framesPerSecond,
+            double peerWritesPerSecond,
+            double writesPerSecond,
+            double mostWritesPerSecond,
+            double gapMs) {}
 
     /// Sums over all machines or nodes, divided by the bookings that ended.
     record PerBooking(
@@ -91,6 +125,8 @@ record Usage(
             double packets,
             double peerMessages,
             double peerFrames,
+            double peerWrites,
+            Map<String, Double> peerMessagesByKind,
             double serverAllocatedBytes,
             double diskBytes,
             double benchAllocatedBytes) {}
@@ -158,9 +194,19 @@ record Usage(
                 rounded(perBooking(machines(), MachineUse::sentPacketsPerSecond)),
                 rounded(perBooking(nodes, ProcessUse::messages)),
                 rounded(perBooking(nodes, ProcessUse::frames)),
+                rounded(perBooking(nodes, ProcessUse::peerWrites)),
+                messagesByKind(),
                 Math.rint(perBooking(nodes, ProcessUse::allocatedBytes)),
                 Math.rint(perBooking(machines(), MachineUse::writtenBytesPerSecond)),
                 Math.rint(perBooking(generators, ProcessUse::allocatedBytes)));
+    }
+
+    private Map<String, Double> messagesByKind() {
+        Map<String, Double> kinds = new TreeMap<>();
+        nodes.forEach(node -> node.messagesByKind.forEach((kind, rate) -> kinds.merge(kind, rate, Double::sum)));
+        kinds.replaceAll((_, rate) -> rounded(rate / endedPerSecond));
+        kinds.values().removeIf(each -> each == 0);
+        return kinds;
     }
 
     private <T> double perBooking(List<T> all, ToDoubleFunction<T> perSecond) {
@@ -174,7 +220,11 @@ record Usage(
                 Math.rint(mean(ProcessUse::connections)),
                 nodes.stream().mapToLong(ProcessUse::connections).max().orElse(0),
                 Math.rint(mean(ProcessUse::messages)),
-                Math.rint(mean(ProcessUse::frames)));
+                Math.rint(mean(ProcessUse::frames)),
+                Math.rint(mean(ProcessUse::peerWrites)),
+                Math.rint(mean(ProcessUse::writes)),
+                Math.rint(nodes.stream().mapToDouble(ProcessUse::writes).max().orElse(0)),
+                rounded(mean(ProcessUse::gapMicros) / 1e3 / Math.max(1, mean(ProcessUse::writes))));
     }
 
     private double mean(ToDoubleFunction<ProcessUse> figure) {

@@ -3,6 +3,7 @@ package io.landfall.server.api;
 import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeStatus;
+import io.landfall.replication.net.LinkPace;
 import io.landfall.server.NodeService;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,5 +31,10 @@ public interface Backend {
     /// How long the API's threads should gather input just now.
     default long beatNanos() {
         return 0;
+    }
+
+    /// A new session's part of the node's packets.
+    default LinkPace newSessionPace() {
+        return LinkPace.NONE;
     }
 }

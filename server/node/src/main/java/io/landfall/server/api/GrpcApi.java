@@ -248,7 +248,8 @@ final class GrpcApi {
                     },
                     exchange,
                     admission,
-                    context.eventLoop().withoutContext());
+                    context.eventLoop().withoutContext(),
+                    backend.newSessionPace());
             if (context.request().headers().contains(SlowTransfers.PROGRESS_HEADER)) {
                 exchange.whenBodyArrives(() -> session.reportProgress(System.nanoTime()));
             }

@@ -168,6 +168,13 @@ final class PrometheusMetrics {
                         .mapToLong(BufferPoolMXBean::getMemoryUsed)
                         .sum());
         counter("memory_refusals", "Times that a client was refused memory.", (double) memory.getRefusals());
+        counter("socket_writes", "Writes to peers and sessions, which the packet budget paces.", count("paced_writes"));
+        counter(
+                "socket_gap_seconds",
+                "The gaps that the budget put after those writes.",
+                count("paced_gap_micros") / 1e6);
+        counter("machine_tcp_segments", "TCP segments that its machine has sent.", (double)
+                status.getMachine().getTcpSegments());
         counter("cpu_seconds", "CPU time of the process.", (double) status.getCpuMillis() / 1000);
         events(
                 "events",

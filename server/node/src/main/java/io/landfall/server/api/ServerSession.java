@@ -10,6 +10,7 @@ import io.landfall.api.Call;
 import io.landfall.api.Failure;
 import io.landfall.api.Pacer;
 import io.landfall.api.SlowTransfers;
+import io.landfall.replication.net.LinkPace;
 import io.landfall.server.CallRunner;
 import io.landfall.server.budget.FairScheduler;
 import io.landfall.server.budget.MemoryBudget;
@@ -75,6 +76,7 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
     private final int client;
     private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
     private final Pacer pacer;
+    private final LinkPace pace;
     private final UnsentAnswers unsent;
 
     /// The message that has been read, and then the same once it has been inflated.
@@ -83,6 +85,8 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
     private @Nullable SessionCallReader undecoded;
     private int receivedLength;
     private int unanswered;
+    private long askedLingerNanos;
+    private long gapNanos;
 
     /// Charged in advance for the rest of a slice, because the budget's counters are shared by every thread.
     private long credit;
@@ -104,7 +108,9 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
             CallRunner front,
             OpenExchange exchange,
             RequestAdmission admission,
-            ScheduledExecutorService thread) {
+            ScheduledExecutorService thread,
+            LinkPace pace) {
+        this.pace = pace;
         this.stream = stream;
         this.front = front;
         this.exchange = exchange;
@@ -195,14 +201,22 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
             return false;
         }
         long released = 0;
+        int unansweredBefore = unanswered;
         for (Arrival arrival = arrivals.poll(); arrival != null; arrival = arrivals.poll()) {
             unanswered--;
             Slice slice = arrival.slice;
             released += slice == null ? 0 : slice.charges[slice.answered++];
             unsent.add(arrival.answer);
         }
+        gapNanos = pace.wrote(unansweredBefore - unanswered, System.nanoTime());
+        updateLinger();
         work(released);
         return true;
+    }
+
+    /// The answer to a lone call has nothing to share a packet with, so the node's budget never holds it.
+    private void updateLinger() {
+        pacer.setLinger(Math.max(askedLingerNanos, unanswered > 1 ? gapNanos : 0));
     }
 
     private void work(long releasedBytes) {
@@ -271,7 +285,8 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
             end(refusal);
         }
         if (undecoded != null && !undecoded.hasNext()) {
-            pacer.setLinger(TimeUnit.MICROSECONDS.toNanos(Math.min(undecoded.lingerMicros(), MOST_LINGER_MICROS)));
+            askedLingerNanos = TimeUnit.MICROSECONDS.toNanos(Math.min(undecoded.lingerMicros(), MOST_LINGER_MICROS));
+            updateLinger();
             undecoded = null;
             exchange.finishedMessage(receivedLength);
         }

@@ -1,5 +1,6 @@
 package io.landfall.server.messaging;
 
+import com.google.common.base.CaseFormat;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.MessageCodec;
 import io.landfall.core.message.ReplyAddress;
@@ -11,7 +12,9 @@ import io.landfall.replication.net.Network;
 import io.landfall.server.metrics.HopTracer;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /// Sends and opens the protocol's messages on one loop.
@@ -41,6 +44,7 @@ public final class MessageBus {
     private final Consumer<ByteBuf> writer = this::writeOutgoing;
     private volatile Local local = (_, _, _, _) -> {};
     private final Encoder outgoing = new Encoder();
+    private final Map<Class<?>, long[]> sentByKind = new HashMap<>();
     private List<OwnLetter> ownLetters = new ArrayList<>();
 
     public MessageBus(
@@ -85,6 +89,14 @@ public final class MessageBus {
 
     public HopTracer hops() {
         return hops;
+    }
+
+    /// Adds the messages that have left for other nodes, by their kinds.
+    public void addCountsTo(Map<String, Long> counts) {
+        sentByKind.forEach((kind, count) -> counts.merge(
+                "sent_" + CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, kind.getSimpleName()),
+                count[0],
+                Long::sum));
     }
 
     /// Sends to the node that is thought to lead the group.
@@ -148,6 +160,9 @@ public final class MessageBus {
             }
             ownLetters.add(new OwnLetter(inbox, new Letter(from, forwarded, message)));
             return;
+        }
+        if (node != self) {
+            sentByKind.computeIfAbsent(message.getClass(), _ -> new long[1])[0]++;
         }
         outgoing.clear()
                 .number(from.node())

@@ -34,8 +34,10 @@ public final class MetricsCollector {
     }
 
     public CompletableFuture<Map<String, Long>> counts() {
-        return visitLoops(
-                new TreeMap<>(), (services, counts) -> services.metrics().addCountsTo(counts));
+        return visitLoops(new TreeMap<>(), (services, counts) -> {
+            services.metrics().addCountsTo(counts);
+            services.bus().addCountsTo(counts);
+        });
     }
 
     public CompletableFuture<MetricsSnapshot> read() {

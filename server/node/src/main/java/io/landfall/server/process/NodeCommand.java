@@ -134,6 +134,7 @@ public class NodeCommand implements Callable<Integer> {
                 clusterId,
                 loops,
                 settings.beat(),
+                settings.writesPerSecond(peers),
                 testFaults,
                 keepHistory,
                 settings.toSettings());

@@ -7,6 +7,7 @@ import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
+import io.landfall.api.PacketBudget;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.log.UnknownFormat;
@@ -15,6 +16,7 @@ import io.landfall.replication.loop.NettyLoops;
 import io.landfall.replication.member.NodeIncarnation;
 import io.landfall.replication.net.Handshakes;
 import io.landfall.replication.net.LinkFaults;
+import io.landfall.replication.net.LinkPace;
 import io.landfall.replication.net.NettyNetwork;
 import io.landfall.replication.net.PeerTls;
 import io.landfall.security.KeyFolder;
@@ -68,6 +70,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
             @Nullable String expectedCluster,
             int loops,
             Duration beat,
+            int writesPerSecond,
             boolean testFaults,
             boolean keepHistory,
             NodeSettings settings) {}
@@ -86,6 +89,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     private final NodeStartup startup;
     private final NettyLoops loops;
     private final NettyNetwork network;
+    private final PacketBudget packets;
     private final CompletableFuture<NodeService> node = new CompletableFuture<>();
     private final DiskFaults diskFaults = new DiskFaults();
     private final long drawnRun = NodeIncarnation.draw(new SecureRandom());
@@ -106,6 +110,8 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         KeyFolder keys = options.apiSettings().keys();
         PeerTls tls = keys == null ? null : CertificateWatcher.start(keys);
         this.network = NettyNetwork.bind(loops, peer, bindAddress(peer).toString(), tls, startup::invited);
+        this.packets = new PacketBudget(options.writesPerSecond(), System.nanoTime());
+        network.paceLinks(() -> packets.newShare()::wrote);
     }
 
     /// Returns once both ports are open.
@@ -310,6 +316,11 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     }
 
     @Override
+    public LinkPace newSessionPace() {
+        return packets.newShare()::wrote;
+    }
+
+    @Override
     public Optional<String> cluster() {
         return identityResolver.cluster();
     }
@@ -347,6 +358,8 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                 .setCertificateExpires(
                         keys == null ? 0 : keys.current().expires().getEpochSecond())
                 .putAllCounters(network.counters())
+                .putCounters("paced_writes", packets.writes())
+                .putCounters("paced_gap_micros", packets.gapsNanos() / 1_000)
                 .build());
     }
 

@@ -2,6 +2,7 @@ package io.landfall.server.process;
 
 import static com.google.common.collect.Comparators.max;
 
+import io.landfall.api.PacketBudget;
 import io.landfall.core.directory.BalancingSettings;
 import io.landfall.core.runtime.ProtocolSettings;
 import io.landfall.replication.RaftSettings;
@@ -88,6 +89,14 @@ final class SettingsOptions {
                     "How long a busy node gathers work (${DEFAULT-VALUE} ms). Longer saves CPU, and adds waiting.")
     double beatMillis = NettyLoops.USUAL_BEAT.toNanos() / 1e6;
 
+    @Option(
+            names = "--packet-budget",
+            paramLabel = "N",
+            description = "Beyond this many socket writes a second, messages wait to share one"
+                    + " (1,000 for each core and 1,000 more; eight times that on loopback).")
+    @Nullable
+    Integer packetBudget;
+
     /// Makes a short test reach the flushes, trims and copies that otherwise take gigabytes, and sets
     /// `--hand-back` to 5%. What it costs was not measured. Off, because a member that falls a little behind
     /// then needs a whole copy. Turn it on only in fault tests. See journal/link-batches.md.
@@ -109,6 +118,12 @@ final class SettingsOptions {
             throw new StartupException("--beat must be from 0 to a fifth of --heartbeat");
         }
         return Duration.ofNanos(Math.round(beatMillis * 1e6));
+    }
+
+    int writesPerSecond(String peerAddress) {
+        return packetBudget == null
+                ? PacketBudget.usualWritesPerSecond(PacketBudget.isLoopback(peerAddress))
+                : (int) within("--packet-budget", packetBudget, 100, 100_000_000);
     }
 
     NodeSettings toSettings() {

@@ -61,6 +61,7 @@ class ServerSessionTest {
     private final UnreadInput unread = new UnreadInput(budget);
     private final EmbeddedChannel socket = new EmbeddedChannel(unread);
     private boolean disconnected;
+    private long gapNanos;
     private final OpenExchange exchange =
             new OpenExchange(budget, CLIENT, true, unread, thread, Duration.ofMinutes(1), () -> disconnected = true);
     private final ServerSession session = new ServerSession(
@@ -68,7 +69,8 @@ class ServerSessionTest {
             (calls, answers) -> unanswered.addAll(Collections.nCopies(calls.size(), answers)),
             exchange,
             admission,
-            thread);
+            thread,
+            (_, _) -> gapNanos);
 
     @AfterEach
     void everyChargeComesBack() {
@@ -89,6 +91,24 @@ class ServerSessionTest {
         assertThat(thread.tasks).hasSize(1);
         run();
         assertThat(stream.sent).extracting(Answers::getAnswersCount).containsExactly(100);
+    }
+
+    @Test
+    void theNodesGapHoldsAnAnswerOnlyIfAnotherCanJoinIt() {
+        gapNanos = Duration.ofMillis(900).toNanos();
+        for (int i = 0; i < 3; i++) {
+            receive(1);
+            answerAll(SMALL);
+            run();
+        }
+        assertThat(thread.longestDelayNanos).isZero();
+        // The gap may be over if this thread is held up.
+        for (int tries = 0; thread.longestDelayNanos == 0 && tries < 1_000; tries++) {
+            receive(2);
+            answerAll(SMALL);
+            run();
+        }
+        assertThat(thread.longestDelayNanos).isBetween(1L, gapNanos);
     }
 
     @Test

@@ -11,6 +11,9 @@ import org.slf4j.LoggerFactory;
 final class FrameBatcher {
     private static final Logger LOG = LoggerFactory.getLogger(FrameBatcher.class);
 
+    /// About what an entry and its acknowledgement take of Raft's batches, for each of the two.
+    private static final int BYTES_PER_ROW = 128;
+
     interface Route {
         boolean hasRoom();
 
@@ -19,17 +22,20 @@ final class FrameBatcher {
         }
 
         /// Takes ownership of a frame that is not yet sealed.
-        void carry(ByteBuf frame, int messages);
+        void carry(OutgoingFrame frame);
     }
 
     private final NettyLoop loop;
     private final Route route;
+    private final TrafficCounters.Messages counts;
     private final Runnable flush = this::flush;
     private @Nullable ByteBuf frame;
     private int messages;
+    private boolean isUrgent;
     private int expectedBytes = 1024;
 
-    FrameBatcher(NettyLoop loop, Route route) {
+    FrameBatcher(NettyLoop loop, Route route, TrafficCounters.Messages counts) {
+        this.counts = counts;
         this.loop = loop;
         this.route = route;
     }
@@ -45,12 +51,17 @@ final class FrameBatcher {
             }
             frame = Frames.begin(PeerBuffers.ALLOCATOR.directBuffer(expectedBytes));
             messages = 0;
+            isUrgent = false;
             loop.atTurnEnd(flush);
         }
-        messages++;
+        counts.add(channel);
+        int start = frame.writerIndex();
         if (!Frames.add(frame, channel, key, writer)) {
             LOG.error("Dropped a {} message for group {}: it is over {} bytes", channel, key, Frames.MAX_MESSAGE_BYTES);
         }
+        messages += 1 + (channel == Network.Channel.RAFT_BATCH ? (frame.writerIndex() - start) / BYTES_PER_ROW : 0);
+        // A thin link has a longer gap than a busy one, and a probe that waited for it would find its peer late.
+        isUrgent |= channel == Network.Channel.PROBE;
         if (frame.writerIndex() >= Frames.FULL_BYTES) {
             flush();
         }
@@ -61,7 +72,7 @@ final class FrameBatcher {
         if (full != null) {
             frame = null;
             expectedBytes = Math.clamp(2L * full.writerIndex(), 1024, 64 << 10);
-            route.carry(full, messages);
+            route.carry(new OutgoingFrame(full, messages, isUrgent));
         }
     }
 }

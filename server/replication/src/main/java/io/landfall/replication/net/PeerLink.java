@@ -15,10 +15,7 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -47,22 +44,18 @@ final class PeerLink implements FrameBatcher.Route {
     private static final long FAST_RESEND_NANOS = 3_000_000;
     private static final long TCP_TIMEOUT_NANOS = 200_000_000;
 
-    private record HeldFrame(ByteBuf frame, long dueNanos) {}
+    private record HeldFrame(OutgoingFrame frame, long dueNanos) {}
 
     private final NettyNetwork network;
     private final NettyLoop loop;
     private final int peer;
     private final Bootstrap bootstrap;
 
-    /// Frames that wait for the network's next turn, or for the present attempt to connect. They are dropped if that
-    /// fails.
-    private final Queue<ByteBuf> waiting = new ConcurrentLinkedQueue<>();
+    /// Frames also wait here for the present attempt to connect. They are dropped if that fails.
+    private final SendQueue waiting;
 
     private final Queue<HeldFrame> heldUp = new ArrayDeque<>();
     private final PacketCounter packetCounter = new PacketCounter();
-    private final AtomicLong waitingBytes = new AtomicLong();
-    private final AtomicBoolean writeIsDue = new AtomicBoolean();
-    private final Runnable writeWaiting = this::writeWaiting;
 
     private volatile @Nullable Connection connection;
     private volatile long backoffNanos;
@@ -71,7 +64,8 @@ final class PeerLink implements FrameBatcher.Route {
     /// The introduction lists every founder, so only a peer that has said it is empty gets one.
     private boolean peerIsEmpty;
 
-    PeerLink(NettyNetwork network, NettyLoop loop, int peer, Class<? extends Channel> socketType) {
+    PeerLink(NettyNetwork network, NettyLoop loop, int peer, Class<? extends Channel> socketType, LinkPace pace) {
+        this.waiting = new SendQueue(loop, pace, this::writeWaiting);
         this.network = network;
         this.loop = loop;
         this.peer = peer;
@@ -90,18 +84,17 @@ final class PeerLink implements FrameBatcher.Route {
     public boolean hasRoom() {
         Connection present = connection;
         Channel open = present == null ? null : present.welcomed;
-        return waitingBytes.get() < MAX_UNSENT_BYTES && (open == null || open.isWritable());
+        return waiting.bytes() < MAX_UNSENT_BYTES && (open == null || open.isWritable());
     }
 
     @Override
-    public void carry(ByteBuf frame, int messages) {
-        network.traffic().messages.add(messages);
+    public void carry(OutgoingFrame frame) {
         network.traffic().frames.increment();
-        Frames.seal(frame);
+        Frames.seal(frame.bytes());
         long delayNanos = network.faults().delayNanos(peer);
         double loss = network.faults().loss(peer);
         if (delayNanos == 0 && loss == 0) {
-            enqueue(frame);
+            waiting.add(frame);
         } else {
             loop.execute(() -> holdUp(frame, delayNanos, loss));
         }
@@ -109,7 +102,7 @@ final class PeerLink implements FrameBatcher.Route {
 
     /// A fault, for tests. TCP repairs one loss at once, and a second only after its timeout. Later frames wait for
     /// that.
-    private void holdUp(ByteBuf frame, long delayNanos, double loss) {
+    private void holdUp(OutgoingFrame frame, long delayNanos, double loss) {
         long nanos = delayNanos;
         if (ThreadLocalRandom.current().nextDouble() < loss) {
             packetCounter.addResent();
@@ -119,7 +112,7 @@ final class PeerLink implements FrameBatcher.Route {
         heldUp.add(held);
         loop.schedule(nanos, () -> {
             while (!heldUp.isEmpty() && loop.nanoTime() - heldUp.element().dueNanos >= 0) {
-                enqueue(heldUp.remove().frame);
+                waiting.add(heldUp.remove().frame);
             }
         });
     }
@@ -137,24 +130,6 @@ final class PeerLink implements FrameBatcher.Route {
         return (present == null || present.unansweredPings <= 1) && backoffNanos == 0;
     }
 
-    private void enqueue(ByteBuf frame) {
-        waitingBytes.addAndGet(frame.capacity());
-        waiting.add(frame);
-        if (loop.isInTurn()) {
-            writeWaiting();
-        } else if (!writeIsDue.get() && writeIsDue.compareAndSet(false, true)) {
-            loop.execute(writeWaiting);
-        }
-    }
-
-    private @Nullable ByteBuf takeWaiting() {
-        ByteBuf frame = waiting.poll();
-        if (frame != null) {
-            waitingBytes.addAndGet(-frame.capacity());
-        }
-        return frame;
-    }
-
     private Connection connect() {
         if (connection == null) {
             connection = new Connection();
@@ -164,7 +139,6 @@ final class PeerLink implements FrameBatcher.Route {
     }
 
     private void writeWaiting() {
-        writeIsDue.set(false);
         if (waiting.isEmpty()) {
             return;
         }
@@ -173,12 +147,14 @@ final class PeerLink implements FrameBatcher.Route {
         Channel open = present.welcomed;
         if (open != null) {
             long bytes = 0;
-            for (ByteBuf frame; (frame = takeWaiting()) != null; ) {
+            for (ByteBuf frame; (frame = waiting.take()) != null; ) {
                 present.framesInDoubt++;
                 bytes += frame.readableBytes();
                 var _ = open.write(frame, open.voidPromise());
             }
             open.flush();
+            waiting.wrote();
+            network.traffic().writes.increment();
             packetCounter.wrote(open, bytes);
         }
     }
@@ -338,9 +314,7 @@ final class PeerLink implements FrameBatcher.Route {
             connection = null;
             failedAttempts += welcomed == null && !peerIsEmpty ? 1 : 0;
             backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
-            for (ByteBuf frame; (frame = takeWaiting()) != null; ) {
-                frame.release();
-            }
+            waiting.clear();
             if (socket != null && socket.isRegistered()) {
                 var _ = socket.close();
             }

@@ -153,6 +153,41 @@ class NettyNetworkTest {
     }
 
     @Test
+    void theFirstMessageLeavesAtOnceAndThoseInItsGapLeaveWithAProbeOrAFullPacket() throws Exception {
+        a.network.paceLinks(() -> (_, _) -> Duration.ofHours(1).toNanos());
+        Loop loop = a.loops.get(1);
+        Runnable probe = () -> loop.execute(() -> a.network.send(loop, 1, Network.Channel.PROBE, 0, _ -> {}));
+        a.sendUntil(1, b.received);
+        for (Runnable release : List.of(probe, () -> a.send(1, 0, new byte[SendQueue.FULL_PACKET_BYTES]))) {
+            a.send(1, 3, new byte[1]);
+            for (Received early; (early = b.received.poll(100, MILLISECONDS)) != null; ) {
+                assertThat(early.key).isZero();
+            }
+            release.run();
+            while (b.received.take().key != 3) {
+                // One of those that opened the connection.
+            }
+        }
+    }
+
+    @Test
+    void heldMessagesLeaveInOrderWhenTheGapEnds() throws Exception {
+        a.network.paceLinks(() -> (_, _) -> MILLISECONDS.toNanos(20));
+        a.sendUntil(1, b.received);
+        for (int size = 1; size <= 100; size++) {
+            a.send(1, 3, new byte[size]);
+            Thread.sleep(1);
+        }
+        for (int size = 1; size <= 100; ) {
+            Received message = b.received.take();
+            if (message.key == 3) {
+                assertThat(message.bytes).hasSize(size++);
+            }
+        }
+        assertThat(a.network.counters().get("peer_messages_raft")).isGreaterThan(100);
+    }
+
+    @Test
     void aReceiverLearnsWhereToAnswer() throws Exception {
         a.sendUntil(1, b.received);
         assertThat(b.sendUntil(0, a.received).from).isEqualTo(1);
