@@ -159,18 +159,20 @@ class ScanResponse(_message.Message):
     def __init__(self, revision: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
 class ChangesRequest(_message.Message):
-    __slots__ = ("collection", "after", "limit", "local", "wait")
+    __slots__ = ("collection", "after", "limit", "local", "wait", "following")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     LOCAL_FIELD_NUMBER: _ClassVar[int]
     WAIT_FIELD_NUMBER: _ClassVar[int]
+    FOLLOWING_FIELD_NUMBER: _ClassVar[int]
     collection: str
     after: int
     limit: int
     local: bool
     wait: _duration_pb2.Duration
-    def __init__(self, collection: _Optional[str] = ..., after: _Optional[int] = ..., limit: _Optional[int] = ..., local: bool = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+    following: bool
+    def __init__(self, collection: _Optional[str] = ..., after: _Optional[int] = ..., limit: _Optional[int] = ..., local: bool = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., following: bool = ...) -> None: ...
 
 class ChangesResponse(_message.Message):
     __slots__ = ("revision", "changes")
@@ -205,7 +207,7 @@ class Write(_message.Message):
     def __init__(self, key: _Optional[str] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., deleted: bool = ...) -> None: ...
 
 class Transaction(_message.Message):
-    __slots__ = ("id", "timeout", "hold", "parts", "since_micros", "dated_by_ping", "urgent", "call_id", "fingerprint")
+    __slots__ = ("id", "timeout", "hold", "parts", "since_micros", "dated_by_ping", "urgent", "call_id", "fingerprint", "atomic")
     ID_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_FIELD_NUMBER: _ClassVar[int]
     HOLD_FIELD_NUMBER: _ClassVar[int]
@@ -215,6 +217,7 @@ class Transaction(_message.Message):
     URGENT_FIELD_NUMBER: _ClassVar[int]
     CALL_ID_FIELD_NUMBER: _ClassVar[int]
     FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    ATOMIC_FIELD_NUMBER: _ClassVar[int]
     id: str
     timeout: _duration_pb2.Duration
     hold: _duration_pb2.Duration
@@ -224,7 +227,8 @@ class Transaction(_message.Message):
     urgent: bool
     call_id: int
     fingerprint: str
-    def __init__(self, id: _Optional[str] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., hold: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., since_micros: _Optional[int] = ..., dated_by_ping: bool = ..., urgent: bool = ..., call_id: _Optional[int] = ..., fingerprint: _Optional[str] = ...) -> None: ...
+    atomic: bool
+    def __init__(self, id: _Optional[str] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., hold: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., parts: _Optional[_Iterable[_Union[Part, _Mapping]]] = ..., since_micros: _Optional[int] = ..., dated_by_ping: bool = ..., urgent: bool = ..., call_id: _Optional[int] = ..., fingerprint: _Optional[str] = ..., atomic: bool = ...) -> None: ...
 
 class Part(_message.Message):
     __slots__ = ("collection", "revision", "checks", "actions")
@@ -321,7 +325,7 @@ class Declined(_message.Message):
     def __init__(self, note: _Optional[str] = ..., cause: _Optional[_Union[Reason, str]] = ..., collections: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("id", "outcome", "parts", "reason", "retryable", "other_attempt", "message", "repair_name", "closure", "time", "replay", "declined", "fate")
+    __slots__ = ("id", "outcome", "parts", "reason", "retryable", "other_attempt", "message", "repair_name", "closure", "time", "replay", "declined", "fate", "without_revisions", "locked")
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         KIND_UNSPECIFIED: _ClassVar[Outcome.Kind]
@@ -347,6 +351,8 @@ class Outcome(_message.Message):
     REPLAY_FIELD_NUMBER: _ClassVar[int]
     DECLINED_FIELD_NUMBER: _ClassVar[int]
     FATE_FIELD_NUMBER: _ClassVar[int]
+    WITHOUT_REVISIONS_FIELD_NUMBER: _ClassVar[int]
+    LOCKED_FIELD_NUMBER: _ClassVar[int]
     id: str
     outcome: Outcome.Kind
     parts: _containers.RepeatedCompositeFieldContainer[PartOutcome]
@@ -360,7 +366,9 @@ class Outcome(_message.Message):
     replay: bool
     declined: Declined
     fate: Fate
-    def __init__(self, id: _Optional[str] = ..., outcome: _Optional[_Union[Outcome.Kind, str]] = ..., parts: _Optional[_Iterable[_Union[PartOutcome, _Mapping]]] = ..., reason: _Optional[_Union[Reason, str]] = ..., retryable: bool = ..., other_attempt: _Optional[str] = ..., message: _Optional[str] = ..., repair_name: _Optional[str] = ..., closure: _Optional[_Union[Closure, _Mapping]] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., replay: bool = ..., declined: _Optional[_Union[Declined, _Mapping]] = ..., fate: _Optional[_Union[Fate, _Mapping]] = ...) -> None: ...
+    without_revisions: bool
+    locked: LockedKey
+    def __init__(self, id: _Optional[str] = ..., outcome: _Optional[_Union[Outcome.Kind, str]] = ..., parts: _Optional[_Iterable[_Union[PartOutcome, _Mapping]]] = ..., reason: _Optional[_Union[Reason, str]] = ..., retryable: bool = ..., other_attempt: _Optional[str] = ..., message: _Optional[str] = ..., repair_name: _Optional[str] = ..., closure: _Optional[_Union[Closure, _Mapping]] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., replay: bool = ..., declined: _Optional[_Union[Declined, _Mapping]] = ..., fate: _Optional[_Union[Fate, _Mapping]] = ..., without_revisions: bool = ..., locked: _Optional[_Union[LockedKey, _Mapping]] = ...) -> None: ...
 
 class Fate(_message.Message):
     __slots__ = ("name", "state", "attempt", "outcome", "attempts", "unlisted", "next_id")
@@ -605,7 +613,7 @@ class Route(_message.Message):
     def __init__(self, node: _Optional[int] = ..., ledger_shards: _Optional[int] = ..., wall_micros: _Optional[int] = ..., unfit: bool = ..., queued_micros: _Optional[int] = ...) -> None: ...
 
 class Failure(_message.Message):
-    __slots__ = ("code", "message", "retry_after_millis", "first", "pruned_through", "fate", "other_request", "saturated_key")
+    __slots__ = ("code", "message", "retry_after_millis", "first", "pruned_through", "fate", "other_request", "saturated_key", "locked")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MILLIS_FIELD_NUMBER: _ClassVar[int]
@@ -614,6 +622,7 @@ class Failure(_message.Message):
     FATE_FIELD_NUMBER: _ClassVar[int]
     OTHER_REQUEST_FIELD_NUMBER: _ClassVar[int]
     SATURATED_KEY_FIELD_NUMBER: _ClassVar[int]
+    LOCKED_FIELD_NUMBER: _ClassVar[int]
     code: int
     message: str
     retry_after_millis: int
@@ -622,7 +631,20 @@ class Failure(_message.Message):
     fate: Fate
     other_request: bool
     saturated_key: SaturatedKey
-    def __init__(self, code: _Optional[int] = ..., message: _Optional[str] = ..., retry_after_millis: _Optional[int] = ..., first: _Optional[_Union[Outcome, _Mapping]] = ..., pruned_through: _Optional[int] = ..., fate: _Optional[_Union[Fate, _Mapping]] = ..., other_request: bool = ..., saturated_key: _Optional[_Union[SaturatedKey, _Mapping]] = ...) -> None: ...
+    locked: LockedKey
+    def __init__(self, code: _Optional[int] = ..., message: _Optional[str] = ..., retry_after_millis: _Optional[int] = ..., first: _Optional[_Union[Outcome, _Mapping]] = ..., pruned_through: _Optional[int] = ..., fate: _Optional[_Union[Fate, _Mapping]] = ..., other_request: bool = ..., saturated_key: _Optional[_Union[SaturatedKey, _Mapping]] = ..., locked: _Optional[_Union[LockedKey, _Mapping]] = ...) -> None: ...
+
+class LockedKey(_message.Message):
+    __slots__ = ("collection", "key", "transaction", "group")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    key: str
+    transaction: str
+    group: str
+    def __init__(self, collection: _Optional[str] = ..., key: _Optional[str] = ..., transaction: _Optional[str] = ..., group: _Optional[str] = ...) -> None: ...
 
 class SaturatedKey(_message.Message):
     __slots__ = ("collection", "key")

@@ -145,7 +145,7 @@ final class Attempts {
         } else if (draft.checkedStandIn()) {
             runAgain();
         } else {
-            walk.then(submit(ledger, header(), draft, walk.deadline()), (outcome, failure) -> {
+            walk.then(submit(ledger, header(draft), draft, walk.deadline()), (outcome, failure) -> {
                 if (failure == null) {
                     onOutcome(outcome, draft);
                 } else {
@@ -162,6 +162,9 @@ final class Attempts {
     /** A read was refused, or got no answer. */
     private void onFailed(Throwable error) {
         if (error instanceof LandfallException e && e.code() == Status.Code.DEADLINE_EXCEEDED) {
+            if (e.locked().isPresent()) {
+                walk.met(e.locked());
+            }
             walk.runOutOfTime("A read failed. " + e.getMessage());
         } else {
             walk.failUnlessDecided(error);
@@ -176,6 +179,7 @@ final class Attempts {
             result.complete(outcome);
             return;
         }
+        walk.met(loss.locked());
         // A failed add is never final after a read of a staged value, and a hot key would show one every time.
         // Nor may staged values be followed for ever: their writers may be giving way to this call's own turns.
         if (draft.readProvisionalValue()
@@ -401,8 +405,9 @@ final class Attempts {
                 via.submit(header.setSinceMicros(time.micros()).setDatedByPing(time.byPing()), parts, deadline));
     }
 
-    private Transaction.Builder header() {
-        Transaction.Builder transaction = Transaction.newBuilder().setId(walk.id());
+    private Transaction.Builder header(Draft draft) {
+        Transaction.Builder transaction =
+                Transaction.newBuilder().setId(walk.id()).setAtomic(settings.atomic || draft.isAtomic());
         if (settings.hold != null) {
             transaction.setHold(Ledger.duration(settings.hold.toNanos()));
         }

@@ -38,6 +38,22 @@ public sealed class Draft permits ReadingDraft {
     private final Map<String, PartDraft> parts = new LinkedHashMap<>();
     private int expectedBytes = 2 * FRAMING_BYTES;
     private boolean ended;
+    private boolean atomic;
+
+    /**
+     * Makes the transaction atomic: it is never partial, and is answered after one round instead of two, {@link
+     * Outcome.Committed#hasRevisions without revisions}. That is not the default, because its keys stay locked, to
+     * readers too, while a group that it needs has no majority. Choose it if a partial could not be repaired, or if
+     * rounds are slow. See docs/concepts/atomic.md and journal/atomic.md.
+     */
+    public synchronized Draft atomic() {
+        atomic = true;
+        return this;
+    }
+
+    synchronized boolean isAtomic() {
+        return atomic;
+    }
 
     public Draft put(String collection, String key, String text) {
         return act(collection, key, new DraftAction.PutText(requireNonNull(text)));
@@ -159,7 +175,10 @@ public sealed class Draft permits ReadingDraft {
             throw Unicode.refusal();
         }
         try {
-            return Transaction.newBuilder().mergeFrom(encoded.fields()).setId(id);
+            return Transaction.newBuilder()
+                    .mergeFrom(encoded.fields())
+                    .setId(id)
+                    .setAtomic(isAtomic());
         } catch (InvalidProtocolBufferException impossible) {
             throw new IllegalStateException(impossible);
         }

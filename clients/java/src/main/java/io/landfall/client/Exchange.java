@@ -70,6 +70,9 @@ final class Exchange {
     private String lastProblem = "no node answered";
     private @Nullable Answer lastPending;
 
+    /** It explains more than a later try does, which may be too short to be told. */
+    private @Nullable Failure lastLocked;
+
     Exchange(Cluster cluster, Call call, EncodedParts parts, long deadline, Until until) {
         this.parts = parts;
         this.cluster = cluster;
@@ -201,6 +204,7 @@ final class Exchange {
     }
 
     private void onFailure(Failure failure, Link from) {
+        lastLocked = failure.hasLocked() ? failure : lastLocked;
         switch (Status.fromCodeValue(failure.getCode()).getCode()) {
             case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED, ABORTED, INTERNAL, UNKNOWN ->
                 onNoAnswer(from, failure.getMessage());
@@ -264,6 +268,11 @@ final class Exchange {
         expired = true;
         if (lastPending != null) {
             result.complete(lastPending);
+        } else if (lastLocked != null) {
+            fail(new LandfallException(lastLocked.toBuilder()
+                    .setCode(Status.Code.DEADLINE_EXCEEDED.value())
+                    .setMessage("No answer in time (" + lastLocked.getMessage() + ").")
+                    .build()));
         } else {
             fail(new LandfallException(Status.Code.DEADLINE_EXCEEDED, "No answer in time (" + lastProblem + ")."));
         }

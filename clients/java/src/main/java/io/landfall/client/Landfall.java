@@ -160,7 +160,10 @@ public final class Landfall implements AutoCloseable {
      * answers for a whole deadline; follow again after the last revision seen.
      */
     public Stream<Change> followChanges(String collection, long after) {
-        var request = ChangesRequest.newBuilder().setCollection(collection).setAfter(after);
+        var request = ChangesRequest.newBuilder()
+                .setCollection(collection)
+                .setAfter(after)
+                .setFollowing(true);
         return pages(page(AsyncLandfall::changes, request.build()), page -> true, page -> {
                     request.setAfter(page.getChangesCount() > 0 ? lastRevision(page) : request.getAfter());
                     return page(

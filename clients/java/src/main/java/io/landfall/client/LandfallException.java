@@ -2,6 +2,7 @@ package io.landfall.client;
 
 import io.grpc.Status;
 import io.landfall.api.Failure;
+import io.landfall.api.LockedKey;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.SaturatedKey;
 import java.util.Optional;
@@ -67,6 +68,11 @@ public final class LandfallException extends RuntimeException {
      */
     public Optional<SaturatedKey> saturatedKey() {
         return failure.hasSaturatedKey() ? Optional.of(failure.getSaturatedKey()) : Optional.empty();
+    }
+
+    /** For {@code DEADLINE_EXCEEDED}: the key that an atomic transaction kept the call from, and what that waits for. */
+    public Optional<LockedKey> locked() {
+        return failure.hasLocked() ? Optional.of(failure.getLocked()) : Optional.empty();
     }
 
     /** For changes that are past their retention: the last revision that has been pruned. Those after it remain. */

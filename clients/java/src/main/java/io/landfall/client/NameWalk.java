@@ -3,11 +3,13 @@ package io.landfall.client;
 import io.grpc.Status;
 import io.landfall.api.Declined;
 import io.landfall.api.Fate.State;
+import io.landfall.api.LockedKey;
 import io.landfall.api.Outcome.Kind;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -38,6 +40,7 @@ final class NameWalk {
     private final boolean isRepair;
     private final long deadline;
     private int number = 1;
+    private @Nullable LockedKey locked;
 
     NameWalk(Ledger ledger, String name, long deadline, CompletableFuture<Outcome> result) {
         isRepair = name.indexOf('~') >= 0;
@@ -253,7 +256,19 @@ final class NameWalk {
     }
 
     void runOutOfTime(String why) {
-        settle(loss(Reason.TIMED_OUT).setRetryable(true).setMessage(why));
+        var loss = loss(Reason.TIMED_OUT).setRetryable(true).setMessage(why);
+        if (locked != null) {
+            loss.setLocked(locked)
+                    .setMessage("Key '" + locked.getKey() + "' of '" + locked.getCollection()
+                            + "' stayed locked by the atomic transaction '" + locked.getTransaction() + "'"
+                            + (locked.getGroup().isEmpty() ? "." : ", which waits for '" + locked.getGroup() + "'."));
+        }
+        settle(loss);
+    }
+
+    /** Notes what kept its latest attempt or read from a key, in case time runs out. */
+    void met(Optional<LockedKey> lock) {
+        locked = lock.orElse(null);
     }
 
     void loseAsStale(String why) {

@@ -4,6 +4,7 @@ import com.google.protobuf.Timestamp;
 import io.landfall.api.Attempt;
 import io.landfall.api.Closure;
 import io.landfall.api.Fate.State;
+import io.landfall.api.LockedKey;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
 import java.time.Instant;
@@ -57,11 +58,30 @@ public sealed interface Outcome {
         return answer().hasFate() ? Optional.of(new Fate(answer().getFate(), Optional.of(this))) : Optional.empty();
     }
 
+    /** For a loss or a pending outcome: the key that an atomic transaction kept it from, if this call waited for it. */
+    default Optional<LockedKey> locked() {
+        return answer().hasLocked() ? Optional.of(answer().getLocked()) : Optional.empty();
+    }
+
     /** Every part landed. */
     record Committed(io.landfall.api.Outcome answer) implements Outcome {
+        /** False if it is atomic, and its parts had yet to get their revisions. A lookup has them. */
+        public boolean hasRevisions() {
+            return !answer.getWithoutRevisions();
+        }
+
         @Override
         public boolean equals(@Nullable Object other) {
-            return other instanceof Committed that && lasting(answer).equals(lasting(that.answer));
+            return other instanceof Committed that
+                    && (hasRevisions() && that.hasRevisions()
+                            ? lasting(answer).equals(lasting(that.answer))
+                            : withoutRevisions().equals(that.withoutRevisions()));
+        }
+
+        private io.landfall.api.Outcome withoutRevisions() {
+            var bare = lasting(answer).toBuilder().setWithoutRevisions(true);
+            bare.getPartsBuilderList().forEach(PartOutcome.Builder::clearRevision);
+            return bare.build();
         }
 
         @Override
@@ -182,6 +202,7 @@ public sealed interface Outcome {
                 .clearMessage()
                 .clearReplay()
                 .clearFate()
+                .clearLocked()
                 .build();
     }
 }

@@ -37,6 +37,7 @@ public final class Settings implements Cloneable {
     @Nullable
     Duration timeout;
 
+    boolean atomic;
     Credentials credentials = Credentials.defaults();
     boolean waitOutOverload = true;
     int maxOpenCalls = 400_000;
@@ -98,6 +99,13 @@ public final class Settings implements Cloneable {
     public Settings withHold(Duration hold) {
         Settings copy = clone();
         copy.hold = hold;
+        return copy;
+    }
+
+    /** Makes every {@code transact} and repair {@link Draft#atomic atomic}, which says why that is not the default. */
+    public Settings withAtomic(boolean atomic) {
+        Settings copy = clone();
+        copy.atomic = atomic;
         return copy;
     }
 

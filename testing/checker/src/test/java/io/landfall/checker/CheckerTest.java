@@ -289,6 +289,22 @@ class CheckerTest {
                         "ran afterwards",
                         s -> s.expire("rival", "final rival").moveAfter("stock", "final rival")),
                 new Lie("expiry", "an open partial", s -> s.expire("half", "final half")),
+                new Lie("atomic-whole", "a partial", s -> s.change("half", "hold:'0.5s'", "atomic:true")),
+                new Lie(
+                        "atomic-whole",
+                        "no revisions, though not atomic",
+                        s -> s.answerEarly().changeAll("atomic:true, ", "")),
+                new Lie(
+                        "atomic-whole",
+                        "locked by one that is not atomic",
+                        s -> s.answer(
+                                "early read",
+                                "{failure:{code:14, message:'locked', locked:{collection:'a', key:'seats', transaction:'stock'}}}")),
+                new Lie("atomic-seen", "a read misses it", s -> s.answerEarly().moveAfter("resend", "early read")),
+                new Lie(
+                        "true-outcomes",
+                        "a revision that it says it lacks",
+                        s -> s.change("resend", "outcome:'COMMITTED'", "outcome:'COMMITTED', withoutRevisions:true")),
                 new Lie("well-formed", "a collection forgotten", s -> s.answer("early read", NOT_FOUND)),
                 new Lie(
                         "well-formed",
@@ -333,6 +349,11 @@ class CheckerTest {
                 .containsEntry("committed", 3L)
                 .containsEntry("lost", 5L)
                 .containsEntry("partial", 1L);
+    }
+
+    @Test
+    void anAtomicCommitMayBeAnsweredWithoutItsRevisions() {
+        assertThat(Checker.check(new Story().answerEarly().history()).broken()).isEmpty();
     }
 
     @Test

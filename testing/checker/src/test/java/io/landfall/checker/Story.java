@@ -20,7 +20,7 @@ final class Story {
     private static final String STOCKED =
             "{id:'stock', outcome:'COMMITTED', parts:[{collection:'a', state:'LANDED', revision:1}]}";
     private static final String TAKE_SEAT = "{collection:'a', actions:[{add:{key:'seats', delta:-1, min:0}}]}";
-    private static final String BOOK = "{id:'book', callId:7, parts:[" + TAKE_SEAT
+    private static final String BOOK = "{id:'book', atomic:true, callId:7, parts:[" + TAKE_SEAT
             + ", {collection:'b', checks:[{key:'order', revision:0}], actions:[{put:{key:'order', text:'x'}}]}]}";
     private static final String BOOKED = "{id:'book', outcome:'COMMITTED', parts:["
             + "{collection:'a', state:'LANDED', revision:2}, {collection:'b', state:'LANDED', revision:1}]}";
@@ -160,6 +160,13 @@ final class Story {
         String call = steps.get(indexOf("late")).call().replace("'seats'", "'beds'");
         steps.add(indexOf("late"), new Step("racer", 0, call, null));
         return answer("late", null);
+    }
+
+    /// Answers the first booking as an atomic one usually is.
+    Story answerEarly() {
+        return answer(
+                "resend",
+                "{outcome:{withoutRevisions:true, " + BOOKED.substring(1).replaceAll(", revision:.", "") + "}");
     }
 
     /// Has the partial give back its add with an upper bound. The racer's is 9.

@@ -151,6 +151,7 @@ final class Booking {
                 .setId(number == 1 ? name : name + "~" + number)
                 .setCallId(callId)
                 .setFingerprint(fingerprint);
+        transaction.setAtomic(workload.drawAtomic());
         if (racing) {
             transaction.setHold(Durations.ZERO);
         } else if (world.chance(plan.shortHolds())) {
@@ -272,6 +273,9 @@ final class Booking {
         Outcome outcome = result.heard().getOutcome();
         switch (outcome.getOutcome()) {
             case COMMITTED, PARTIAL -> {
+                if (outcome.getWithoutRevisions()) {
+                    workload.lookFor(transaction);
+                }
                 if (world.chance(0.03)) {
                     attempt(); // as if the application had crashed before it heard
                 } else {

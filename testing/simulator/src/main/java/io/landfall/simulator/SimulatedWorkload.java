@@ -8,12 +8,14 @@ import io.landfall.api.Check;
 import io.landfall.api.CreateCollectionRequest;
 import io.landfall.api.DeclineRequest;
 import io.landfall.api.OutcomeRequest;
+import io.landfall.api.Part;
 import io.landfall.api.PartialsRequest;
 import io.landfall.api.Put;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.ScanRequest;
 import io.landfall.api.Transaction;
 import io.landfall.checker.facts.Dossier;
+import io.landfall.checker.facts.Use;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,11 +35,48 @@ final class SimulatedWorkload {
     private int declines;
     private int booking;
     private boolean stopped;
+    private double atomicShare;
 
     SimulatedWorkload(World world, Plan plan, Calls calls) {
         this.world = world;
         this.plan = plan;
         this.calls = calls;
+    }
+
+    /// From now on, this share of the attempts is atomic.
+    void mixInAtomic(double share) {
+        atomicShare = share;
+    }
+
+    boolean drawAtomic() {
+        return atomicShare > 0 && world.chance(atomicShare);
+    }
+
+    /// Asks at once for what an atomic commit wrote, while its COMMITs may still be on their way.
+    void lookFor(Transaction committed) {
+        for (Part part : stopped ? List.<Part>of() : committed.getPartsList()) {
+            String collection = part.getCollection();
+            Call.Builder call = Call.newBuilder();
+            switch (world.random().nextInt(6)) {
+                case 0 ->
+                    call.setScan(ScanRequest.newBuilder()
+                            .setCollection(collection)
+                            .setPrefix(world.pick(List.of("order/", "stock/"))));
+                case 1 ->
+                    call.setChanges(ChangesRequest.newBuilder()
+                            .setCollection(collection)
+                            .setLimit(1));
+                case 2 -> call.setLookup(OutcomeRequest.newBuilder().setId(committed.getId()));
+                default ->
+                    call.setRead(ReadRequest.newBuilder()
+                            .setCollection(collection)
+                            .addAllKeys(Use.byKey(part).keySet().stream()
+                                    .filter(key -> !key.isEmpty())
+                                    .sorted()
+                                    .toList()));
+            }
+            calls.send(call, _ -> {});
+        }
     }
 
     /// Keeps asking until the collection is there.

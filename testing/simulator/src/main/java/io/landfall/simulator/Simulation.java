@@ -97,6 +97,7 @@ public final class Simulation {
         cluster = new SimulatedCluster(world, plan);
         calls = new Calls(world, cluster, diary);
         workload = new SimulatedWorkload(world, plan, calls);
+        workload.mixInAtomic(atomicShare(seed));
         retainer = new Retainer(world, cluster, diary);
         life = hasFormerMembers ? new Life(0, null, 0.01) : Life.draw(world, plan);
         budget = new FaultBudget(cluster);
@@ -109,6 +110,11 @@ public final class Simulation {
     /// Every fourth seed, apart from those near zero and those with former members.
     private static boolean hasSmallMessages(long seed) {
         return Math.abs(seed) >= 1000 && seed < FIRST_WITH_FORMER_MEMBERS && seed % 4 == 0;
+    }
+
+    /// Three seeds in five mix atomic transactions with the others.
+    private static double atomicShare(long seed) {
+        return List.of(0.0, 0.2, 0.5, 0.0, 0.85).get(Math.floorMod(seed, 5));
     }
 
     /// @param seed a negative one relays messages, as a large cluster does

@@ -21,6 +21,10 @@ final class ClientOptions {
     @Option(names = "--whole-collection", description = "Checks the revision of each collection read, not of each key.")
     boolean wholeCollection;
 
+    /// Saves one of a booking's two rounds. Off, because it is in the clients too. See journal/atomic.md.
+    @Option(names = "--atomic", description = "Makes every booking atomic.")
+    boolean atomic;
+
     @Option(names = "--hold-ms", paramLabel = "MS", description = "How long a staged part is safe from rivals.")
     @Nullable
     Long holdMs;
@@ -55,7 +59,10 @@ final class ClientOptions {
 
     Settings settings() {
         // The benchmark bounds what is in flight itself, in bookings.
-        Settings settings = Settings.defaults().withWaitOutOverload(!shed).withMaxOpenCalls(Integer.MAX_VALUE);
+        Settings settings = Settings.defaults()
+                .withAtomic(atomic)
+                .withWaitOutOverload(!shed)
+                .withMaxOpenCalls(Integer.MAX_VALUE);
         if (naive) {
             settings = settings.withHold(Duration.ZERO).withTurns(Settings.Turns.NEVER);
         }

@@ -161,7 +161,9 @@ final class LockManager {
         LockRequest blocked = null;
         for (LockRequest lockRequest : part.lockRequests) {
             Reason failed = lockRequest.failedCheck();
-            if (failed != Reason.NONE) {
+            if (failed == Reason.EXISTS && awaitsAtomicWrite(lockRequest)) {
+                blocked = lockRequest;
+            } else if (failed != Reason.NONE) {
                 bar(part, failed, lockRequest.lock.key);
                 return;
             }
@@ -169,7 +171,8 @@ final class LockManager {
         }
         for (LockRequest lockRequest : part.lockRequests) {
             if (blocked == null && lockRequest.failedAdd() != Reason.NONE) {
-                if (Arrays.stream(part.lockRequests).noneMatch(LockRequest::mayGoStale)) {
+                if (!awaitsAtomicWrite(lockRequest)
+                        && Arrays.stream(part.lockRequests).noneMatch(LockRequest::mayGoStale)) {
                     bar(part, lockRequest.failedAdd(), lockRequest.lock.key);
                     return;
                 }
@@ -187,6 +190,9 @@ final class LockManager {
         }
         for (LockRequest lockRequest : part.lockRequests) {
             blocked = isBlocked(lockRequest) ? lockRequest : blocked;
+        }
+        if (blocked != null && part.isNew()) {
+            parts.atomics().explainWait(part, nowNanos);
         }
         if (blocked == null) {
             letIn(part);
@@ -206,6 +212,17 @@ final class LockManager {
             }
             markBlocked(part, Metric.WAITED_FOR_RIVAL, blocked.lock);
         }
+    }
+
+    /// Whether a refusal would miss a write that may have been answered as committed before the part arrived. A stale
+    /// revision need not wait, since it never comes back.
+    private boolean awaitsAtomicWrite(LockRequest lockRequest) {
+        LivePart part = lockRequest.part;
+        boolean awaits = part.isNew() && parts.atomics().writeOf(lockRequest.lock, part.arrival) != null;
+        if (awaits && !part.blockedOnce) {
+            context.mark(Metric.REFUSAL_AWAITED_ATOMIC);
+        }
+        return awaits;
     }
 
     private void claim(LivePart part) {
@@ -375,7 +392,7 @@ final class LockManager {
         while (lockRequest != null && lockRequest.markPressed(pass, kind)) {
             LivePart holder = lockRequest.part;
             lockRequest = lockRequest.next; // Revoking the holder clears that link.
-            if (!holder.committing && nowNanos - holder.holdStartNanos >= holdAgainst(waiter, holder)) {
+            if (holder.isRevocable() && nowNanos - holder.holdStartNanos >= holdAgainst(waiter, holder)) {
                 parts.revoke(holder);
             } else if (isLeftOver(holder, waiter)) {
                 reportLeftOver(holder);

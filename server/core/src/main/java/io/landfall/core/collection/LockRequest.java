@@ -107,11 +107,12 @@ final class LockRequest {
     }
 
     /// See [OrderedCommits]. Those ahead of the latest holder had their places in the serial order before it was
-    /// staged.
+    /// staged. An ordinary part's COMMIT must be able to revoke those ahead, so it never goes behind an atomic one.
     private boolean mayStageBehindHolders() {
         return isBlind()
                 && part.isNew()
                 && lock.firstHolder() instanceof LockRequest holder
+                && (part.header.isAtomic() || !holder.part.header.isAtomic())
                 && holder.mode == LockMode.EXCLUSIVE
                 && holder.part.last;
     }

@@ -50,6 +50,7 @@ final class PartTable {
     private final NewestTickets newest = new NewestTickets();
 
     private final RecentDeletions deletions;
+    private final AtomicParts atomics;
 
     /// Parts that were finished before their keys had been fetched.
     private final Set<LivePart> stillFetching = new HashSet<>();
@@ -72,6 +73,7 @@ final class PartTable {
         this.cache = cache;
         this.whole = whole;
         deletions = new RecentDeletions(replica.revision());
+        atomics = new AtomicParts(context);
         replica.receipts().watermarks().forEach(this::raise);
         replica.receipts().forEach((ticket, partState) -> {
             newest.note(ticket);
@@ -96,9 +98,14 @@ final class PartTable {
         part.overtakenAt = logged.overtakenAt();
         if (!logged.revoked()) {
             part.reserve(context.nanoTime());
+            atomics.staged(part);
         } else if (part.overtakenAt == null) {
             revoked.add(part);
         }
+    }
+
+    AtomicParts atomics() {
+        return atomics;
     }
 
     /// No part may be added or finished meanwhile.
@@ -196,6 +203,7 @@ final class PartTable {
             part.requestWhole(whole);
         }
         part.lastContactNanos = context.nanoTime();
+        part.arrival = atomics.now();
         live.add(part, hash(ticket));
         newest.note(ticket);
         return part;
@@ -235,6 +243,7 @@ final class PartTable {
             context.mark(Metric.RESTAGED);
         }
         reserve(part);
+        atomics.staged(part);
         tellAsker(part, part.partState);
     }
 
@@ -443,6 +452,7 @@ final class PartTable {
         part.partState = partState;
         part.leaveLocks(cache);
         live.remove(part);
+        atomics.finished(part);
         if (wasNew && !part.isLoaded()) {
             releaseMemoryOnceFetched(part);
         } else {

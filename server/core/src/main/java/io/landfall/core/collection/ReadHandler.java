@@ -17,10 +17,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Serves reads. An up-to-date one sees all that the leader has decided, and is answered once that has committed. A
-/// tentative one is answered at once, and its reader's part checks it later.
+/// tentative one is answered at once, and its reader's part checks it later. Both first wait for [AtomicParts].
 final class ReadHandler {
     private static final int MAX_ANSWER_BYTES = 3 << 20;
 
@@ -32,6 +33,8 @@ final class ReadHandler {
     private final TurnTable turns;
     private final LockManager lockManager;
     private final TentativeValues tentative;
+    private final AtomicParts atomics;
+    private final WaitingReads waiting;
 
     ReadHandler(
             GroupContext context,
@@ -41,7 +44,11 @@ final class ReadHandler {
             KeyLock whole,
             TurnTable turns,
             LockManager lockManager,
-            TentativeValues tentative) {
+            TentativeValues tentative,
+            AtomicParts atomics,
+            WaitingReads waiting) {
+        this.atomics = atomics;
+        this.waiting = waiting;
         this.context = context;
         this.proposals = proposals;
         this.replica = replica;
@@ -52,8 +59,9 @@ final class ReadHandler {
         this.tentative = tentative;
     }
 
-    /// Takes no lock, and never waits for a staged part. Without a turn nothing would keep the meaning of a provisional
-    /// revision in memory, so a read that meets an uncommitted write waits for the round.
+    /// Takes no lock, and waits for no staged part but an atomic one. Without a turn nothing would keep the meaning of
+    /// a
+    /// provisional revision in memory, so a read that meets an uncommitted write waits for the round.
     void read(ReplyAddress from, ToCollection.Read request) {
         read(from, request, pin(request));
     }
@@ -61,7 +69,7 @@ final class ReadHandler {
     private void read(ReplyAddress from, ToCollection.Read request, KeyLock[] locks) {
         if (!areLoaded(locks)) {
             cache.whenLoaded(Arrays.asList(locks), () -> read(from, request, locks));
-        } else if (request.tentative() && areCommitted(locks)) {
+        } else if (request.tentative() && areCommitted(locks) && !haveAtomicWrite(locks)) {
             answerNow(from, locks, null, false);
         } else {
             answerOnceConfirmed(from, locks, false);
@@ -106,9 +114,7 @@ final class ReadHandler {
 
         @Override
         void refuse(ToGateway refusal) {
-            for (KeyLock lock : locks) {
-                cache.unpin(lock);
-            }
+            unpin(locks);
             context.reply(from, refusal);
         }
     }
@@ -119,11 +125,24 @@ final class ReadHandler {
     }
 
     void scan(ReplyAddress from, ToCollection.Scan request) {
-        proposals.hold(() -> replica.answerScan(from, request));
+        answerRange(from, request.range()::contains, () -> replica.answerScan(from, request));
     }
 
     void changes(ReplyAddress from, ToCollection.ListChanges request) {
-        proposals.hold(() -> replica.answerChanges(from, request));
+        Runnable answer = () -> replica.answerChanges(from, request);
+        if (request.following()) {
+            proposals.hold(answer);
+        } else {
+            answerRange(from, _ -> true, answer);
+        }
+    }
+
+    private void answerRange(ReplyAddress to, Predicate<Bytes> range, Runnable answer) {
+        waiting.add(to, moment -> atomics.writeIn(range, moment), () -> proposals.hold(answer), () -> {});
+    }
+
+    private boolean haveAtomicWrite(KeyLock[] locks) {
+        return atomics.writeOf(locks, atomics.now()) != null;
     }
 
     private KeyLock[] pin(ToCollection.Read request) {
@@ -167,6 +186,21 @@ final class ReadHandler {
     }
 
     private void answerOnceConfirmed(ReplyAddress to, KeyLock[] locks, boolean contended) {
+        if (haveAtomicWrite(locks)) {
+            waiting.add(
+                    to, moment -> atomics.writeOf(locks, moment), () -> confirm(to, locks, true), () -> unpin(locks));
+        } else {
+            confirm(to, locks, contended);
+        }
+    }
+
+    private void unpin(KeyLock[] locks) {
+        for (KeyLock lock : locks) {
+            cache.unpin(lock);
+        }
+    }
+
+    private void confirm(ReplyAddress to, KeyLock[] locks, boolean contended) {
         proposals.hold(answer(to, locks, null, whole.state.revision(), contended));
     }
 

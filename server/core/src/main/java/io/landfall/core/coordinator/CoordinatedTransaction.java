@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /// - COMMIT is sent only once BEGIN is durable and every part has been staged.
 /// - A loss is recorded only if no COMMIT can ever have been sent: a part is refused, or the first coordinator gave
 ///   up before sending one. Any other outcome waits until every part is final.
+/// - An atomic transaction is committed from the moment that COMMIT may be sent, and is never called pending after it.
 /// - Silence proves nothing. The only response to it is to ask again.
 final class CoordinatedTransaction {
     private enum Phase {
@@ -74,6 +75,8 @@ final class CoordinatedTransaction {
     /// When COMMIT was sent, if every part was staged first.
     private long stagedNanos;
     private boolean staged;
+    /// Whether it is known to be committed, though its parts may only be staged.
+    private boolean committedEarly;
     private @Nullable FailedAddCheck failedAdd;
 
     CoordinatedTransaction(
@@ -97,7 +100,7 @@ final class CoordinatedTransaction {
                 .forEach(collection -> participants.add(new Participant(
                         context, transactions.collectionTracker().of(collection), ticket, question)));
         callers = new WaitingCallers(context, ledger.proposals(), record, this::soFar);
-        requests = isInherited() ? new InheritedRequests(context, participants, question) : null;
+        requests = isInherited() ? new InheritedRequests(context, participants, question, commitsEarly()) : null;
     }
 
     /// Starts as the first coordinator. If a collection has gone quiet, the others are asked only once it answers, so
@@ -144,7 +147,19 @@ final class CoordinatedTransaction {
         }
         advance();
         if (requests != null) {
-            requests.hear(partReply);
+            requests.hear(partReply, committedEarly);
+        }
+    }
+
+    /// Tells an atomic part why it is still staged.
+    void overdue(int collection) {
+        if (header.isAtomic()) {
+            int awaited = participants.stream()
+                    .filter(participant -> durablyBegun && phase == Phase.STAGING && participant.isAsking())
+                    .mapToInt(Participant::collection)
+                    .findFirst()
+                    .orElse(context.group());
+            context.send(collection, new ToCollection.Awaits(ticket, awaited));
         }
     }
 
@@ -238,7 +253,7 @@ final class CoordinatedTransaction {
     }
 
     private void renewOrCommit() {
-        long hold = header.holdNanos();
+        long hold = header.isAtomic() ? 0 : header.holdNanos();
         long now = context.nanoTime();
         boolean renewable = hold >= ALWAYS_RENEWED_HOLD_NANOS || (hold > 0 && !renewed);
         if (renewable && any(participant -> !participant.isFresh(hold, now))) {
@@ -290,6 +305,21 @@ final class CoordinatedTransaction {
     private void settle(Verb verb) {
         phase = Phase.SETTLING;
         askAll(verb);
+        if (verb == Verb.COMMIT && commitsEarly()) {
+            commitEarly();
+        }
+    }
+
+    /// A repair is committed only once its record has closed the partial.
+    private boolean commitsEarly() {
+        return header.isAtomic() && !record.isRepair();
+    }
+
+    /// Every part is staged for good, and nobody can give up any more, so any successor would commit it too.
+    private void commitEarly() {
+        committedEarly = true;
+        context.mark(Metric.COMMITTED_EARLY);
+        callers.answerSubmits(soFar());
     }
 
     /// A failed add ends the client's request, so it is reported only once every check of the transaction has passed.
@@ -415,7 +445,9 @@ final class CoordinatedTransaction {
     }
 
     TransactionOutcome soFar() {
-        return TransactionOutcome.pending(shares()).stamped(binding.stamp());
+        TransactionOutcome.Kind kind =
+                committedEarly ? TransactionOutcome.Kind.COMMITTED : TransactionOutcome.Kind.PENDING;
+        return new TransactionOutcome(kind, Reason.NONE, 0, shares(), binding.stamp());
     }
 
     /// Only this coordinator has the parts, so a successor could not stage them. One that waits for a quiet
@@ -428,6 +460,7 @@ final class CoordinatedTransaction {
     OpenTransaction describe(long nowNanos) {
         return new OpenTransaction(
                 header.id(),
+                header.isAtomic(),
                 nowNanos - startNanos,
                 participants.stream().map(Participant::collection).toList(),
                 participants.stream()

@@ -11,6 +11,7 @@ import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.AttemptStamp;
 import io.landfall.core.model.CallOrigin;
+import io.landfall.core.model.LockedKey;
 import io.landfall.core.model.NameFate;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
@@ -124,7 +125,12 @@ public final class Coordinator implements LeaderRole {
             case ToLedger.Blocked(Ticket ticket, int collection) ->
                 transactions.ifOpen(ticket, transaction -> transaction.blocked(collection));
             case ToLedger.Wound(Ticket ticket) -> transactions.ifOpen(ticket, CoordinatedTransaction::wound);
-            case ToLedger.Overdue overdue -> orphans.overdue(overdue);
+            case ToLedger.LockedOut(Ticket ticket, LockedKey lock) ->
+                transactions.ifOpen(ticket, transaction -> transaction.callers().lockedOut(lock));
+            case ToLedger.Overdue overdue -> {
+                transactions.ifOpen(overdue.ticket(), transaction -> transaction.overdue(overdue.collection()));
+                orphans.overdue(overdue);
+            }
             case ToLedger.AwaitsWatermark(int collection) ->
                 transactions.collectionTracker().of(collection).touch();
             case ToLedger.ListPartials request -> partials.list(from, request);

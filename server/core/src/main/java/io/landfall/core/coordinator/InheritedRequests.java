@@ -17,8 +17,10 @@ import java.util.SequencedMap;
 /// ledger's silence does not show that the transaction is pending.
 ///
 /// Invariant: a request goes on only once the ticket is closed, or a part that was asked *after the request arrived*
-/// has
-/// said that it is not committed. In the second case nobody had been told "committed" when the request began.
+/// has said that it is not committed. In the second case nobody had been told "committed" when the request began.
+///
+/// An atomic transaction is answered while its parts are only staged, so that proves nothing of it. Its requests go on
+/// once this coordinator knows that it is committed, or that a part never will be.
 final class InheritedRequests {
     private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(500);
 
@@ -31,11 +33,14 @@ final class InheritedRequests {
     private final List<Participant> participants;
     private final SequencedMap<ReplyAddress, Waiting> waiting = new LinkedHashMap<>();
     private final long firstQuestion;
+    private final boolean commitsEarly;
+    private boolean knownCommitted;
     private long question;
     private long askedNanos;
 
     /// @param legsQuestion where the legs' own questions start
-    InheritedRequests(GroupContext context, List<Participant> participants, long legsQuestion) {
+    InheritedRequests(GroupContext context, List<Participant> participants, long legsQuestion, boolean commitsEarly) {
+        this.commitsEarly = commitsEarly;
         this.context = context;
         this.participants = participants;
         firstQuestion = legsQuestion + OWN_QUESTIONS;
@@ -43,7 +48,8 @@ final class InheritedRequests {
     }
 
     void add(ReplyAddress from, Runnable serve) {
-        if (participants.stream().anyMatch(participant -> isNeverCommitted(participant.partState()))) {
+        if (knownCommitted
+                || participants.stream().anyMatch(participant -> isNeverCommitted(participant.partState()))) {
             serve.run();
         } else {
             waiting.putLast(from, new Waiting(++question, serve));
@@ -51,8 +57,9 @@ final class InheritedRequests {
         }
     }
 
-    void hear(ToLedger.PartReply partReply) {
-        if (isNeverCommitted(partReply.partState())) {
+    void hear(ToLedger.PartReply partReply, boolean committedEarly) {
+        knownCommitted = committedEarly;
+        if (knownCommitted || isNeverCommitted(partReply.partState())) {
             releaseAll();
         } else if (!partReply.partState().isFinal()
                 && partReply.question() > firstQuestion
@@ -86,7 +93,9 @@ final class InheritedRequests {
 
     private void ask() {
         askedNanos = context.nanoTime();
-        participants.forEach(participant -> participant.peek(question));
+        if (!commitsEarly) {
+            participants.forEach(participant -> participant.peek(question));
+        }
     }
 
     private static boolean isNeverCommitted(PartState partState) {

@@ -6,6 +6,8 @@ import io.landfall.core.ledger.LedgerRecord;
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.LockedKey;
+import io.landfall.core.model.NameFate;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.Metric;
@@ -28,12 +30,17 @@ final class WaitingCallers {
     /// A larger transaction is slow by itself.
     private static final int MOST_TIMED_BYTES = 32 << 10;
 
+    /// How long a lookup of an atomic commit waits for its revisions, at least. They usually take a round.
+    private static final int REVISIONS_WAIT_MILLIS = 2_000;
+
     private final GroupContext context;
     private final ProposalBatcher proposals;
     private final LedgerRecord record;
     private final Supplier<TransactionOutcome> soFar;
     private final List<Caller> callers = new ArrayList<>(1);
     private @Nullable ReplyAddress timed;
+    private @Nullable LockedKey lock;
+    private boolean committedEarly;
 
     WaitingCallers(
             GroupContext context, ProposalBatcher proposals, LedgerRecord record, Supplier<TransactionOutcome> soFar) {
@@ -54,12 +61,20 @@ final class WaitingCallers {
         timed = null;
     }
 
+    void lockedOut(LockedKey by) {
+        lock = by;
+    }
+
     void addSubmit(ReplyAddress address, int waitMillis) {
-        add(address, waitMillis, true, null);
+        if (committedEarly) {
+            answerCommitted(address, soFar.get());
+        } else {
+            add(address, waitMillis, true, null);
+        }
     }
 
     void addLookup(ReplyAddress address, int waitMillis) {
-        add(address, waitMillis, false, null);
+        add(address, committedEarly ? Math.max(waitMillis, REVISIONS_WAIT_MILLIS) : waitMillis, false, null);
     }
 
     /// The task runs as soon as the outcome is decided, before any other attempt can begin. If the wait ends first,
@@ -70,7 +85,7 @@ final class WaitingCallers {
 
     private void add(ReplyAddress address, int waitMillis, boolean submitted, @Nullable Runnable instead) {
         if (waitMillis == 0) {
-            answerPending(address);
+            answerSoFar(address);
             return;
         }
         callers.add(new Caller(address, context.nanoTime() + MILLISECONDS.toNanos(waitMillis), submitted, instead));
@@ -81,13 +96,23 @@ final class WaitingCallers {
         for (int i = 0; i < callers.size(); i++) {
             Caller caller = callers.get(i);
             if (nowNanos - caller.deadlineNanos >= 0) {
-                answerPending(caller.address);
+                answerSoFar(caller.address);
             } else {
                 callers.set(kept++, caller);
             }
         }
         if (kept < callers.size()) {
             callers.subList(kept, callers.size()).clear();
+        }
+    }
+
+    /// For an atomic commit. The other callers go on waiting, for its revisions.
+    void answerSubmits(TransactionOutcome commit) {
+        committedEarly = true;
+        for (int i = callers.size() - 1; i >= 0; i--) {
+            if (callers.get(i).submitted) {
+                answerCommitted(callers.remove(i).address, commit);
+            }
         }
     }
 
@@ -102,10 +127,9 @@ final class WaitingCallers {
                         : outcome.kind() == TransactionOutcome.Kind.LOST ? Metric.LOST : Metric.PARTIAL);
         for (Caller caller : callers) {
             if (committed && caller.submitted && !record.isRepair()) {
-                context.reply(
-                        caller.address, new ToGateway.OutcomeReply(outcome, false, null, caller.address.equals(timed)));
+                answerCommitted(caller.address, outcome);
             } else if (caller.instead == null) {
-                proposals.answer(caller.address, new ToGateway.OutcomeReply(outcome, false, record.fate()));
+                proposals.answer(caller.address, reply(outcome, record.fate()));
             }
         }
         // A task may bind the name to a fingerprint that the others were not checked against, so it goes last.
@@ -116,8 +140,16 @@ final class WaitingCallers {
         }
     }
 
-    private void answerPending(ReplyAddress address) {
-        TransactionOutcome pending = soFar.get();
-        proposals.answer(address, new ToGateway.OutcomeReply(pending, false, record.fateWhileOpen(pending)));
+    private void answerCommitted(ReplyAddress address, TransactionOutcome commit) {
+        context.reply(address, new ToGateway.OutcomeReply(commit, false, null, address.equals(timed)));
+    }
+
+    private void answerSoFar(ReplyAddress address) {
+        TransactionOutcome outcome = soFar.get();
+        proposals.answer(address, reply(outcome, record.fateWhileOpen(outcome)));
+    }
+
+    private ToGateway.OutcomeReply reply(TransactionOutcome outcome, NameFate fate) {
+        return new ToGateway.OutcomeReply(outcome, false, fate, false, outcome.landed() ? null : lock);
     }
 }

@@ -3,6 +3,7 @@ package io.landfall.core.message;
 import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.directory.CatalogHistory;
+import io.landfall.core.model.LockedKey;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import io.landfall.core.wire.Numbered;
@@ -74,6 +75,9 @@ public final class MessageCodec {
             new Kind(49, ToLedger.Blocked.class, ToLedger.Blocked::read),
             new Kind(50, ToCollection.Last.class, ToCollection.Last::read),
             new Kind(51, ToCollection.Recheck.class, ToCollection.Recheck::read),
+            new Kind(70, ToGateway.Locked.class, in -> new ToGateway.Locked(LockedKey.read(in))),
+            new Kind(71, ToLedger.LockedOut.class, ToLedger.LockedOut::read),
+            new Kind(72, ToCollection.Awaits.class, ToCollection.Awaits::read),
             new Kind(52, ToLedger.AwaitsWatermark.class, in -> new ToLedger.AwaitsWatermark(in.integer())),
             new Kind(
                     53,

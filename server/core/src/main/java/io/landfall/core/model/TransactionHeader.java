@@ -9,13 +9,23 @@ import io.landfall.core.wire.Encoder;
 ///
 /// @param fingerprint of its content, to tell a resend from a reused ID; never 0
 /// @param sinceMicros when its first attempt began
+/// @param holdMillis or [#ATOMIC]
 public record TransactionHeader(TransactionId id, long fingerprint, long sinceMicros, int holdMillis) {
+    /// The hold that never ends. Nothing revokes such a part, so its transaction is never partial, and is committed as
+    /// soon as BEGIN is durable and every part is staged, unless its first coordinator has given up by then.
+    public static final int ATOMIC = Integer.MIN_VALUE;
+
+    public boolean isAtomic() {
+        return holdMillis == ATOMIC;
+    }
+
+    /// It must not be atomic.
     public long holdNanos() {
         return MILLISECONDS.toNanos(holdMillis);
     }
 
     public Encoder write(Encoder out) {
-        return id.write(out).fixed(fingerprint).number(sinceMicros).number(holdMillis);
+        return id.write(out).fixed(fingerprint).number(sinceMicros).number(Integer.toUnsignedLong(holdMillis));
     }
 
     public static void skip(Decoder in) {
@@ -29,6 +39,14 @@ public record TransactionHeader(TransactionId id, long fingerprint, long sinceMi
     }
 
     public static TransactionHeader read(Decoder in) {
-        return new TransactionHeader(TransactionId.read(in), in.fixed(), in.number(), in.integer());
+        return new TransactionHeader(TransactionId.read(in), in.fixed(), in.number(), readHold(in));
+    }
+
+    private static int readHold(Decoder in) {
+        long hold = in.number();
+        if (hold < 0 || hold > Integer.toUnsignedLong(ATOMIC)) {
+            throw new Decoder.Malformed("a hold is out of range");
+        }
+        return (int) hold;
     }
 }

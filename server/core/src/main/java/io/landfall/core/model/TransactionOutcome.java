@@ -100,6 +100,16 @@ public record TransactionOutcome(Kind kind, Reason reason, int otherAttempt, Lis
         return new TransactionOutcome(kind, reason, otherAttempt, parts, begun);
     }
 
+    /// Whether it is an atomic transaction's commit, of which some part has yet to get its revision. None is stored so.
+    public boolean lacksRevisions() {
+        for (int i = 0; kind == Kind.COMMITTED && i < parts.size(); i++) {
+            if (!(parts.get(i).partState instanceof PartState.Committed)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean landed() {
         return kind == Kind.COMMITTED || kind == Kind.PARTIAL;
     }

@@ -88,6 +88,11 @@ public enum Metric {
     /// A blind write was staged behind a rival that had yet to commit, and a COMMIT had to wait for such a rival.
     STAGED_BEHIND,
     COMMIT_WAITED,
+    /// An atomic transaction was known to be committed, before its parts were.
+    COMMITTED_EARLY,
+    /// A read, a scan or a page of changes waited for a staged atomic part, and a refusal did.
+    READ_AWAITED_ATOMIC,
+    REFUSAL_AWAITED_ATOMIC,
     REVOKED,
     RESTAGED,
     COMMITTED_AFTER_REVOCATION,

@@ -20,11 +20,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Judges each answer as it arrives, and keeps those that can be judged only at the end.
 final class Answers {
     final Map<TransactionId, TransactionOutcome> outcomes = new HashMap<>();
+    final Set<TransactionId> committedEarly = new HashSet<>();
     final Map<Bytes, Closure> closures = new HashMap<>();
     final Set<Bytes> declined = new HashSet<>();
     final Set<TransactionId> expired = new HashSet<>();
@@ -65,6 +67,10 @@ final class Answers {
         if (outcome.kind() == TransactionOutcome.Kind.PENDING) {
             return;
         }
+        if (outcome.lacksRevisions()) {
+            committedEarly.add(id);
+            return;
+        }
         TransactionOutcome first = outcomes.computeIfAbsent(id, _ -> outcome);
         require(Arrays.equals(encoded(first), encoded(outcome)), "an outcome has changed", id, first, outcome);
         if (outcome.reason() == Reason.DECLINED) {
@@ -76,6 +82,26 @@ final class Answers {
         Encoder out = new Encoder();
         outcome.write(out);
         return out.toArray();
+    }
+
+    /// The parts in a collection that are only staged, though their callers have been told "committed".
+    List<CommittedLogs.Share> promisedIn(int collection) {
+        return logs.shares.values().stream()
+                .map(shares -> shares.get(collection))
+                .filter(share -> share != null && share.isOpen && committedEarly.contains(share.header.id()))
+                .toList();
+    }
+
+    /// A part that was dropped had another ticket of the same ID.
+    static void requireSeen(List<CommittedLogs.Share> promised, Predicate<Bytes> isRead, long revision) {
+        for (CommittedLogs.Share share : promised) {
+            boolean isWritten =
+                    share.part.touches().stream().anyMatch(touch -> touch.writes() && isRead.test(touch.key()));
+            require(
+                    !isWritten || (!share.isOpen && share.revision <= revision),
+                    "an atomic commit is missed",
+                    share.header.id());
+        }
     }
 
     /// @param revisionBefore the collection's, when the read was sent

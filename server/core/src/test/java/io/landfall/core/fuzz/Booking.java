@@ -82,7 +82,9 @@ final class Booking {
                         attempt.id,
                         fingerprint,
                         sinceMicros,
-                        dice.any(scene.mix.work().holdsMillis())),
+                        scene.atomic > 0 && dice.chance(scene.atomic)
+                                ? TransactionHeader.ATOMIC
+                                : dice.any(scene.mix.work().holdsMillis())),
                 List.copyOf(attempt.parts.keySet()),
                 bodies,
                 dice.pick(1, 30, 300, 5000, 5000, 5000, 20_000),
@@ -98,6 +100,9 @@ final class Booking {
         TransactionId id = submit.header().id();
         scene.gateway.call(clients.shardOf(name), submit, 9000, answer -> {
             TransactionOutcome.Kind kind = clients.answers.hear(id, answer);
+            if (kind == TransactionOutcome.Kind.COMMITTED && submit.header().isAtomic()) {
+                submit.collections().forEach(clients::look);
+            }
             if (kind == TransactionOutcome.Kind.LOST) {
                 scene.after(dice.below(dice.pick(1, 30) * MILLI), this::attempt);
             } else if (kind == TransactionOutcome.Kind.PARTIAL) {

@@ -130,7 +130,7 @@ final class Clients {
         });
     }
 
-    private void look(int collection) {
+    void look(int collection) {
         int before = scene.logs.revision(collection);
         int after = dice.below(before + 1);
         List<Bytes> keys = List.of(content.sharedKey(), content.sharedKey());
@@ -139,11 +139,21 @@ final class Clients {
             case 1 -> new ToCollection.Scan(Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, 1000);
             default -> new ToCollection.AwaitChanges(new ToCollection.ListChanges(after, 50, false), dice.pick(0, 100));
         };
+        List<CommittedLogs.Share> promised = answers.promisedIn(collection);
         gateway.call(collection, request, 3000, answer -> {
             switch (answer) {
-                case ToGateway.KeyStates states -> answers.judgeConfirmedRead(collection, keys, states, before);
-                case ToGateway.Page page -> answers.judgeScan(collection, page, before);
-                case ToGateway.Changes page -> answers.judgeChanges(collection, after, page, before);
+                case ToGateway.KeyStates states -> {
+                    answers.judgeConfirmedRead(collection, keys, states, before);
+                    Answers.requireSeen(promised, keys::contains, states.revision());
+                }
+                case ToGateway.Page page -> {
+                    answers.judgeScan(collection, page, before);
+                    Answers.requireSeen(promised, _ -> true, page.states().revision());
+                }
+                case ToGateway.Changes page -> {
+                    answers.judgeChanges(collection, after, page, before);
+                    Answers.requireSeen(promised, _ -> true, page.revision());
+                }
                 case null, default -> {}
             }
         });

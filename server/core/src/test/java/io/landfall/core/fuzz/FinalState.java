@@ -91,6 +91,13 @@ final class FinalState {
         require(outcome != null || answers.expired.contains(attempt.id), "a staged ID has no outcome", attempt.id);
         boolean isWhole = shares.size() == attempt.parts.size()
                 && shares.values().stream().allMatch(CommittedLogs.Share::landed);
+        require(
+                !header.isAtomic()
+                        || shares.values().stream()
+                                .allMatch(share ->
+                                        share.revokedNanos == CommittedLogs.NEVER && share.landed() == isWhole),
+                "an atomic transaction is revoked or partial",
+                attempt.id);
         if (!isWhole && shares.values().stream().noneMatch(share -> share.revision > 0)) {
             return;
         }
@@ -139,6 +146,13 @@ final class FinalState {
         }
         answers.outcomes.forEach((id, outcome) ->
                 require(!outcome.landed() || ids.contains(id), "an ID is said to have landed, and has not", id));
+        for (TransactionId id : answers.committedEarly) {
+            TransactionOutcome later = answers.outcomes.get(id);
+            require(
+                    ids.contains(id) && (later == null || later.kind() == TransactionOutcome.Kind.COMMITTED),
+                    "an atomic commit was taken back",
+                    id);
+        }
         answers.closures.forEach((name, closure) -> {
             boolean isRepaired = ids.stream().anyMatch(id -> name.equals(id.repairedName()));
             require((closure instanceof Closure.Repaired) == isRepaired, "a closure is wrong", name, closure);

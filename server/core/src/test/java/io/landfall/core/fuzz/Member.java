@@ -8,6 +8,7 @@ import io.landfall.core.ledger.LedgerReplica;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.MemoryAccount;
@@ -138,6 +139,9 @@ final class Member implements GroupContext {
 
     @Override
     public void reply(ReplyAddress to, Message message) {
+        if (message instanceof ToGateway.Locked) {
+            return;
+        }
         if (Gateway.sent(to)) {
             if (leadership != null) {
                 leadership.requests.remove(to);

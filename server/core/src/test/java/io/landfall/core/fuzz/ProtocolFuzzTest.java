@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 ///
 /// `-Dfuzz.from` and `-Dfuzz.seeds` choose other seeds. A single seed prints all that happens.
 class ProtocolFuzzTest {
-    private static final long USUAL_SEEDS = 500;
+    private static final long USUAL_SEEDS = Scene.FIRST_SEED_WITH_ATOMIC + 300;
     private static final long FROM = Long.getLong("fuzz.from", 0);
     private static final long SEEDS = Long.getLong("fuzz.seeds", USUAL_SEEDS);
 
@@ -42,6 +42,9 @@ class ProtocolFuzzTest {
             Metric.CANCELLED_BY_SUCCESSOR,
             Metric.ORPHAN_LOST,
             Metric.READ_STAGED,
+            Metric.COMMITTED_EARLY,
+            Metric.READ_AWAITED_ATOMIC,
+            Metric.REFUSAL_AWAITED_ATOMIC,
             Metric.WOUNDED);
 
     @Test

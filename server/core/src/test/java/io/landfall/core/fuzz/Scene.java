@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /// What all the parts of one seed share: time, chance, the groups and the network between them.
 final class Scene {
+    static final long FIRST_SEED_WITH_ATOMIC = 500;
     static final long MILLI = 1_000_000;
     static final long FIRST_WALL_MILLIS = 1_800_000_000_000L;
 
@@ -36,6 +37,10 @@ final class Scene {
 
     final Dice dice;
     final Mix mix;
+
+    /// The share of the attempts that are atomic.
+    final double atomic;
+
     final Map<Integer, Group> groups = new TreeMap<>();
     final CommittedLogs logs = new CommittedLogs();
     final Gateway gateway = new Gateway(this);
@@ -56,6 +61,7 @@ final class Scene {
     Scene(long seed, Map<Metric, Long> metrics, boolean verbose) {
         dice = new Dice(seed);
         mix = Mix.draw(dice);
+        atomic = seed < FIRST_SEED_WITH_ATOMIC ? 0 : dice.pick(0.0, 0.1, 0.5, 0.5, 0.9, 1.0);
         this.metrics = metrics;
         this.verbose = verbose;
     }

@@ -37,7 +37,7 @@ sealed interface StreamPosition {
             when changes.getLocal() ->
                 throw ApiException.invalid("a node's own copy cannot be followed; leave out \"local\"");
             case ChangesRequest changes ->
-                new Changes(changes.toBuilder().clearWait().build());
+                new Changes(changes.toBuilder().clearWait().setFollowing(true).build());
             case PartialFeedRequest partials ->
                 new Partials(partials.toBuilder().clearWait().build());
             default -> throw new IllegalStateException("no stream for " + request.getClass());

@@ -12,6 +12,7 @@ import io.landfall.api.Call;
 import io.landfall.api.Declined;
 import io.landfall.api.Fate;
 import io.landfall.api.FormRequest;
+import io.landfall.api.LockedKey;
 import io.landfall.api.Outcome;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.api.OverviewRequest;
@@ -22,6 +23,7 @@ import io.landfall.server.CallRunner;
 import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.calls.ClientCall;
 import io.landfall.server.calls.GivenTransaction;
+import io.landfall.server.calls.LockAdvice;
 import io.landfall.server.common.ApiException;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,11 +140,11 @@ final class Permissions implements Caller {
             case READ, SCAN, COLLECTION -> {}
             case OUTCOME -> {
                 requireInAll(level, answer.getOutcome());
-                return fates.narrow(answer);
+                return withVisibleLock(fates.narrow(answer));
             }
             case FAILURE -> {
                 requireInAll(READ, answer.getFailure().getFirst());
-                return fates.narrow(answer);
+                return withVisibleLock(fates.narrow(answer));
             }
             // It may have waited minutes for news.
             case CHANGES -> requireCurrent();
@@ -173,6 +175,22 @@ final class Permissions implements Caller {
             default -> require(ADMIN, EVERYWHERE);
         }
         return answer;
+    }
+
+    /// The holder's ID is shown, as that of any writer of the key is. The other collections that it touches are not.
+    private Answer withVisibleLock(Answer answer) {
+        LockedKey lock = answer.hasOutcome()
+                ? answer.getOutcome().getLocked()
+                : answer.getFailure().getLocked();
+        if (lock.getGroup().isEmpty() || may(READ, lock.getGroup())) {
+            return answer;
+        }
+        LockedKey cut = lock.toBuilder().clearGroup().build();
+        return answer.hasOutcome()
+                ? answer.toBuilder()
+                        .setOutcome(LockAdvice.with(answer.getOutcome(), cut))
+                        .build()
+                : answer.toBuilder().setFailure(LockAdvice.failure(cut)).build();
     }
 
     @Override

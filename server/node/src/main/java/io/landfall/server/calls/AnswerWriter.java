@@ -62,14 +62,16 @@ final class AnswerWriter {
         int response = begin(Answer.ResponseCase.OUTCOME);
         out.bytes(Outcome.ID_FIELD_NUMBER, id.bytes().array())
                 .number(Outcome.OUTCOME_FIELD_NUMBER, Outcome.Kind.COMMITTED_VALUE);
+        boolean withoutRevisions = commit.lacksRevisions();
         for (int i = 0; i < commit.parts().size(); i++) {
             TransactionOutcome.Share share = commit.parts().get(i);
             String collection =
                     requireNonNull(catalog.group(share.collection())).name();
+            long revision = withoutRevisions ? 0 : ((PartState.Committed) share.partState()).revision();
             int part = out.begin(Outcome.PARTS_FIELD_NUMBER);
             out.bytes(PartOutcome.COLLECTION_FIELD_NUMBER, collection.getBytes(UTF_8))
                     .number(PartOutcome.STATE_FIELD_NUMBER, PartOutcome.State.LANDED_VALUE)
-                    .number(PartOutcome.REVISION_FIELD_NUMBER, ((PartState.Committed) share.partState()).revision())
+                    .number(PartOutcome.REVISION_FIELD_NUMBER, revision)
                     .end(part);
         }
         long millis = commit.stamp().millis();
@@ -79,7 +81,9 @@ final class AnswerWriter {
                     .number(Timestamp.NANOS_FIELD_NUMBER, millis % 1000 * 1_000_000)
                     .end(time);
         }
-        out.flag(Outcome.REPLAY_FIELD_NUMBER, commit.stamp().isReplayFor(call)).end(response);
+        out.flag(Outcome.REPLAY_FIELD_NUMBER, commit.stamp().isReplayFor(call))
+                .flag(Outcome.WITHOUT_REVISIONS_FIELD_NUMBER, withoutRevisions)
+                .end(response);
         return this;
     }
 

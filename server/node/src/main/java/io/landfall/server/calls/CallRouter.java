@@ -109,7 +109,7 @@ public final class CallRouter {
             Consumer<ClientAnswer> traced = job.tracedId == null
                     ? answers
                     : gateway.bus().hops().started(job.tracedId, isRead, job.plan.group, arrivedNanos, answers);
-            start(job, new GatewayCall(job.call, requester, traced, gateway, batcher, shards, arrivedNanos));
+            start(job, new GatewayCall(job.call, requester, traced, gateway, batcher, catalog, arrivedNanos));
         }
     }
 
@@ -135,7 +135,7 @@ public final class CallRouter {
                     finish,
                     gateway,
                     batchers.getFirst(),
-                    shards,
+                    catalog,
                     gateway.loop().nanoTime());
             changeDirectory(exchange, request, _ -> exchange.answer(Answer.newBuilder()));
         });

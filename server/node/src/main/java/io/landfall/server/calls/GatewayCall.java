@@ -17,6 +17,7 @@ import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.Metric;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.budget.Reservation;
+import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.RequestLimits;
 import io.landfall.server.gateway.CongestionMeter;
@@ -37,7 +38,7 @@ final class GatewayCall {
     /// The group that the call is for, if it is for one.
     int group = Catalog.DIRECTORY;
 
-    private final int ledgerShards;
+    private final CatalogCache catalog;
     private final Consumer<ClientAnswer> answers;
     private final AnswerBatcher batcher;
     private @Nullable Reservation gathered;
@@ -48,9 +49,9 @@ final class GatewayCall {
             Consumer<ClientAnswer> answers,
             Gateway gateway,
             AnswerBatcher batcher,
-            int ledgerShards,
+            CatalogCache catalog,
             long startNanos) {
-        this.ledgerShards = ledgerShards;
+        this.catalog = catalog;
         this.call = call;
         this.requester = requester;
         this.answers = answers;
@@ -78,6 +79,8 @@ final class GatewayCall {
             fellBehind(through);
         } else if (answer instanceof ToGateway.Saturated saturated) {
             refuseTurn(saturated);
+        } else if (answer instanceof ToGateway.Locked locked) {
+            fail(LockAdvice.failure(LockAdvice.describe(locked.lock(), catalog.get())));
         } else {
             timedOut();
         }
@@ -102,7 +105,10 @@ final class GatewayCall {
     }
 
     private Route routeTo(int node) {
-        return Route.newBuilder().setNode(node).setLedgerShards(ledgerShards).build();
+        return Route.newBuilder()
+                .setNode(node)
+                .setLedgerShards(catalog.get().ledgerShards())
+                .build();
     }
 
     /// Where to write the response for [#answer(AnswerWriter)].

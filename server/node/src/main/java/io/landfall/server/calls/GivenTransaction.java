@@ -33,6 +33,7 @@ public final class GivenTransaction {
 
     long sinceMicros;
     boolean datedByPing;
+    boolean atomic;
     int callId;
     String fingerprint = "";
 
@@ -54,6 +55,7 @@ public final class GivenTransaction {
                     case Transaction.CALL_ID_FIELD_NUMBER << FIELD | FIXED32 -> callId = fields.in.readFixed32();
                     case Transaction.FINGERPRINT_FIELD_NUMBER << FIELD | SIZED ->
                         fingerprint = fields.text().toText();
+                    case Transaction.ATOMIC_FIELD_NUMBER << FIELD -> atomic = fields.in.readBool();
                     case Transaction.URGENT_FIELD_NUMBER << FIELD -> fields.in.readBool();
                     default -> throw ProtoReader.unknown(tag, Transaction.getDescriptor());
                 }

@@ -16,6 +16,7 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.CallOrigin;
+import io.landfall.core.model.LockedKey;
 import io.landfall.core.model.NameFate;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
@@ -199,6 +200,9 @@ final class LedgerCalls {
                 return;
             }
             Answer.Builder answer = Answer.newBuilder().setOutcome(outcome);
+            if (outcomeReply.lock() instanceof LockedKey lock) {
+                answer.setOutcome(LockAdvice.with(outcome, LockAdvice.describe(lock, known)));
+            }
             if (outcomeReply.outcome().kind() == TransactionOutcome.Kind.LOST
                     && outcomeReply.outcome().reason() != Reason.OTHER_ATTEMPT
                     && outcome.getFate().getState() != State.DECLINED) {
@@ -214,8 +218,9 @@ final class LedgerCalls {
             GatewayCall exchange, TransactionId id, CallOrigin origin, ToGateway.OutcomeReply reply) {
         AnswerWriter answer = exchange.writer().committed(id, reply.outcome(), origin.call(), catalog.get());
         if (reply.unhindered()) {
-            exchange.answerWithTiming(
-                    answer, CongestionMeter.Path.COMMIT, reply.outcome().parts());
+            CongestionMeter.Path path =
+                    reply.outcome().lacksRevisions() ? CongestionMeter.Path.ATOMIC_COMMIT : CongestionMeter.Path.COMMIT;
+            exchange.answerWithTiming(answer, path, reply.outcome().parts());
         } else {
             exchange.answer(answer);
         }

@@ -38,9 +38,11 @@ final class OutcomeMapper {
     static io.landfall.api.Outcome.Builder of(TransactionId id, TransactionOutcome outcome, Catalog catalog) {
         io.landfall.api.Outcome.Builder out =
                 io.landfall.api.Outcome.newBuilder().setIdBytes(ResponseMapper.wrap(id.bytes()));
+        out.setWithoutRevisions(outcome.lacksRevisions());
         for (TransactionOutcome.Share part : outcome.parts()) {
             String collection = requireNonNull(catalog.group(part.collection())).name();
-            out.addParts(part(outcome.kind(), part.partState()).setCollection(collection));
+            PartState shown = out.getWithoutRevisions() ? new PartState.Committed(0) : part.partState();
+            out.addParts(part(outcome.kind(), shown).setCollection(collection));
         }
         switch (outcome.kind()) {
             case COMMITTED -> out.setOutcome(io.landfall.api.Outcome.Kind.COMMITTED);

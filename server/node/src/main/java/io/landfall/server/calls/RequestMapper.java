@@ -72,9 +72,13 @@ public final class RequestMapper {
             }
             collections.add(group);
         }
-        long fingerprint = fingerprint(collections, bodies, scratch);
+        long fingerprint = fingerprint(collections, bodies, given.atomic, scratch);
         return new ToLedger.Submit(
-                new TransactionHeader(id, fingerprint, since(given.sinceMicros, given.datedByPing), hold),
+                new TransactionHeader(
+                        id,
+                        fingerprint,
+                        since(given.sinceMicros, given.datedByPing),
+                        given.atomic ? TransactionHeader.ATOMIC : hold),
                 collections,
                 bodies,
                 timeout,
@@ -185,7 +189,8 @@ public final class RequestMapper {
 
     static ToCollection.ListChanges changes(ChangesRequest request) {
         int limit = limit(request.getLimit(), RequestLimits.DEFAULT_PAGE, RequestLimits.PAGE);
-        return new ToCollection.ListChanges(revision(request.getAfter()), limit, request.getLocal());
+        return new ToCollection.ListChanges(
+                revision(request.getAfter()), limit, request.getLocal(), request.getFollowing());
     }
 
     static int limit(int asked, int usual, int most) {
@@ -239,11 +244,14 @@ public final class RequestMapper {
         return given;
     }
 
-    /// Covers the parts alone, so a resend may change its timeout or hold.
-    private static long fingerprint(List<Integer> collections, List<byte[]> bodies, Scratch scratch) {
+    /// Covers only the parts and whether it is atomic, so a resend may change its timeout or hold.
+    private static long fingerprint(List<Integer> collections, List<byte[]> bodies, boolean atomic, Scratch scratch) {
         MessageDigest digest = scratch.digest;
         Encoder outline = scratch.buffer.clear().integers(collections);
         bodies.forEach(body -> outline.number(body.length));
+        if (atomic) {
+            outline.flag(true);
+        }
         digest.update(outline.buffer(), 0, outline.size());
         bodies.forEach(digest::update);
         return shorten(digest.digest());

@@ -18,7 +18,8 @@ public final class CongestionMeter {
     /// Calls that take a different number of rounds, and so have their own [LatencyBaselines].
     public enum Path {
         READ,
-        COMMIT
+        COMMIT,
+        ATOMIC_COMMIT
     }
 
     /// The mean delay that clients' windows aim for.

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// Asks groups' leaders on behalf of clients, from one loop. Every request is safe to repeat, so it is sent again
 /// whenever the leader changes or stays silent, until it is answered or its deadline passes.
@@ -66,6 +67,9 @@ public final class Gateway {
         int sentRoute;
         int copies;
         long patienceNanos = ASK_AGAIN_NANOS;
+
+        /// Why the leader has yet to answer, if it has said.
+        ToGateway.@Nullable Locked locked;
 
         Pending(Errand errand, ReplyAddress address, long deadlineNanos) {
             this.errand = errand;
@@ -152,6 +156,12 @@ public final class Gateway {
     }
 
     public void answered(long call, ToGateway answer) {
+        if (answer instanceof ToGateway.Locked locked) {
+            if (pending.get(call) instanceof Pending open) {
+                open.locked = locked;
+            }
+            return;
+        }
         Pending waiting = pending.remove(call);
         if (waiting != null) {
             congestion.closed(waiting.address.client());
@@ -222,7 +232,8 @@ public final class Gateway {
         long now = loop().nanoTime();
         List<Pending> expired = new ArrayList<>();
         for (Pending call : pending.values()) {
-            if (now - call.deadlineNanos >= 0 || call.errand.requester().isGone()) {
+            if (now - call.deadlineNanos >= (call.locked == null ? 0 : -RETURN_TRIP_NANOS)
+                    || call.errand.requester().isGone()) {
                 expired.add(call);
             } else if (leaderCache.version(call.errand.group()) != call.sentRoute) {
                 send(call, now);
@@ -239,7 +250,11 @@ public final class Gateway {
             // A client that leaves may have thousands.
             scheduler.run(call.address.client(), 0, () -> {
                 transmit(call, new ToGateway.Cancel());
-                call.errand.timedOut();
+                if (call.locked == null) {
+                    call.errand.timedOut();
+                } else {
+                    call.errand.answered(call.locked);
+                }
             });
         }
         ticking = false;

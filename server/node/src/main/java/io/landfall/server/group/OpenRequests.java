@@ -165,7 +165,7 @@ final class OpenRequests {
 
     /// Sends an answer. A large one is charged, and takes its client's turn on the loop.
     void answer(ReplyAddress to, Message answer) {
-        Request request = to.inbox() < 0 ? find(to) : null;
+        Request request = to.inbox() < 0 && !(answer instanceof ToGateway.Locked) ? find(to) : null;
         if (request == null) {
             services.bus().reply(to, group, answer);
             return;

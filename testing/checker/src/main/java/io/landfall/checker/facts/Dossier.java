@@ -28,6 +28,7 @@ public final class Dossier {
     private final List<Operation> calls = new ArrayList<>(2);
     private final List<Told> told = new ArrayList<>(2);
     private @Nullable Told firstFinal;
+    private @Nullable Outcome withRevisions;
     private List<Part> parts = List.of();
     private List<Operation> submits = List.of();
 
@@ -50,6 +51,9 @@ public final class Dossier {
         told.add(new Told(by, outcome));
         if (isFinal(outcome) && by.endNanos() < finalNanos()) {
             firstFinal = told.getLast();
+        }
+        if (withRevisions == null && outcome.getOutcome() == Outcome.Kind.COMMITTED && !outcome.getWithoutRevisions()) {
+            withRevisions = outcome;
         }
     }
 
@@ -134,13 +138,23 @@ public final class Dossier {
                 .orElse(0);
     }
 
+    /// Whether all of its submits that were not rejected asked for that.
+    public boolean isAtomic() {
+        return submits.stream()
+                .filter(submit -> !submit.failedWith(Status.Code.ALREADY_EXISTS))
+                .map(submit -> submit.call().getSubmit().getAtomic())
+                .reduce(Boolean::logicalAnd)
+                .orElse(false);
+    }
+
     public boolean isFinal() {
         return firstFinal != null;
     }
 
-    /// The first final outcome that anyone was told, or an empty one.
+    /// The first final outcome that anyone was told, or an empty one. If that lacks its revisions, any that has them.
     public Outcome outcome() {
-        return firstFinal == null ? Outcome.getDefaultInstance() : firstFinal.outcome();
+        Outcome first = firstFinal == null ? Outcome.getDefaultInstance() : firstFinal.outcome();
+        return first.getWithoutRevisions() && withRevisions != null ? withRevisions : first;
     }
 
     public long finalNanos() {

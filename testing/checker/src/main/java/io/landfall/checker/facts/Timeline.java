@@ -39,6 +39,12 @@ public final class Timeline {
         return count == 0 ? null : floors.get(count - 1);
     }
 
+    /// When anyone was first told that this revision had been reached.
+    public long reachedNanos(long revision) {
+        int below = Search.countWhile(floors.size(), i -> floors.get(i).revision() < revision);
+        return below == floors.size() ? Long.MAX_VALUE : floors.get(below).by().endNanos();
+    }
+
     public long atLeast(long nanos) {
         Sighting highest = highestBefore(nanos);
         return highest == null ? 0 : highest.revision();

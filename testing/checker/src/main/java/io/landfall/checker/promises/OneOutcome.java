@@ -2,6 +2,7 @@ package io.landfall.checker.promises;
 
 import io.grpc.Status;
 import io.landfall.api.Outcome;
+import io.landfall.api.PartOutcome;
 import io.landfall.checker.Findings;
 import io.landfall.checker.Operation;
 import io.landfall.checker.facts.Dossier;
@@ -33,7 +34,16 @@ final class OneOutcome extends Promise {
 
     /// Only the words for people may differ, and what [ClosedOnce], [FatesAreTrue] and [ReplaysAreMarked] judge.
     private static boolean same(Outcome a, Outcome b) {
+        if (a.getWithoutRevisions() != b.getWithoutRevisions()) {
+            return same(withoutRevisions(a), withoutRevisions(b));
+        }
         return a.equals(b) || lasting(a).equals(lasting(b));
+    }
+
+    private static Outcome withoutRevisions(Outcome outcome) {
+        Outcome.Builder bare = outcome.toBuilder().setWithoutRevisions(true);
+        bare.getPartsBuilderList().forEach(PartOutcome.Builder::clearRevision);
+        return bare.build();
     }
 
     private static Outcome lasting(Outcome outcome) {
@@ -42,6 +52,7 @@ final class OneOutcome extends Promise {
                 .clearClosure()
                 .clearRetryable()
                 .clearFate()
+                .clearLocked()
                 .clearReplay()
                 .build();
     }

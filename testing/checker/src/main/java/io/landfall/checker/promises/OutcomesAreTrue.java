@@ -24,7 +24,7 @@ final class OutcomesAreTrue extends Promise {
                 for (PartOutcome part : told.outcome().getPartsList()) {
                     long actual = facts.order(part.getCollection()).revisionOf(dossier.id());
                     boolean right = switch (part.getState()) {
-                        case LANDED -> part.getRevision() == actual;
+                        case LANDED -> part.getRevision() == (told.outcome().getWithoutRevisions() ? 0 : actual);
                         case NOT_LANDED -> actual == 0;
                         default -> true;
                     };

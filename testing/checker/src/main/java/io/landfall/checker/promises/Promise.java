@@ -36,6 +36,8 @@ public abstract class Promise {
                 new ClosedOnce(),
                 new FeedHasEachPartialOnce(),
                 new ExpiryIsFinal(),
+                new AtomicsAreWhole(),
+                new AtomicsAreSeen(),
                 new AnswersAreWellFormed(),
                 new EverythingFinishes());
     }

@@ -38,6 +38,7 @@ final class Answers implements Witness {
     private final Map<String, List<Watched>> inFlight = new ConcurrentHashMap<>();
 
     private final Names landings = new Names();
+    private final Names numberedLandings = new Names();
     private final Names refusals = new Names();
     private final Queue<Unsettled> unsettled = new ConcurrentLinkedQueue<>();
     private final Queue<BooleanSupplier> deferred = new ConcurrentLinkedQueue<>();
@@ -204,10 +205,10 @@ final class Answers implements Witness {
 
         private boolean landed(Outcome outcome) {
             if (idsMayRepeat) {
-                long digest = digest(outcome);
-                long earlier = landings.putIfAbsent(flight.booking().id(), digest);
-                if (earlier != 0) {
-                    require(earlier == digest, outcome, "landed, but its name had already landed in another way");
+                if (!outcome.answer().getWithoutRevisions()) {
+                    var _ = landedBefore(numberedLandings, outcome, true);
+                }
+                if (landedBefore(landings, outcome, false)) {
                     // A resolved outcome is never marked as a replay, and this copy may have read much later.
                     if (!wasPending) {
                         claimChecks(outcome);
@@ -235,6 +236,16 @@ final class Answers implements Witness {
             return false;
         }
 
+        private boolean landedBefore(Names earlierLandings, Outcome outcome, boolean withRevisions) {
+            long digest = digest(outcome, withRevisions);
+            long earlier = earlierLandings.putIfAbsent(flight.booking().id(), digest);
+            require(
+                    earlier == 0 || earlier == digest,
+                    outcome,
+                    "landed, but its name had already landed in another way");
+            return earlier != 0;
+        }
+
         /// Of two copies of a booking, only the one whose attempt landed knows what was checked. An outcome that was
         /// resolved afterwards does not say which that is.
         private void claimChecks(Outcome outcome) {
@@ -251,7 +262,8 @@ final class Answers implements Witness {
                     if (parts.get(index).actions() == 0) {
                         claimsOn(check.collection()).sawSince(known[index], check.entry());
                     } else {
-                        claimsOn(check.collection()).saw(reported.getRevision() - 1, check.entry());
+                        claimsOn(check.collection())
+                                .checked(hash(outcome.id()), revisionOf(outcome, reported), check.entry());
                     }
                 }
             }
@@ -266,14 +278,14 @@ final class Answers implements Witness {
                 return false;
             }
             if (actions > 0) {
-                claimsOn(part.collection()).landed(outcome.id(), idHash, reported.getRevision(), part.ops());
+                claimsOn(part.collection()).landed(outcome.id(), idHash, revisionOf(outcome, reported), part.ops());
             }
             return true;
         }
 
         /// If this is untrue, its changes stay unclaimed and are reported as such.
         private boolean isFromAnEarlierRun(Outcome outcome) {
-            if (!ranBefore) {
+            if (!ranBefore || outcome.answer().getWithoutRevisions()) {
                 return false;
             }
             for (PartOutcome part : outcome.parts()) {
@@ -360,10 +372,14 @@ final class Answers implements Witness {
         }
     }
 
-    private static long digest(Outcome outcome) {
+    private static long revisionOf(Outcome outcome, PartOutcome part) {
+        return outcome.answer().getWithoutRevisions() ? Claims.UNNUMBERED : part.getRevision();
+    }
+
+    private static long digest(Outcome outcome, boolean withRevisions) {
         long digest = hash(outcome.id());
         for (PartOutcome part : outcome.parts()) {
-            digest = hash(digest, (part.getRevision() << 4) | part.getStateValue());
+            digest = hash(digest, (withRevisions ? part.getRevision() << 4 : 0) | part.getStateValue());
         }
         return digest | 1;
     }

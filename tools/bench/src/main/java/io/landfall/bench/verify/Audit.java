@@ -1,5 +1,7 @@
 package io.landfall.bench.verify;
 
+import static io.landfall.bench.traffic.Values.hash;
+
 import io.landfall.api.Change;
 import io.landfall.api.Entry;
 import io.landfall.bench.team.Team;
@@ -16,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.agrona.collections.Long2LongHashMap;
 
 /// Checks every answer of a run against the stored data. Nothing else may write to its collections meanwhile.
 ///
@@ -128,8 +131,11 @@ public final class Audit {
     private void check(Claims claimed, Replicas replicas) {
         KeyTable before = holdings.take(claimed.collection);
         Totals totals = Totals.less(before);
-        Replay replay = new Replay(claimed, before, problems);
         try {
+            if (claimed.hasUnnumbered()) {
+                number(claimed);
+            }
+            Replay replay = new Replay(claimed, before, problems);
             Digest digest = new Digest(claimed.start);
             Consumer<Change> changes = digest::add;
             Consumer<Entry> keys = digest::add;
@@ -151,6 +157,16 @@ public final class Audit {
             unchecked.add(
                     claimed.collection + " could not be read back: " + e.getMessage(), Math.max(1, claimed.size()));
         }
+    }
+
+    private void number(Claims claimed) {
+        Long2LongHashMap revisions = new Long2LongHashMap(0);
+        Consumer<Change> note = change -> revisions.put(hash(change.getTransaction()), change.getRevision());
+        long after = claimed.start;
+        for (OptionalLong pruned; (pruned = followChanges(claimed, after, note)).isPresent(); ) {
+            after = pruned.getAsLong();
+        }
+        claimed.number(revisions::get, after > claimed.start, unchecked);
     }
 
     private void checkPruned(Claims claimed, PrunedReplay replay, Consumer<Entry> keys) {

@@ -13,6 +13,8 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import org.agrona.collections.LongHashSet;
 
 /// All that the answers of a run say about one collection.
 ///
@@ -20,6 +22,14 @@ import java.util.Set;
 final class Claims {
     /// Far more than can be in flight. A wild revision must be reported, not used as an index.
     private static final long MAX_REVISION_JUMP = 100_000_000;
+
+    /// In place of the revision that the answer to an atomic transaction lacks.
+    static final long UNNUMBERED = Long.MIN_VALUE;
+
+    /// The claims of [UnnumberedParts] that are no conditions.
+    private static final long LANDING = -1;
+
+    private static final long INSERT = -2;
 
     private static final long END = -1;
     private static final int CONDITION_LONGS = 4;
@@ -36,6 +46,10 @@ final class Claims {
     private final Set<String> undecided = new HashSet<>();
 
     private final Totals totals = new Totals();
+    private UnnumberedParts unnumbered = new UnnumberedParts();
+    /// The hashes of the names of atomic commits whose revisions cannot be found any more.
+    private final LongHashSet prunedNames = new LongHashSet();
+
     private volatile long newest;
 
     Claims(String collection, long start, Problems problems) {
@@ -45,21 +59,80 @@ final class Claims {
         this.problems = problems;
     }
 
+    /// @param revision or [#UNNUMBERED]
     void landed(String transaction, long transactionHash, long revision, List<Op> ops) {
         long fingerprint = Fingerprint.of(transactionHash, ops);
-        if (!claim(revision, fingerprint)) {
-            problems.add(transaction + " claims revision " + revision + " of " + collection + ", which is not free");
-            return;
-        }
         synchronized (this) {
-            totals.landed(transactionHash, revision, ops);
-        }
-        for (Op op : ops) {
-            if (op.kind() == Op.Kind.ADD && op.isBounded()) {
-                require(revision, Kind.WITHIN, op.keyHash(), op.min(), op.max());
-            } else if (op.kind() == Op.Kind.INSERT && !Fingerprint.onlyInserts(fingerprint)) {
-                require(revision - 1, Kind.ABSENT, op.keyHash(), 0, 0);
+            if (revision == UNNUMBERED) {
+                unnumbered.add(transactionHash, LANDING, fingerprint, hash(Replay.nameOf(transaction)), 0);
+            } else if (!claim(revision, fingerprint)) {
+                problems.add(
+                        transaction + " claims revision " + revision + " of " + collection + ", which is not free");
+                return;
             }
+            totals.landed(ops);
+            for (Op op : ops) {
+                if (op.kind() == Op.Kind.ADD && op.isBounded()) {
+                    state(transactionHash, revision, Kind.WITHIN.ordinal(), op.keyHash(), op.min(), op.max());
+                } else if (op.kind() == Op.Kind.INSERT) {
+                    state(transactionHash, revision, INSERT, op.keyHash(), op.bytes(), 0);
+                    if (!Fingerprint.onlyInserts(fingerprint)) {
+                        state(transactionHash, revision, Kind.ABSENT.ordinal(), op.keyHash(), 0, 0);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The key held this entry just before the transaction's part landed.
+    void checked(long transactionHash, long revision, Entry entry) {
+        state(
+                transactionHash,
+                revision,
+                kindOf(entry).ordinal(),
+                hash(entry.getKey()),
+                Stored.of(entry).digest(),
+                0);
+    }
+
+    /// Bounds hold after the part, and any other condition before it.
+    ///
+    /// @param what [#INSERT], or the ordinal of a condition's kind
+    private synchronized void state(long transactionHash, long revision, long what, long keyHash, long low, long high) {
+        if (revision == UNNUMBERED) {
+            unnumbered.add(transactionHash, what, keyHash, low, high);
+        } else if (what == INSERT) {
+            totals.inserted(keyHash, (int) low, Stored.writer(revision, transactionHash));
+        } else {
+            Kind kind = KINDS.get((int) what);
+            require(kind == Kind.WITHIN ? revision : revision - 1, kind, keyHash, low, high);
+        }
+    }
+
+    synchronized boolean hasUnnumbered() {
+        return unnumbered.size() > 0;
+    }
+
+    /// Gives the parts of atomic commits their revisions. From then on they are checked like any other.
+    ///
+    /// @param revisionOf where the changes have the transaction with this hash, or 0
+    /// @param isPruned whether changes are missing, so that a part which is in none may yet have landed
+    synchronized void number(LongUnaryOperator revisionOf, boolean isPruned, Problems unchecked) {
+        unnumbered.forEach((transactionHash, what, first, second, third) -> {
+            long revision = revisionOf.applyAsLong(transactionHash);
+            if (what != LANDING) {
+                if (revision != 0) {
+                    state(transactionHash, revision, what, first, second, third);
+                }
+            } else if (revision == 0 && isPruned) {
+                prunedNames.add(second);
+            } else if (!claim(revision, first)) {
+                problems.add(collection + " has no change of its own for an atomic transaction that was committed");
+            }
+        });
+        unnumbered = new UnnumberedParts();
+        if (!prunedNames.isEmpty()) {
+            unchecked.add(collection + " has pruned the changes of atomic transactions", prunedNames.size());
         }
     }
 
@@ -74,13 +147,12 @@ final class Claims {
 
     /// The key held this entry when the collection was at this revision.
     void saw(long revision, Entry entry) {
+        require(revision, kindOf(entry), hash(entry.getKey()), Stored.of(entry).digest(), 0);
+    }
+
+    private Kind kindOf(Entry entry) {
         Kind kind = entry.getRevision() == 0 ? Kind.ABSENT : entry.getRevision() <= start ? Kind.UNCHANGED : Kind.HOLDS;
-        require(
-                revision,
-                entry.getProvisional() ? Kind.COMMITTED_SINCE : kind,
-                hash(entry.getKey()),
-                Stored.of(entry).digest(),
-                0);
+        return entry.getProvisional() ? Kind.COMMITTED_SINCE : kind;
     }
 
     /// The key held this entry at some revision from this one on.
@@ -93,11 +165,11 @@ final class Claims {
     }
 
     synchronized boolean isUndecided(String name) {
-        return undecided.contains(name);
+        return undecided.contains(name) || prunedNames.contains(hash(name));
     }
 
     synchronized boolean hasUndecided() {
-        return !undecided.isEmpty();
+        return !undecided.isEmpty() || !prunedNames.isEmpty();
     }
 
     /// Call once no more parts land.
@@ -107,7 +179,7 @@ final class Claims {
 
     /// How many landed parts and conditions there are to check.
     synchronized long size() {
-        return newest - start + conditions.size() / CONDITION_LONGS;
+        return newest - start + unnumbered.size() + conditions.size() / CONDITION_LONGS;
     }
 
     /// The operation was impossible at some revision from this one on.
@@ -137,6 +209,7 @@ final class Claims {
             out.writeLong(conditions.get(index));
         }
         totals.write(out);
+        unnumbered.write(out);
         out.writeInt(undecided.size());
         for (String name : undecided) {
             out.writeUTF(name);
@@ -153,6 +226,7 @@ final class Claims {
             conditions.add(in.readLong());
         }
         totals.addFrom(in);
+        unnumbered.addFrom(in);
         for (int left = in.readInt(); left > 0; left--) {
             undecided.add(in.readUTF());
         }

@@ -22,13 +22,13 @@ final class Totals {
         return totals;
     }
 
-    void landed(long transactionHash, long revision, List<Op> ops) {
+    /// Counts all but the inserts, which depend on the part's revision.
+    void landed(List<Op> ops) {
         for (Op op : ops) {
             switch (op.kind()) {
-                case INSERT -> inserted(op.keyHash(), op.bytes(), Stored.writer(revision, transactionHash));
                 case ADD, RMW -> counted(op.keyHash(), op.delta());
                 case PUT, DELETE -> replaces = true;
-                case CHECK -> {}
+                case INSERT, CHECK -> {}
             }
         }
     }
