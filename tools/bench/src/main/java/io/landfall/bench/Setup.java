@@ -115,6 +115,7 @@ final class Setup {
                     loads.forEach(load -> entries.add(put(tx, name, load)));
                     return CompletableFuture.completedFuture(null);
                 })
+                .thenCompose(this::withRevisions)
                 .thenAcceptAsync(outcome -> {
                     if (!(outcome instanceof Outcome.Committed)) {
                         throw new IllegalStateException("the data could not be loaded: " + outcome);
@@ -129,6 +130,13 @@ final class Setup {
                     }
                     progress.accept(loaded.addAndGet(loads.size()));
                 });
+    }
+
+    /// Each lookup waits for them.
+    private CompletableFuture<Outcome> withRevisions(Outcome outcome) {
+        return outcome instanceof Outcome.Committed commit && !commit.hasRevisions()
+                ? landfall.lookup(outcome.id()).thenCompose(found -> withRevisions(found.orElseThrow()))
+                : CompletableFuture.completedFuture(outcome);
     }
 
     private static Entry.Builder put(AsyncTx tx, String name, Load load) {
