@@ -133,7 +133,7 @@ final class AtomicsAreSeen extends Promise {
                 call.hasScan() ? keysOfPage(read, known) : call.getRead().getKeysList().stream(), read.startNanos());
     }
 
-    /// A later page is only known to cover the keys from its first entry on.
+    /// Towards another page, one is only known to cover the keys as far as its own entries go.
     private static Stream<String> keysOfPage(Operation scan, Known known) {
         ScanRequest request = scan.call().getScan();
         var entries = scan.heard().getScan().getEntriesList();
@@ -142,13 +142,16 @@ final class AtomicsAreSeen extends Promise {
         if (request.getLocal() || (entries.isEmpty() && !(isFirst && isLast))) {
             return Stream.empty();
         }
+        boolean isLowest = request.getReverse() ? isLast : isFirst;
+        boolean isHighest = request.getReverse() ? isFirst : isLast;
+        var rising = request.getReverse() ? entries.reversed() : entries;
         return known
                 .byKey
-                .tailMap(isFirst ? request.getStart() : entries.getFirst().getKey(), true)
+                .tailMap(isLowest ? request.getStart() : rising.getFirst().getKey(), true)
                 .keySet()
                 .stream()
                 .takeWhile(key ->
-                        isLast || KEY_ORDER.compare(key, entries.getLast().getKey()) <= 0)
+                        isHighest || KEY_ORDER.compare(key, rising.getLast().getKey()) <= 0)
                 .takeWhile(key -> request.getEnd().isEmpty() || KEY_ORDER.compare(key, request.getEnd()) < 0)
                 .filter(key -> key.startsWith(request.getPrefix()));
     }
