@@ -9,7 +9,10 @@ Beside 2,047 held connections, 20 of 20 calls of the other tenant now succeed.
 
 **Not chosen.** A keyed hash only hides who collides. More numbers make it rarer, and lengthen the tables that each gateway sweeps.
 
-**What is left.** A leader knows other nodes' tenants by number alone. Two that call different nodes can still have one share of its time and of its memory for staged parts. Ending that needs the directory to number tenants, or their names in each message.
+**At a remote leader.** It knew other nodes' tenants by number alone, so two that called different nodes could still have one share there. Now a request carries a 32-bit fingerprint of its tenant's name, and the receiver gives it a number of its own.
+That costs four bytes in a PEND or a forwarded call, and one array read at each end. Only a tenant whose numbers differ takes a lock. Numbering by the directory was not chosen: a connection would wait for it.
+
+**What is left.** One pair of names in four billion has one fingerprint.
 Beyond 4,095 tenants at one node, the rest share by hash.
 
 **The tests.** `CollidingTenantsTest` and `TenantNumbersTest`.

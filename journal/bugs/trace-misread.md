@@ -15,3 +15,6 @@ a field given twice; a line with both `get` and `parts`, whose booking was dropp
 **Test.** `TrafficTest.anOperationIsNeverReplayedAsSomethingElse` and `norIsALine`. All 23 cases failed before. The peers' reader has no test.
 
 **Cost.** A set of field names for each object with over two fields.
+
+**A null delta.** A trace's `"delta": null` was suspected, and is refused as a missing one. The HTTP API did take it for 0, as protobuf's JSON mapping says, and JavaScript writes `NaN` so. It is now refused there too.
+An absent `delta` is still 0, because protobuf's printers leave a 0 out.

@@ -78,7 +78,14 @@ public final class Node implements NodeService {
                 new DetourRouter(identity.node(), platform.loops().getFirst(), platform.network(), relay, catalog::get);
         List<LoopServices> loops = platform.loops().stream()
                 .map(loop -> new MessageBus(
-                        identity.node(), loop, platform.loops().size(), relay, detours, leaderCache, stalls))
+                        identity.node(),
+                        loop,
+                        platform.loops().size(),
+                        relay,
+                        detours,
+                        leaderCache,
+                        stalls,
+                        budget.tenants()))
                 .map(bus -> new LoopServices(bus, leaderCache, stalls, budget))
                 .toList();
         // The first loop also does the node's chores.

@@ -6,6 +6,7 @@ import io.landfall.core.directory.Catalog;
 import io.landfall.replication.StateMachine;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.TenantNumbers;
 import io.landfall.server.common.NodeSettings;
 import io.landfall.server.group.LocalGroups;
 import io.landfall.server.messaging.DetourRouter;
@@ -61,7 +62,8 @@ class ClosedMemberTest {
         LeaderCache leaderCache = new LeaderCache(() -> CATALOG);
         InjectedStalls stalls = new InjectedStalls(() -> CATALOG);
         DetourRouter detours = new DetourRouter(0, loop, process.network(), process.network(), () -> CATALOG);
-        MessageBus bus = new MessageBus(0, loop, 1, process.network(), detours, leaderCache, stalls);
+        MessageBus bus =
+                new MessageBus(0, loop, 1, process.network(), detours, leaderCache, stalls, new TenantNumbers());
         NodeSettings settings = NodeSettings.defaults();
         return new LocalGroups(
                 List.of(new LoopServices(bus, leaderCache, stalls, new MemoryBudget(64 << 20))),

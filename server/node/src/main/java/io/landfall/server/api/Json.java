@@ -13,6 +13,7 @@ import com.google.protobuf.Duration;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
+import io.landfall.api.Add;
 import io.landfall.server.common.ApiException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -33,6 +34,8 @@ public final class Json {
             .build();
     private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,20}");
     private static final Pattern SECONDS = Pattern.compile("-?[0-9]{1,11}(\\.[0-9]{1,9})?s");
+
+    private static final FieldDescriptor DELTA = Add.getDescriptor().findFieldByNumber(Add.DELTA_FIELD_NUMBER);
 
     private Json() {}
 
@@ -104,6 +107,8 @@ public final class Json {
         while (json.nextToken() != JsonToken.END_OBJECT) {
             FieldDescriptor field = field(type, json.currentName());
             if (json.nextToken() == JsonToken.VALUE_NULL) {
+                // JavaScript writes NaN so. Taken for absent, it would commit a booking that reserves nothing.
+                require(json, !field.equals(DELTA), "a whole number");
                 continue;
             }
             if (field.isRepeated()) {

@@ -4,11 +4,14 @@ import com.google.common.base.CaseFormat;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.MessageCodec;
 import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.runtime.MemoryAccount;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
+import io.landfall.server.budget.TenantNumbers;
 import io.landfall.server.metrics.HopTracer;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -21,7 +24,13 @@ import java.util.function.Consumer;
 public final class MessageBus {
     /// @param from where an answer goes
     /// @param forwarded whether a member that does not lead has passed it on, which is done only once
-    public record Letter(ReplyAddress from, boolean forwarded, Message message) {}
+    public record Letter(ReplyAddress from, boolean forwarded, Message message) {
+        Letter ofClient(int client) {
+            return message instanceof ToCollection.Pend pend
+                    ? new Letter(from, forwarded, pend.ofClient(client))
+                    : new Letter(new ReplyAddress(from.node(), from.inbox(), from.call(), client), forwarded, message);
+        }
+    }
 
     /// Takes the letters that a loop sends to itself.
     public interface Local {
@@ -39,6 +48,7 @@ public final class MessageBus {
     private final DetourRouter detours;
     private final LeaderCache leaderCache;
     private final InjectedStalls stalls;
+    private final TenantNumbers tenants;
     private final HopTracer hops;
     private final byte[] incoming = new byte[INCOMING_BUFFER_BYTES];
     private final Consumer<ByteBuf> writer = this::writeOutgoing;
@@ -54,7 +64,9 @@ public final class MessageBus {
             Network network,
             DetourRouter detours,
             LeaderCache leaderCache,
-            InjectedStalls stalls) {
+            InjectedStalls stalls,
+            TenantNumbers tenants) {
+        this.tenants = tenants;
         this.self = self;
         this.loop = loop;
         this.loops = loops;
@@ -145,10 +157,17 @@ public final class MessageBus {
         byte[] buffer = length <= incoming.length ? incoming : new byte[length];
         bytes.readBytes(buffer, 0, length);
         Decoder in = new Decoder(buffer, length);
-        return new Letter(
+        Letter letter = new Letter(
                 new ReplyAddress(in.integer(), (int) in.signed(), in.number(), in.integer()),
                 in.flag(),
                 MessageCodec.read(in));
+        int client = clientOf(letter.from, letter.message);
+        int own = client == MemoryAccount.NO_CLIENT ? client : tenants.translate(client, in.fixedInt());
+        return own == client ? letter : letter.ofClient(own);
+    }
+
+    private static int clientOf(ReplyAddress from, Message message) {
+        return message instanceof ToCollection.Pend pend ? pend.client() : from.client();
     }
 
     private void transmit(int node, int inbox, ReplyAddress from, boolean forwarded, Message message) {
@@ -171,6 +190,10 @@ public final class MessageBus {
                 .number(from.client())
                 .flag(forwarded);
         MessageCodec.write(message, outgoing);
+        int client = clientOf(from, message);
+        if (client != MemoryAccount.NO_CLIENT) {
+            outgoing.fixedInt(tenants.fingerprintOf(client));
+        }
         if (!detours.carry(loop, node, inbox, message, writer)) {
             network.send(loop, node, Network.Channel.APPLICATION, inbox, writer);
         }

@@ -41,4 +41,27 @@ class TenantNumbersTest {
     private int numberOf(String tenant) {
         return ClientIds.tenant(numbers.acquire(tenant, 1));
     }
+
+    @Test
+    void tenantsWithOneNumberAtTwoGatewaysHaveTwoAtALeader() {
+        int first = passedOn("Aa");
+        int second = passedOn("BB");
+        assertThat(second).isNotEqualTo(first);
+        assertThat(passedOn("Aa")).isEqualTo(first);
+        assertThat(numberOf("BB")).isEqualTo(second);
+        assertThat(passedOn("BB")).isEqualTo(second);
+    }
+
+    @Test
+    void otherNodesTenantsNeverLeaveAConnectedOneWithoutANumber() {
+        IntStream.range(0, 2 * ClientIds.TENANTS).forEach(i -> passedOn("remote-" + i));
+        assertThat(IntStream.range(1, ClientIds.TENANTS).map(i -> numberOf("tenant-" + i)))
+                .doesNotHaveDuplicates();
+    }
+
+    private int passedOn(String tenant) {
+        TenantNumbers gateway = new TenantNumbers();
+        int client = gateway.acquire(tenant, 1);
+        return ClientIds.tenant(numbers.translate(client, gateway.fingerprintOf(client)));
+    }
 }

@@ -18,6 +18,7 @@ import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.ToGateway;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
+import io.landfall.server.budget.TenantNumbers;
 import io.landfall.server.messaging.DetourRouter;
 import io.landfall.server.messaging.InjectedStalls;
 import io.landfall.server.messaging.LeaderCache;
@@ -190,7 +191,14 @@ class OverviewCollectorTest {
             this.id = id;
             DetourRouter detours = new DetourRouter(id, loop, this, this, () -> CATALOG);
             bus = new MessageBus(
-                    id, loop, 1, this, detours, new LeaderCache(() -> CATALOG), new InjectedStalls(() -> CATALOG));
+                    id,
+                    loop,
+                    1,
+                    this,
+                    detours,
+                    new LeaderCache(() -> CATALOG),
+                    new InjectedStalls(() -> CATALOG),
+                    new TenantNumbers());
             bus.listen((_, _, _, letter) -> receive(letter));
             overviewCollector = new OverviewCollector(
                     "test", bus, () -> CATALOG, () -> CompletableFuture.completedFuture(sample()), loop);
