@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,12 +68,7 @@ final class Benchmark {
         long began = System.nanoTime();
         Setup.create(landfall, workload, team);
         Holdings holdings = Holdings.scan(landfall, workload, team);
-        Setup.load(
-                landfall,
-                workload,
-                team,
-                holdings::loaded,
-                keys -> sayNowAndThen(String.format(Locale.ROOT, "Loaded %,d keys.", keys)));
+        Setup.load(landfall, workload, team, holdings::loaded, this::sayNowAndThen);
         Audit audit = new Audit(landfall, workload, team, holdings);
         double loadSeconds = (System.nanoTime() - began) / 1e9;
         try (ReadAhead lines = new ReadAhead(workload)) {

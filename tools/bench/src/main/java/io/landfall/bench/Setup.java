@@ -16,13 +16,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /// Creates a workload's collections and loads its data, in large transactions of one part each.
 final class Setup {
@@ -38,15 +39,16 @@ final class Setup {
 
     private final AsyncLandfall landfall;
     private final BiConsumer<String, Entry> stored;
-    private final LongConsumer progress;
+    private final Consumer<String> progress;
     private final Map<String, Batch> filling = new HashMap<>();
     /// A collection's batches go one after another, so that the last value for a key wins.
     private final Map<String, CompletableFuture<?>> latest = new HashMap<>();
 
     private final Semaphore room = new Semaphore(BATCHES_IN_FLIGHT);
     private final AtomicLong loaded = new AtomicLong();
+    private final AtomicLong repeats = new AtomicLong();
 
-    private Setup(Landfall landfall, BiConsumer<String, Entry> stored, LongConsumer progress) {
+    private Setup(Landfall landfall, BiConsumer<String, Entry> stored, Consumer<String> progress) {
         this.landfall = landfall.async().withDeadline(Duration.ofMinutes(2));
         this.stored = stored;
         this.progress = progress;
@@ -69,9 +71,13 @@ final class Setup {
     /// Loads this generator's share of the collections, and returns once every generator has.
     ///
     /// @param stored is told of each key's entry, by its collection, in order and on any thread
-    /// @param progress is told how many keys have been loaded
+    /// @param progress is told how far it has come, in a sentence
     static void load(
-            Landfall landfall, Workload workload, Team team, BiConsumer<String, Entry> stored, LongConsumer progress) {
+            Landfall landfall,
+            Workload workload,
+            Team team,
+            BiConsumer<String, Entry> stored,
+            Consumer<String> progress) {
         Setup setup = new Setup(landfall, stored, progress);
         workload.forEachLoad(load -> {
             if (team.owns(load.collection())) {
@@ -111,6 +117,7 @@ final class Setup {
         String name = "load-" + UUID.randomUUID();
         List<Entry.Builder> entries = new ArrayList<>(loads.size());
         return landfall.transact(name, tx -> {
+                    repeats.addAndGet(entries.isEmpty() ? 0 : 1);
                     entries.clear();
                     loads.forEach(load -> entries.add(put(tx, name, load)));
                     return CompletableFuture.completedFuture(null);
@@ -128,7 +135,11 @@ final class Setup {
                                         .setTransaction(outcome.id())
                                         .build());
                     }
-                    progress.accept(loaded.addAndGet(loads.size()));
+                    progress.accept(String.format(
+                            Locale.ROOT,
+                            "Loaded %,d keys of this generator's share, and sent %,d batches again.",
+                            loaded.addAndGet(loads.size()),
+                            repeats.get()));
                 });
     }
 

@@ -4,6 +4,7 @@ import io.landfall.bench.traffic.Arrivals;
 import io.landfall.bench.traffic.Crossing;
 import io.landfall.bench.traffic.Demand;
 import io.landfall.bench.traffic.Drawn;
+import io.landfall.bench.traffic.OneCollection;
 import io.landfall.bench.traffic.OneKey;
 import io.landfall.bench.traffic.Op;
 import io.landfall.bench.traffic.Shape;
@@ -39,7 +40,7 @@ final class TrafficOptions {
             names = "--workload",
             paramLabel = "NAME",
             description =
-                    "tidewell (the default), shippers, drawn, hot-parts, moving-hot, one-key-add, one-key-rmw, crossing, sell-out or small.")
+                    "tidewell (the default), shippers, drawn, hot-parts, moving-hot, one-collection, one-key-add, one-key-rmw, crossing, sell-out or small.")
     String workload = "tidewell";
 
     @Option(names = "--rate", paramLabel = "R", description = "Bookings a second, on average (default: 1000).")
@@ -158,6 +159,7 @@ final class TrafficOptions {
             case "moving-hot" -> new Tidewell(arrivals, collections, new Heat.Moving(moveEvery), reservation);
             case "one-key-add" -> new OneKey(workload, arrivals, Op.Kind.ADD, ENDLESS_STOCK, false);
             case "one-key-rmw" -> new OneKey(workload, arrivals, Op.Kind.RMW, ENDLESS_STOCK, false);
+            case "one-collection" -> new OneCollection(arrivals);
             case "small" -> new Small(arrivals);
             case "crossing" -> new Crossing(arrivals, keys);
             case "sell-out" ->

@@ -27,7 +27,7 @@ public final class Shippers implements Workload {
 
     public Shippers(Arrivals arrivals, int collections, Op.Kind reservation, int records) {
         this.arrivals = arrivals;
-        this.tidewell = new Tidewell(arrivals, collections, new Tidewell.Heat.Fixed(), reservation, records);
+        this.tidewell = new Tidewell(arrivals, collections, new Tidewell.Heat.Fixed(), reservation, records, 1);
         this.records = records;
     }
 

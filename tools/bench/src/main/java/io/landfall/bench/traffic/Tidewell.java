@@ -33,7 +33,11 @@ public final class Tidewell implements Workload {
         HOLDS
     }
 
+    /// In one population.
     public static final int SHIPPERS = 2_000_000;
+
+    /// A larger marketplace has more populations, so that its busiest shipper is no busier.
+    private static final int COLLECTIONS_FOR_A_POPULATION = 300;
 
     private static final int FAMILIES = Family.values().length;
     private static final long STOCK = 1_000_000_000;
@@ -50,22 +54,30 @@ public final class Tidewell implements Workload {
     private final int lanes;
     private final Zipf lane;
     private final Zipf shipper;
+    private final int populations;
     private final List<String> collections = new ArrayList<>();
     private long number;
     private int lastShipper;
 
     /// Capacity is reserved with `RMW` over 20,000 lanes a collection, or with `ADD` over 1,000.
     public Tidewell(Arrivals arrivals, int collectionCount, Heat heat, Op.Kind reservation) {
-        this(arrivals, collectionCount, heat, reservation, SHIPPERS);
+        this(
+                arrivals,
+                collectionCount,
+                heat,
+                reservation,
+                SHIPPERS,
+                Math.max(1, collectionCount / COLLECTIONS_FOR_A_POPULATION));
     }
 
-    Tidewell(Arrivals arrivals, int collectionCount, Heat heat, Op.Kind reservation, int shippers) {
+    Tidewell(Arrivals arrivals, int collectionCount, Heat heat, Op.Kind reservation, int shippers, int populations) {
         if (collectionCount < 15 || collectionCount % FAMILIES != 0) {
             throw new IllegalArgumentException("--collections must be a multiple of 5, and at least 15");
         }
         this.arrivals = arrivals;
         this.random = arrivals.random;
         this.heat = heat;
+        this.populations = populations;
         this.reservation = reservation;
         shards = collectionCount / FAMILIES;
         hotShards = switch (heat) {
@@ -89,7 +101,7 @@ public final class Tidewell implements Workload {
         double at = arrivals.nextTime();
         String id = arrivals.nextId();
         number++;
-        int who = shipper.draw(random);
+        int who = shipper.draw(random) * populations + (populations == 1 ? 0 : random.nextInt(populations));
         lastShipper = who;
         int size = random.nextInt(2, 7);
         boolean threeHot = heat instanceof Heat.ThreeCollections;

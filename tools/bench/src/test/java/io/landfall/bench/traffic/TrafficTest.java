@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -173,5 +175,20 @@ class TrafficTest {
 
     private static <T> double share(List<T> all, Predicate<T> some) {
         return all.stream().filter(some).count() / (double) all.size();
+    }
+
+    @Test
+    void tenTimesTheCollectionsMakeTheBusiestShipperNoBusier() {
+        assertThat(busiestBalance(3_000, 1_000_000)).isCloseTo(busiestBalance(300, 100_000), within(50L));
+    }
+
+    private static long busiestBalance(int collections, int bookings) {
+        Tidewell tidewell = new Tidewell(new Arrivals(1_000, 0, 1), collections, new Heat.Fixed(), Op.Kind.RMW);
+        return Collections.max(Stream.generate(tidewell::next)
+                .limit(bookings)
+                .filter(booking -> booking.parts().size() > 2)
+                .collect(Collectors.groupingBy(
+                        booking -> booking.parts().get(2).ops().getLast().key(), Collectors.counting()))
+                .values());
     }
 }
