@@ -225,7 +225,7 @@ public final class Catalog {
     private final int version;
     private final List<Node> nodes;
     private final List<Group> groups;
-    private final Map<String, Group> collections;
+    private final CollectionNames collections;
     private final Set<String> revokedTokens = new HashSet<>();
     private final Map<Integer, Long> runs = new HashMap<>();
     private final Map<Integer, Ordered> drainOrders = new HashMap<>();
@@ -234,8 +234,7 @@ public final class Catalog {
     private Retention retention = Retention.EVERYTHING;
     private int retentionVersion;
 
-    private Catalog(
-            int ledgerShards, int version, List<Node> nodes, List<Group> groups, Map<String, Group> collections) {
+    private Catalog(int ledgerShards, int version, List<Node> nodes, List<Group> groups, CollectionNames collections) {
         this.ledgerShards = ledgerShards;
         this.version = version;
         this.nodes = nodes;
@@ -247,7 +246,7 @@ public final class Catalog {
     ///
     /// @param runOf the run of each founder that was formed
     public static Catalog founded(List<Node> founders, IntToLongFunction runOf, int ledgerShards) {
-        Catalog empty = new Catalog(ledgerShards, 0, List.of(), List.of(), Map.of());
+        Catalog empty = new Catalog(ledgerShards, 0, List.of(), List.of(), new CollectionNames());
         Catalog catalog = empty.with(InitialPlacer.found(founders, runOf, ledgerShards));
         Catalog first = new Catalog(ledgerShards, 0, catalog.nodes, catalog.groups, catalog.collections);
         founders.forEach(node -> first.runs.put(node.id, runOf.applyAsLong(node.id)));
@@ -265,7 +264,7 @@ public final class Catalog {
                 version + events.size(),
                 new ArrayList<>(nodes),
                 new ArrayList<>(groups),
-                new HashMap<>(collections));
+                new CollectionNames(collections));
         next.revokedTokens.addAll(revokedTokens);
         next.runs.putAll(runs);
         next.retention = retention;
@@ -295,7 +294,7 @@ public final class Catalog {
                     }
                     set(next.groups, group.id, group);
                     if (isCollection(group.id)) {
-                        next.collections.put(group.name, group);
+                        next.collections.put(group.name, group.id);
                     }
                 }
             }
@@ -352,7 +351,7 @@ public final class Catalog {
 
     /// The collection with that name, whether or not it has been born.
     public @Nullable Group created(String name) {
-        return collections.get(name);
+        return group(collections.groupOf(name));
     }
 
     /// The latest run that the directory has heard from, or 0.

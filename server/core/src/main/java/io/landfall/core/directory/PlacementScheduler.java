@@ -39,6 +39,11 @@ final class PlacementScheduler {
     private Catalog catalog;
     private List<Event> opening = List.of();
     private CellPlanner cells;
+
+    /// Of all groups, and of the collections. They follow the catalog, so that creating a collection weighs no other.
+    private ReplicaCounts groupCounts;
+
+    private ReplicaCounts collectionCounts;
     private long nowNanos;
     private long lookedNanos;
     private long weighedNanos;
@@ -59,6 +64,8 @@ final class PlacementScheduler {
 
         hysteresis = new MoveHysteresis(settings.leastLoad(), metrics);
         cells = new CellPlanner(catalog.nodes());
+        groupCounts = new ReplicaCounts(catalog.nodes(), catalog.groups());
+        collectionCounts = new ReplicaCounts(catalog.nodes(), catalog.collections());
         liveness = new NodeLiveness(settings, startNanos);
         groupReports = new GroupReports(settings, catalog.version());
         retainedVoters = new RetainedVoters(settings, startNanos);
@@ -126,8 +133,7 @@ final class PlacementScheduler {
     }
 
     private Predicate<Node> isFullForNewGroups() {
-        ReplicaCounts all = new ReplicaCounts(catalog.nodes(), catalog.groups());
-        return node -> all.held(node) >= heaps.mostGroupsToCreate(node);
+        return node -> groupCounts.held(node) >= heaps.mostGroupsToCreate(node);
     }
 
     /// Whether five nodes have room for a new group, but no five that would survive the loss of a zone.
@@ -184,7 +190,6 @@ final class PlacementScheduler {
 
     private Group placeAmong(
             Map<Integer, List<Node>> candidates, String name, Predicate<Integer> hasKnownRun, Predicate<Node> isFull) {
-        ReplicaCounts shares = new ReplicaCounts(catalog.nodes(), catalog.collections());
         Predicate<Node> isAble = node -> !liveness.isSilent(node) && hasKnownRun.test(node.id());
         // A node that answers is no use as a home if too few of the five that its cell would give do, or one is full.
         Map<Integer, Boolean> canElect = new HashMap<>();
@@ -199,7 +204,7 @@ final class PlacementScheduler {
         Predicate<Node> isAvoided =
                 node -> !isAble.test(node) || isFull.test(node) || !canElect.getOrDefault(node.cell(), false);
         return InitialPlacer.collection(
-                catalog, cells.failureDomains(), candidates, shares, isAvoided, isFull, catalog::runOf, name);
+                catalog, cells.failureDomains(), candidates, collectionCounts, isAvoided, isFull, catalog::runOf, name);
     }
 
     /// Changes nodes, and with them the cells.
@@ -314,6 +319,7 @@ final class PlacementScheduler {
         opening = List.of();
         Catalog before = catalog;
         catalog = before.with(events);
+        recount(changes, before);
         // Others vouch for a new node before it has fetched, so its lease begins now.
         for (int joined = before.nodes().size(); joined < catalog.nodes().size(); joined++) {
             retainedVoters.fetched(joined, nowNanos);
@@ -327,5 +333,17 @@ final class PlacementScheduler {
             }
         }
         log.accept(events);
+    }
+
+    private void recount(List<? extends Event> changes, Catalog before) {
+        if (changes.size() == 1 && changes.getFirst() instanceof Group group && catalog.isCollection(group.id())) {
+            for (ReplicaCounts counts : List.of(groupCounts, collectionCounts)) {
+                Optional.ofNullable(before.group(group.id())).ifPresent(counts::remove);
+                counts.add(group);
+            }
+        } else if (!changes.stream().allMatch(event -> event instanceof Catalog.Run || event instanceof Catalog.Heap)) {
+            groupCounts = new ReplicaCounts(catalog.nodes(), catalog.groups());
+            collectionCounts = new ReplicaCounts(catalog.nodes(), catalog.collections());
+        }
     }
 }
