@@ -26,6 +26,12 @@ final class CollectionTracker {
     /// The floor lags by a period and a closing takes a moment to apply, so it takes more than one to cover a ticket.
     private static final int WATERMARKS_OWED = 3;
     private static final int LONE_WATERMARKS_PER_PERIOD = 2;
+
+    /// A watermark costs as much as many receipts that are kept a while longer. So one goes along only after so many
+    /// parts, or so many periods. See `journal/watermarks-and-shards.md`.
+    private static final int PARTS_FOR_A_WATERMARK = 16;
+
+    private static final int MOST_PERIODS_FOR_A_WATERMARK = 10;
     /// A watermark is logged whole, in one entry.
     private static final int MOST_LISTED_TICKETS = 250_000;
 
@@ -36,6 +42,7 @@ final class CollectionTracker {
         private long lastHeardNanos = context.nanoTime();
         private boolean quiet;
         private int watermarksOwed;
+        private int untoldParts;
         private long toldInPeriod;
         private long touchedInPeriod;
         private boolean inLine;
@@ -47,11 +54,20 @@ final class CollectionTracker {
 
         void send(ToCollection message) {
             context.send(collection, message);
-            sendWatermarkIfOwed();
+            if (untoldParts >= PARTS_FOR_A_WATERMARK || period - toldInPeriod >= MOST_PERIODS_FOR_A_WATERMARK) {
+                sendWatermarkIfOwed();
+            }
+        }
+
+        /// The collection holds receipts that take much memory.
+        void awaitsWatermark() {
+            touch();
+            untoldParts = PARTS_FOR_A_WATERMARK;
         }
 
         private void sendWatermarkIfOwed() {
             if (watermarksOwed > 0 && toldInPeriod < period) {
+                untoldParts = 0;
                 toldInPeriod = period;
                 // One that is this late covers all that it is owed for.
                 watermarksOwed = period - touchedInPeriod > WATERMARKS_OWED ? 0 : watermarksOwed - 1;
@@ -92,6 +108,7 @@ final class CollectionTracker {
             }
             toldInPeriod = watermarksOwed == 0 ? period : toldInPeriod;
             touchedInPeriod = period;
+            untoldParts++;
             watermarksOwed = WATERMARKS_OWED;
         }
     }

@@ -132,7 +132,7 @@ public final class Coordinator implements LeaderRole {
                 orphans.overdue(overdue);
             }
             case ToLedger.AwaitsWatermark(int collection) ->
-                transactions.collectionTracker().of(collection).touch();
+                transactions.collectionTracker().of(collection).awaitsWatermark();
             case ToLedger.ListPartials request -> partials.list(from, request);
             case ToLedger.FeedPartials request -> partials.feed(from, request);
             case ToLedger.Acknowledge request ->

@@ -47,7 +47,7 @@ public record ClusterIdentity(String cluster, List<NodeInfo> founders, int ledge
         return new ClusterIdentity(
                 request.getCluster(),
                 List.copyOf(founders),
-                shards == 0 ? Math.clamp(4L * count, 20, MOST_SHARDS) : shards);
+                shards == 0 ? Math.clamp(2L * count, 20, MOST_SHARDS) : shards);
     }
 
     public static ClusterIdentity of(NodeIdentity identity) {
