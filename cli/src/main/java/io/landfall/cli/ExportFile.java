@@ -119,9 +119,9 @@ record ExportFile(Path path, Origin origin, long keys, String sha256) {
         char[] start = new char[FIRST_LINE.length()];
         String found = new String(start, 0, Math.max(0, in.read(start)));
         if (!FIRST_LINE.startsWith(found)) {
-            throw new IOException(
-                    path
-                            + " is not a file that `landfall export --to` wrote, or its start is damaged, or it is no longer in UTF-8");
+            throw new IOException(path
+                    + " is not a file that `landfall export --to` wrote, or its start is damaged, or it is no longer in UTF-8."
+                    + " For CSV or JSON Lines, name a collection with --into");
         }
         String rest = in.readLine();
         if (rest == null || !in.ready()) {

@@ -1,64 +1,183 @@
 package io.landfall.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.landfall.api.Collection;
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import io.landfall.api.Entry;
 import io.landfall.client.Landfall;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "import",
         description = {
-            "Loads the files that `export --to` wrote into a cluster, and creates their collections.",
-            "It checks every file before it loads any, and never overwrites a key. Of several copies of one collection"
-                    + " it loads the one whose log ends latest.",
+            "Loads CSV or JSON Lines, or the files that `export --to` wrote, and creates their collections.",
+            "It checks every file before it loads any, and names bad rows by their lines. Of several exports of one"
+                    + " collection it loads the one whose log ends latest.",
             "After a crash or an error, run the same command again: nothing is applied twice."
         },
-        footer = "%nExample: landfall import /mnt/rescue/*/*.jsonl --cluster new-1:7400")
+        footer = {
+            "%nExample: landfall import shippers.csv --into shippers --key 'shipper/{id}'",
+            "Example: landfall import /mnt/rescue/*/*.jsonl --cluster new-1:7400"
+        })
 final class ImportCommand implements Callable<Integer> {
+    private static final int CREATED_TOGETHER = 32;
     /// Raft's own rule for which of two logs is the more up to date.
     private static final Comparator<ExportFile> BY_LOG_END = Comparator.comparing(
             ExportFile::origin,
             Comparator.comparingInt(ExportFile.Origin::term).thenComparingLong(ExportFile.Origin::index));
 
-    @Parameters(arity = "1..*", paramLabel = "FILE", description = "A file that `export --to` wrote.")
+    @Parameters(arity = "1..*", paramLabel = "FILE", description = "CSV with a header, JSON Lines, or an export.")
     List<Path> paths = new ArrayList<>();
+
+    @Mixin
+    RowOptions rows = new RowOptions();
+
+    // Lets a file refresh keys that exist. Off, so that a mistaken import destroys nothing (journal/import.md).
+    @Option(names = "--overwrite", description = "Replaces keys that exist. Without it, such a key stops the import.")
+    boolean overwrite;
+
+    @Option(
+            names = "--again",
+            paramLabel = "LABEL",
+            converter = NotEmpty.class,
+            description =
+                    "Loads what an earlier import has loaded once more. Each label, such as a date, does so once.")
+    String again = "";
+
+    @Option(names = "--dry-run", description = "Checks the rows, and lists the keys instead of loading them.")
+    boolean dryRun;
 
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
     @Override
     public Integer call() throws IOException {
+        RowMapping mapping = rows.mapping(dryRun);
+        if (mapping == null) {
+            loadExports();
+            return 0;
+        }
+        List<RowFile> files = paths.stream().map(rows::file).toList();
+        System.err.println("Checking every row");
+        Map<String, RowCheck.Share> shares = RowCheck.run(files, mapping);
+        if (shares.isEmpty()) {
+            System.err.println("There are no rows to load.");
+        } else if (dryRun) {
+            list(files, mapping);
+        } else {
+            loadRows(files, mapping, shares);
+        }
+        return 0;
+    }
+
+    private void list(List<RowFile> files, RowMapping mapping) throws IOException {
+        try (Listing<Entry> listing = new Listing<>(
+                connection.json,
+                List.of("COLLECTION/KEY", "VALUE"),
+                entry -> List.of(List.of(entry.getKey(), Words.of(entry))))) {
+            read(
+                    files,
+                    mapping,
+                    (collection, entry) -> listing.add(entry.toBuilder()
+                            .setKey(collection + "/" + entry.getKey())
+                            .build()));
+        }
+    }
+
+    private void loadRows(List<RowFile> files, RowMapping mapping, Map<String, RowCheck.Share> shares)
+            throws IOException {
+        String source = paths.size() == 1 ? paths.getFirst().toString() : paths.size() + " files";
+        String changed = source + " changed while it was being loaded. Run the command again with --overwrite";
+        try (Landfall landfall = connection.open()) {
+            createCollections(landfall, shares.keySet());
+            long keys = shares.values().stream().mapToLong(RowCheck.Share::keys).sum();
+            Importer importer = new Importer(landfall, connection.deadline, overwrite, source, keys);
+            Map<String, Importer.Target> targets = new LinkedHashMap<>();
+            shares.forEach((collection, share) ->
+                    targets.put(collection, importer.into(collection, labelled(share.digest()))));
+            RowCheck.Shares loaded = new RowCheck.Shares();
+            try {
+                read(files, mapping, (collection, entry) -> {
+                    loaded.add(collection, entry);
+                    Importer.Target target = targets.get(collection);
+                    if (target != null) {
+                        target.add(entry);
+                    }
+                });
+            } catch (Row.Bad e) {
+                throw new IOException(changed, e);
+            }
+            if (!loaded.finish().equals(shares)) {
+                throw new IOException(changed);
+            }
+            importer.finish();
+            targets.values().forEach(target -> report(source, target));
+        }
+    }
+
+    private static void read(List<RowFile> files, RowMapping mapping, BiConsumer<String, Entry> visitor)
+            throws IOException {
+        for (RowFile file : files) {
+            file.read(
+                    mapping.columns(),
+                    row -> visitor.accept(mapping.collection().fill(row), mapping.entry(row)));
+        }
+    }
+
+    private void loadExports() throws IOException {
         Map<String, ExportFile> files = checkAndChoose();
         List<String> leftOut = new ArrayList<>();
         try (Landfall landfall = connection.open()) {
-            List<String> existing =
-                    landfall.listCollections().stream().map(Collection::getName).toList();
+            createCollections(landfall, files.keySet());
             for (ExportFile file : files.values()) {
                 String collection = file.origin().collection();
-                if (!existing.contains(collection)) {
-                    var _ = landfall.createCollection(collection);
+                Importer importer = new Importer(landfall, connection.deadline, overwrite, collection, file.keys());
+                Importer.Target target = importer.into(collection, labelled(file.sha256()));
+                if (!ExportFile.read(file.path(), target::add).equals(file)) {
+                    throw new IOException(file.path() + " was changed while it was being loaded");
                 }
-                Importer.Result result = new Importer(landfall, connection.deadline, file).load();
-                report(file, result);
-                result.tooLarge().forEach(key -> leftOut.add("'" + Words.printable(key) + "' in " + collection));
+                importer.finish();
+                report(file.path().toString(), target);
+                target.tooLarge.forEach(key -> leftOut.add("'" + Words.printable(key) + "' in " + collection));
             }
         }
         if (!leftOut.isEmpty()) {
             throw new IOException("all is loaded but " + String.join(", ", leftOut) + ", too large for a transaction"
                     + " with an import's name and check: put each with `landfall submit`, under a short ID");
         }
-        return 0;
+    }
+
+    private String labelled(String digest) {
+        return again.isEmpty()
+                ? digest
+                : Hashing.sha256().hashString(digest + again, UTF_8).toString();
+    }
+
+    private static void createCollections(Landfall landfall, Set<String> names) {
+        Set<String> missing = new TreeSet<>(names);
+        landfall.listCollections().forEach(collection -> missing.remove(collection.getName()));
+        for (List<String> some : Iterables.partition(missing, CREATED_TOGETHER)) {
+            some.stream().map(landfall.async()::createCollection).toList().forEach(CompletableFuture::join);
+        }
     }
 
     /// The file to load for each collection.
@@ -77,21 +196,20 @@ final class ImportCommand implements Callable<Integer> {
         return best;
     }
 
-    private void report(ExportFile file, Importer.Result result) {
-        String collection = file.origin().collection();
+    private void report(String source, Importer.Target result) {
+        String collection = result.collection;
         if (connection.json) {
             System.out.println(new ObjectMapper()
                     .createObjectNode()
                     .put("collection", collection)
-                    .put("file", file.path().toString())
-                    .put("keys", file.keys())
-                    .put("loaded", result.loaded())
-                    .put("loaded_earlier", result.loadedEarlier()));
+                    .put("file", source)
+                    .put("keys", result.loaded + result.loadedEarlier + result.tooLarge.size())
+                    .put("loaded", result.loaded)
+                    .put("loaded_earlier", result.loadedEarlier));
         } else {
-            System.out.println(collection + ": loaded " + result.loaded() + " keys from " + file.path() + "."
-                    + (result.loadedEarlier() == 0
-                            ? ""
-                            : " An earlier run had loaded " + result.loadedEarlier() + "."));
+            System.out.println(collection + ": loaded " + result.loaded + " keys from " + source + "."
+                    + (result.loadedEarlier == 0 ? "" : " An earlier run had loaded " + result.loadedEarlier + ".")
+                    + (result.loaded == 0 && result.loadedEarlier > 0 ? " To load them once more, use --again." : ""));
         }
     }
 }

@@ -23,15 +23,13 @@ final class NameRules {
         }
     }
 
-    private static final Pattern COLLECTION =
-            Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0," + (RequestLimits.COLLECTION_NAME_CHARS - 1) + "}");
     private static final Pattern MARKED_ID = Pattern.compile(
             "([^~]+)((?:" + TransactionId.REPAIR + "){0," + RequestLimits.REPAIRS + "})(?:~([2-9]|[1-9][0-9]{1,8}))?");
 
     private NameRules() {}
 
     static String collectionName(String name) {
-        if (!COLLECTION.matcher(name).matches()) {
+        if (!RequestLimits.COLLECTION_NAME.matcher(name).matches()) {
             throw ApiException.invalid("a collection's name must be 1 to " + RequestLimits.COLLECTION_NAME_CHARS
                     + " letters, digits, '.', '_' or '-', starting with a letter or digit");
         }

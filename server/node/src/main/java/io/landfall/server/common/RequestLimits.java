@@ -1,10 +1,13 @@
 package io.landfall.server.common;
 
 import java.time.Duration;
+import java.util.regex.Pattern;
 
 /// The sizes that a request may have. `docs/reference/limits.md` explains them to users.
 public final class RequestLimits {
     public static final int COLLECTION_NAME_CHARS = 128;
+    public static final Pattern COLLECTION_NAME =
+            Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0," + (COLLECTION_NAME_CHARS - 1) + "}");
     public static final int ID_BYTES = 256;
     /// A repair that is itself partial can be repaired, to this depth.
     public static final int REPAIRS = 16;

@@ -1,0 +1,172 @@
+package io.landfall.cli;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.base.CharMatcher;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifier;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/// Reads CSV. The header is the first row that names all the columns that are needed, and the separator is the one
+/// with which it does so. So neither is guessed from the data, and titles above the header do no harm.
+final class CsvRows {
+    private static final String SEPARATORS = ",;\t|";
+    private static final int MOST_ROWS_TO_HEADER = 20;
+
+    private static final FieldModifier TRIM_UNQUOTED = new FieldModifier() {
+        @Override
+        public String modify(long line, int index, boolean quoted, String cell) {
+            return quoted ? cell : CharMatcher.whitespace().trimFrom(cell);
+        }
+    };
+
+    private final char separator;
+    private final long headerLine;
+    private final List<String> names;
+    private final List<String> quotedNames;
+    private final Map<String, Integer> places = new HashMap<>();
+    /// A spreadsheet may add empty columns after these.
+    private int width;
+
+    private CsvRows(char separator, CsvRecord header) {
+        this.separator = separator;
+        headerLine = header.getStartingLineNumber();
+        names = header.getFields().stream().map(String::strip).toList();
+        quotedNames = names.stream().map(name -> new TextNode(name).toString()).toList();
+        for (int i = 0; i < names.size(); i++) {
+            if (!names.get(i).isEmpty()) {
+                places.put(Row.normal(names.get(i)), i);
+                width = i + 1;
+            }
+        }
+    }
+
+    static void read(RowFile file, Set<String> needed, Consumer<Row> visitor) throws IOException {
+        List<CsvRows> readings = new ArrayList<>();
+        for (int i = 0; i < SEPARATORS.length(); i++) {
+            withHeader(file, SEPARATORS.charAt(i), needed).ifPresent(readings::add);
+        }
+        readings.stream()
+                .max(Comparator.comparingInt(reading -> reading.width))
+                .orElseThrow(() -> new IOException(
+                        "%s does not start with a JSON object, and has no header with the columns %s in its first %d rows."
+                                        .formatted(file.path(), needed, MOST_ROWS_TO_HEADER)
+                                + " Add one, or name other columns, as in --key 'shipper/{id}'"))
+                .visit(file, visitor);
+    }
+
+    private static Optional<CsvRows> withHeader(RowFile file, char separator, Set<String> needed) throws IOException {
+        try (CsvReader<CsvRecord> records =
+                open(file, CsvReader.builder().fieldSeparator(separator).allowUnclosedQuote(true))) {
+            return records.stream()
+                    .limit(MOST_ROWS_TO_HEADER)
+                    .map(header -> new CsvRows(separator, header))
+                    .filter(reading -> reading.places.keySet().containsAll(needed))
+                    .findFirst();
+        } catch (CsvParseException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static CsvReader<CsvRecord> open(RowFile file, CsvReader.CsvReaderBuilder dialect) throws IOException {
+        return dialect.extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .skipEmptyLines(false)
+                .build(CsvRecordHandler.of(handler -> handler.fieldModifier(TRIM_UNQUOTED)), file.open());
+    }
+
+    private void visit(RowFile file, Consumer<Row> visitor) throws IOException {
+        if (places.size() < names.stream().filter(name -> !name.isEmpty()).count()) {
+            throw new IOException(file.place(headerLine) + ": two columns have the same name. Rename one");
+        }
+        CsvRecord last = null;
+        try (CsvReader<CsvRecord> records =
+                open(file, CsvReader.builder().fieldSeparator(separator).allowUnclosedQuote(false))) {
+            for (CsvRecord cells : records) {
+                last = cells;
+                if (cells.getStartingLineNumber() > headerLine && !isBlank(cells, 0)) {
+                    visitor.accept(new CsvRow(cells));
+                }
+            }
+        } catch (CsvParseException e) {
+            throw new IOException(
+                    file.place(last == null ? 1 : lineAfter(last))
+                            + ": a quoted cell is never closed, or text follows its closing quote. Inside quotes, write \" as \"\"",
+                    e);
+        }
+    }
+
+    private static long lineAfter(CsvRecord cells) {
+        return cells.getStartingLineNumber()
+                + (String.join(",", cells.getFields()) + ",").lines().count();
+    }
+
+    private static boolean isBlank(CsvRecord cells, int from) {
+        for (int i = from; i < cells.getFieldCount(); i++) {
+            if (!cells.getField(i).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private final class CsvRow implements Row {
+        private final CsvRecord cells;
+
+        CsvRow(CsvRecord cells) {
+            this.cells = cells;
+        }
+
+        @Override
+        public long line() {
+            return cells.getStartingLineNumber();
+        }
+
+        @Override
+        public Set<String> columns() {
+            return places.keySet();
+        }
+
+        @Override
+        public String cell(String column) {
+            if (cells.getFieldCount() < width || !isBlank(cells, width)) {
+                throw new Bad("it has %d cells, and the header has %d".formatted(cells.getFieldCount(), width));
+            }
+            if (cells.getField(0).equals(names.getFirst()) && cells.getFields().equals(names)) {
+                throw new Bad("it repeats the header");
+            }
+            Integer place = places.get(column);
+            if (place == null) {
+                throw new Bad("it has no '" + column + "'");
+            }
+            return cells.getField(place);
+        }
+
+        @Override
+        public String json() {
+            StringBuilder json = new StringBuilder(256);
+            for (int i = 0; i < width; i++) {
+                if (!names.get(i).isEmpty()) {
+                    json.append(json.isEmpty() ? "{" : "\",").append(quotedNames.get(i));
+                    JsonStringEncoder.getInstance().quoteAsString(cells.getField(i), json.append(":\""));
+                } else if (!cells.getField(i).isEmpty()) {
+                    throw new Bad(
+                            "column " + (i + 1) + " has a value but no name: name it in the header, or remove it");
+                }
+            }
+            return json.append("\"}").toString();
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.landfall.system;
+
+import static io.landfall.system.Command.landfall;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.api.Write;
+import io.landfall.junit.LandfallDev;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class ImportRowsTest {
+    private static final int ROWS = 60_000;
+
+    @RegisterExtension
+    static final LandfallDev dev =
+            LandfallDev.withCollections("owed-0", "rates").withCommand(Command.LANDFALL);
+
+    @Test
+    void aKilledImportResumesFromAFileThatWasSavedAgainAndWritesEachKeyOnce(@TempDir Path temp) throws IOException {
+        List<String> lines = Stream.concat(
+                        Stream.of("id,region,owed"),
+                        IntStream.range(0, ROWS).mapToObj(n -> n + "," + n % 2 + "," + 3 * n))
+                .toList();
+        Path file = Files.write(temp.resolve("owed.csv"), lines);
+        Object[] command = importing(file, "--into", "owed-{region}", "--key", "id", "--int", "owed");
+        try (Command killed = Command.start(command)) {
+            Await.until(
+                    "the first batch", () -> dev.client().read("owed-0", "0").hasInt());
+            killed.process().destroyForcibly().onExit().join();
+        }
+        Files.writeString(file, String.join("\r\n", lines).replace(',', ';'));
+
+        assertThat(landfall(command).succeeded().out()).contains("An earlier run had loaded");
+
+        List<Write> writes = Stream.of("owed-0", "owed-1")
+                .flatMap(collection -> dev.client().changes(collection, 0))
+                .flatMap(change -> change.getWritesList().stream())
+                .toList();
+        assertThat(writes).hasSize(ROWS).allMatch(write -> write.getInt() == 3 * Long.parseLong(write.getKey()));
+        assertThat(writes.stream().map(Write::getKey).distinct().count()).isEqualTo(ROWS);
+    }
+
+    @Test
+    void aKeyIsReplacedOnlyOnRequestAndOnceForEachLabel(@TempDir Path temp) throws IOException {
+        Path file = Files.writeString(temp.resolve("rates.jsonl"), "{\"key\":\"HAM\",\"int\":950}\n");
+        dev.client().transact("first", tx -> tx.put("rates", "HAM", 1));
+        assertThat(landfall(importing(file, "--into", "rates")).error()).contains("already has the key 'HAM'");
+        landfall(importing(file, "--into", "rates", "--overwrite")).succeeded();
+        dev.client().transact("second", tx -> tx.add("rates", "HAM", 1));
+
+        assertThat(landfall(importing(file, "--into", "rates", "--overwrite"))
+                        .succeeded()
+                        .out())
+                .contains("loaded 0 keys", "--again");
+        assertThat(dev.client().read("rates", "HAM").getInt()).isEqualTo(951);
+        landfall(importing(file, "--into", "rates", "--overwrite", "--again", "monday"))
+                .succeeded();
+        assertThat(dev.client().read("rates", "HAM").getInt()).isEqualTo(950);
+    }
+
+    private static Object[] importing(Path file, String... options) {
+        return Stream.concat(
+                        Stream.of("import", file.toString(), "--cluster", dev.address(), "--deadline", "90s"),
+                        Stream.of(options))
+                .toArray();
+    }
+}
