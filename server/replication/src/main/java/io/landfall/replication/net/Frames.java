@@ -6,7 +6,9 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/// The wire format. A connection carries frames one way: a [Hello], and then messages. An empty frame is a ping.
+/// The wire format. A connection carries frames from the node that opened it: a [Hello], which a token may follow,
+/// and then messages. An empty frame is a ping. Replies travel back, and among them may be frames, whose first bit is
+/// set.
 ///
 /// ```
 /// frame   = length:4 crc32c:4 body
@@ -18,6 +20,7 @@ final class Frames {
     /// No message is added to a frame of this size.
     static final int FULL_BYTES = 1 << 20;
 
+    private static final int BACKWARDS = 0x80;
     private static final int MESSAGE_HEADER_BYTES = 9;
     static final int MAX_BODY_BYTES = FULL_BYTES + MESSAGE_HEADER_BYTES + MAX_MESSAGE_BYTES;
 
@@ -50,6 +53,18 @@ final class Frames {
     static ByteBuf seal(ByteBuf frame) {
         int length = frame.writerIndex() - HEADER_BYTES;
         return frame.setInt(0, length).setInt(4, checksum(frame, HEADER_BYTES, length));
+    }
+
+    /// Tells a sealed frame from the replies that it travels among.
+    static ByteBuf markBackwards(ByteBuf frame) {
+        return frame.setByte(0, frame.getByte(0) | BACKWARDS);
+    }
+
+    /// Says whether a marked frame comes next, and takes the mark off.
+    static boolean unmarkBackwards(ByteBuf stream) {
+        int first = stream.getUnsignedByte(stream.readerIndex());
+        stream.setByte(stream.readerIndex(), first & ~BACKWARDS);
+        return first >= BACKWARDS;
     }
 
     /// Consumes one frame and returns a view of its body, or returns null if it has not all arrived.

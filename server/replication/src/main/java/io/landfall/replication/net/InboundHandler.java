@@ -31,7 +31,17 @@ final class InboundHandler extends ByteToMessageDecoder {
             return true;
         }
 
+        /// The connection has been admitted, and its hello gave this token.
+        default void opened(long token, InboundHandler connection) {}
+
+        default void closed(long token, InboundHandler connection) {}
+
         default void disconnected(Hello hello) {}
+
+        /// The token of this node's own connection to that one, if that one should send on it too.
+        default long tokenToOffer(int node) {
+            return PeerLink.NO_TOKEN;
+        }
 
         void complain(String problem);
     }
@@ -48,6 +58,9 @@ final class InboundHandler extends ByteToMessageDecoder {
     private State state = State.AWAITING_HELLO;
     private @Nullable Future<?> eviction;
     private @Nullable Hello sender;
+    private @Nullable ChannelHandlerContext admitted;
+    private long token = PeerLink.NO_TOKEN;
+    private long heardNanos;
     private long repliedNanos;
     private int framesSinceReply;
 
@@ -74,13 +87,41 @@ final class InboundHandler extends ByteToMessageDecoder {
     @Override
     protected void handlerRemoved0(ChannelHandlerContext context) {
         cancelEviction();
+        state = State.CLOSED;
         if (sender != null) {
+            host.closed(token, this);
             host.disconnected(sender);
         }
     }
 
     boolean isAdmitted() {
         return state == State.OPEN;
+    }
+
+    boolean isFrom(int node) {
+        return sender != null && sender.from() == node;
+    }
+
+    /// Whether frames have lately come on this very connection, so that it works.
+    boolean hasHeardWithin(long nanos) {
+        return isAdmitted() && loop.nanoTime() - heardNanos < nanos;
+    }
+
+    /// Call only once it has been admitted.
+    Channel socket() {
+        return Objects.requireNonNull(admitted).channel();
+    }
+
+    /// Takes a frame that the same process has sent on the opposite connection, just as if it had come on this one.
+    ///
+    /// @return false if it has not all arrived
+    boolean readFromOpposite(ByteBuf stream) {
+        int before = stream.readerIndex();
+        if (isAdmitted()) {
+            readMessages(Objects.requireNonNull(admitted), stream, false);
+        }
+        return stream.readerIndex() != before
+                || (!isAdmitted() && Frames.readBody(stream, Frames.MAX_BODY_BYTES) != null);
     }
 
     private void cancelEviction() {
@@ -93,7 +134,7 @@ final class InboundHandler extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf stream, List<Object> unused) {
         switch (state) {
             case AWAITING_HELLO -> readHello(context, stream);
-            case OPEN -> readMessages(context, stream);
+            case OPEN -> readMessages(context, stream, true);
             case CLOSED -> stream.skipBytes(stream.readableBytes());
         }
     }
@@ -118,11 +159,18 @@ final class InboundHandler extends ByteToMessageDecoder {
         cancelEviction();
         state = State.OPEN;
         sender = hello;
-        signOfLife(context, loop.nanoTime());
+        admitted = context;
+        heardNanos = loop.nanoTime();
+        token = body.isReadable(Long.BYTES) ? body.readLong() : PeerLink.NO_TOKEN;
+        if (token != PeerLink.NO_TOKEN) {
+            host.opened(token, this);
+        }
+        signOfLife(context, heardNanos, PeerLink.NO_TOKEN);
     }
 
-    private void readMessages(ChannelHandlerContext context, ByteBuf stream) {
+    private void readMessages(ChannelHandlerContext context, ByteBuf stream, boolean isOwn) {
         long now = loop.nanoTime();
+        heardNanos = isOwn ? now : heardNanos;
         Hello from = Objects.requireNonNull(sender);
         if (!host.holdsItsId(from, now)) {
             refuse(context, Reply.ID_IN_USE);
@@ -132,18 +180,25 @@ final class InboundHandler extends ByteToMessageDecoder {
         // A ping may be stuck behind a backlog, so a busy connection is answered without one.
         boolean busy = body == null || ++framesSinceReply >= PeerLink.FRAMES_PER_PING;
         if ((busy && now - repliedNanos > SIGN_OF_LIFE_NANOS) || (body != null && !body.isReadable())) {
-            signOfLife(context, now);
+            signOfLife(
+                    context,
+                    now,
+                    isOwn && token != PeerLink.NO_TOKEN ? host.tokenToOffer(from.from()) : PeerLink.NO_TOKEN);
         }
         if (body != null) {
             dispatcher.dispatch(loop, from.from(), body);
         }
     }
 
-    private void signOfLife(ChannelHandlerContext context, long now) {
+    private void signOfLife(ChannelHandlerContext context, long now, long offered) {
         repliedNanos = now;
         framesSinceReply = 0;
         if (context.channel().isWritable()) {
-            var _ = context.writeAndFlush(encode(context, Reply.WELCOME));
+            ByteBuf replies = encode(context, Reply.WELCOME);
+            if (offered != PeerLink.NO_TOKEN) {
+                replies.writeByte(Reply.OPPOSITE.number()).writeLong(offered);
+            }
+            var _ = context.writeAndFlush(replies);
         }
     }
 

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import org.jspecify.annotations.Nullable;
 
 /// Counts one link's packets, and asks Linux how many of them TCP has had to send again. Elsewhere a lossy link shows
 /// only by its delays. Call on the network's loop, except for [#packets].
@@ -15,14 +16,11 @@ final class PacketCounter {
     private long writes;
     private long bytes;
     private long resent;
+    private @Nullable Channel sampled;
     private long resentOnThisSocket;
 
     Network.Packets packets() {
         return packets;
-    }
-
-    void connected() {
-        resentOnThisSocket = 0;
     }
 
     /// For a loss that a test has injected.
@@ -45,7 +43,8 @@ final class PacketCounter {
         if (socket instanceof EpollSocketChannel tcp && tcp.isActive()) {
             try {
                 EpollTcpInfo info = tcp.tcpInfo();
-                resent += Math.max(0, info.totalRetrans() - resentOnThisSocket);
+                resent += socket.equals(sampled) ? Math.max(0, info.totalRetrans() - resentOnThisSocket) : 0;
+                sampled = socket;
                 resentOnThisSocket = info.totalRetrans();
                 fullPackets = bytes / Math.max(1, info.sndMss());
             } catch (ChannelException unsupported) {

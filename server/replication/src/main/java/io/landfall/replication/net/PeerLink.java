@@ -9,11 +9,14 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ConnectTimeoutException;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLException;
@@ -21,9 +24,21 @@ import org.jspecify.annotations.Nullable;
 
 /// The connection to one peer. It opens when there is something to send. Any loop may call the methods of
 /// [FrameBatcher.Route], and all else runs on the network's loop.
+///
+/// Two busy nodes both send on the connection that the lower-numbered one opened, so that TCP's acknowledgements ride
+/// on data. Each still opens its own, which alone says who the peer is and whether it lives. Before they share one,
+/// each
+/// tells its own connection's token on the other's, so both know that the two join the same processes. See
+/// `journal/shared-connection.md`.
 final class PeerLink implements FrameBatcher.Route {
+    static final long NO_TOKEN = 0;
+
+    private static final SecureRandom TOKENS = new SecureRandom();
+
     /// Beyond this much unsent, messages are dropped. It is direct memory, of which the JVM allows as much as heap.
     private static final int MAX_UNSENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 4 << 20, 16 << 20);
+
+    private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES);
 
     private static final long MIN_BACKOFF_NANOS = 10_000_000;
     private static final long MAX_BACKOFF_NANOS = 200_000_000;
@@ -49,6 +64,7 @@ final class PeerLink implements FrameBatcher.Route {
     private final NettyNetwork network;
     private final NettyLoop loop;
     private final int peer;
+    private final boolean mayShare;
     private final Bootstrap bootstrap;
 
     /// Frames also wait here for the present attempt to connect. They are dropped if that fails.
@@ -64,7 +80,14 @@ final class PeerLink implements FrameBatcher.Route {
     /// The introduction lists every founder, so only a peer that has said it is empty gets one.
     private boolean peerIsEmpty;
 
-    PeerLink(NettyNetwork network, NettyLoop loop, int peer, Class<? extends Channel> socketType, LinkPace pace) {
+    PeerLink(
+            NettyNetwork network,
+            NettyLoop loop,
+            int peer,
+            Class<? extends Channel> socketType,
+            LinkPace pace,
+            boolean mayShare) {
+        this.mayShare = mayShare;
         this.waiting = new SendQueue(loop, pace, this::writeWaiting);
         this.network = network;
         this.loop = loop;
@@ -75,16 +98,15 @@ final class PeerLink implements FrameBatcher.Route {
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.ALLOCATOR, PeerBuffers.ALLOCATOR)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .option(
-                        ChannelOption.WRITE_BUFFER_WATER_MARK,
-                        new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES));
+                .option(ChannelOption.RECVBUF_ALLOCATOR, PeerBuffers.forReads())
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT);
     }
 
     @Override
     public boolean hasRoom() {
         Connection present = connection;
-        Channel open = present == null ? null : present.welcomed;
-        return waiting.bytes() < MAX_UNSENT_BYTES && (open == null || open.isWritable());
+        Channel open = present == null ? null : present.carrier;
+        return waiting.bytes() < MAX_UNSENT_BYTES && (open == null || open.isWritable() || !open.isOpen());
     }
 
     @Override
@@ -117,6 +139,11 @@ final class PeerLink implements FrameBatcher.Route {
         });
     }
 
+    long tokenIfAnswering() {
+        Connection present = connection;
+        return present != null && present.welcomed != null && present.unansweredPings <= 1 ? present.token : NO_TOKEN;
+    }
+
     Network.Packets packets() {
         return packetCounter.packets();
     }
@@ -132,7 +159,7 @@ final class PeerLink implements FrameBatcher.Route {
 
     private Connection connect() {
         if (connection == null) {
-            connection = new Connection();
+            connection = PeerBuffers.keptSmall(new Connection());
             loop.schedule(backoffNanos, connection::resolve);
         }
         return connection;
@@ -144,13 +171,14 @@ final class PeerLink implements FrameBatcher.Route {
         }
         Connection present = connect();
         present.idlePeriods = 0;
-        Channel open = present.welcomed;
+        present.checkCarrier();
+        Channel open = present.carrier;
         if (open != null) {
             long bytes = 0;
             for (ByteBuf frame; (frame = waiting.take()) != null; ) {
                 present.framesInDoubt++;
                 bytes += frame.readableBytes();
-                var _ = open.write(frame, open.voidPromise());
+                var _ = open.write(present.forCarrier(frame), open.voidPromise());
             }
             open.flush();
             waiting.wrote();
@@ -164,15 +192,36 @@ final class PeerLink implements FrameBatcher.Route {
     }
 
     /// One attempt to connect, and the life of the connection if it succeeds.
-    private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+    private final class Connection extends ByteToMessageDecoder {
+        private final long token = mayShare ? TOKENS.nextLong() : NO_TOKEN;
         private @Nullable Channel socket;
-        private volatile @Nullable Channel welcomed;
+        private @Nullable Channel welcomed;
+
+        /// Where frames are written: the welcomed socket, or that of the opposite connection.
+        private volatile @Nullable Channel carrier;
+
+        /// The connection that the same process has opened to this one, once it has said which that is.
+        private @Nullable InboundHandler opposite;
+
+        private boolean isInFrame;
         private Handshakes.Pairing pairing = network.handshakes().pairWith(peer, "");
         private volatile int unansweredPings;
         private int idlePeriods;
         private int framesInDoubt;
         private int periodsInDoubt;
         private boolean ended;
+
+        ByteBuf forCarrier(ByteBuf frame) {
+            return Objects.equals(carrier, welcomed) ? frame : Frames.markBackwards(frame);
+        }
+
+        /// Goes back to its own socket if the shared one has closed, or may be cut in either direction. The peer takes
+        /// these frames as signs of life, and would otherwise never learn that its own do not arrive.
+        void checkCarrier() {
+            if (opposite != null && (unansweredPings > 1 || !opposite.hasHeardWithin(3 * PING_NANOS / 2))) {
+                carrier = welcomed;
+            }
+        }
 
         void resolve() {
             String address = network.handshakes().addressOf(peer, failedAttempts);
@@ -212,7 +261,7 @@ final class PeerLink implements FrameBatcher.Route {
         private void greet(Channel channel) {
             ByteBuf frame = Frames.begin(channel.alloc().buffer());
             network.helloFor(peer, pairing.peerAddress(), peerIsEmpty).write(frame);
-            send(channel, Frames.seal(frame));
+            send(channel, Frames.seal(frame.writeLong(token)));
             watchAgain();
         }
 
@@ -223,7 +272,7 @@ final class PeerLink implements FrameBatcher.Route {
 
         private void watch() {
             periodsInDoubt += framesInDoubt > 0 ? 1 : 0;
-            Channel open = welcomed;
+            Channel open = carrier;
             // A full connection takes no more frames, so after a sign of life none would ever be in doubt.
             boolean due = open == null
                     || !open.isWritable()
@@ -238,35 +287,92 @@ final class PeerLink implements FrameBatcher.Route {
                 end();
                 return;
             }
+            checkCarrier();
+            open = carrier;
             if (due && open != null) {
-                send(open, Frames.seal(Frames.begin(open.alloc().buffer(Frames.HEADER_BYTES))));
+                send(open, forCarrier(Frames.seal(Frames.begin(open.alloc().buffer(Frames.HEADER_BYTES)))));
             }
             watchAgain();
         }
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, ByteBuf replies) {
-            if (ended || !replies.isReadable()) {
-                return;
+        protected void decode(ChannelHandlerContext context, ByteBuf stream, List<Object> unused) {
+            if (!ended && welcomed == null) {
+                // What another kind of server says may begin like a welcome.
+                takeReply(
+                        context.channel(),
+                        stream.skipBytes(stream.readableBytes() - 1).readUnsignedByte());
             }
-            // A refusal is the last thing that a peer sends, and may follow signs of life.
-            int reply = replies.getUnsignedByte(replies.writerIndex() - 1);
+            boolean isWhole = true;
+            while (!ended && isWhole && stream.isReadable()) {
+                isInFrame = isInFrame || Frames.unmarkBackwards(stream);
+                isWhole = isInFrame ? readFrame(stream) : readReply(context.channel(), stream);
+            }
+            if (ended) {
+                stream.skipBytes(stream.readableBytes());
+            }
+        }
+
+        /// Any part of a frame is a sign of life, since the real ones wait behind it.
+        private boolean readFrame(ByteBuf stream) {
+            heard();
+            idlePeriods = 0;
+            boolean isWhole = opposite != null
+                    ? opposite.readFromOpposite(stream)
+                    : Frames.readBody(stream, Frames.MAX_BODY_BYTES) != null;
+            isInFrame = !isWhole;
+            return isWhole;
+        }
+
+        private boolean readReply(Channel own, ByteBuf stream) {
+            if (stream.getUnsignedByte(stream.readerIndex()) != Reply.OPPOSITE.number()) {
+                takeReply(own, stream.readUnsignedByte());
+            } else if (stream.isReadable(1 + Long.BYTES)) {
+                takeOpposite(network.admitted(peer, stream.skipBytes(1).readLong()));
+            } else {
+                return false;
+            }
+            return true;
+        }
+
+        private void takeOpposite(@Nullable InboundHandler named) {
+            opposite = named;
+            carrier = welcomed;
+            if (named != null && peer < network.handshakes().self() && named.hasHeardWithin(PING_NANOS / 2)) {
+                Channel shared = named.socket();
+                shared.config().setWriteBufferWaterMark(UNSENT);
+                send(
+                        shared,
+                        shared.alloc()
+                                .buffer()
+                                .writeByte(Reply.OPPOSITE.number())
+                                .writeLong(token));
+                carrier = shared;
+                network.traffic().connectionsShared.increment();
+            }
+        }
+
+        private void takeReply(Channel own, int reply) {
             peerIsEmpty = reply == Reply.NO_IDENTITY.number();
             if (reply != Reply.WELCOME.number()) {
                 refused(reply);
                 return;
             }
-            unansweredPings = 0;
-            framesInDoubt = 0;
-            periodsInDoubt = 0;
+            heard();
             if (welcomed == null) {
-                welcomed = context.channel();
-                packetCounter.connected();
+                welcomed = own;
+                carrier = own;
                 network.traffic().connectionsOpened.increment();
                 backoffNanos = 0;
                 failedAttempts = 0;
                 writeWaiting();
             }
+        }
+
+        private void heard() {
+            unansweredPings = 0;
+            framesInDoubt = 0;
+            periodsInDoubt = 0;
         }
 
         private void refused(int reply) {
@@ -285,7 +391,8 @@ final class PeerLink implements FrameBatcher.Route {
         }
 
         @Override
-        public void channelInactive(ChannelHandlerContext context) {
+        public void channelInactive(ChannelHandlerContext context) throws Exception {
+            super.channelInactive(context);
             peerHasGone();
         }
 

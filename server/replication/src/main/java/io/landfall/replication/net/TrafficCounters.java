@@ -21,6 +21,7 @@ final class TrafficCounters {
 
     final LongAdder connectionsOpened = new LongAdder();
     final LongAdder connectionsClosed = new LongAdder();
+    final LongAdder connectionsShared = new LongAdder();
     final LongAdder frames = new LongAdder();
     final LongAdder writes = new LongAdder();
     final List<Messages> byLoop;
@@ -31,10 +32,16 @@ final class TrafficCounters {
 
     Map<String, Long> byName() {
         Map<String, Long> counts = new TreeMap<>(Map.of(
-                "peer_connections_opened", connectionsOpened.sum(),
-                "peer_connections_closed", connectionsClosed.sum(),
-                "peer_frames", frames.sum(),
-                "peer_writes", writes.sum()));
+                "peer_connections_opened",
+                connectionsOpened.sum(),
+                "peer_connections_closed",
+                connectionsClosed.sum(),
+                "peer_connections_shared",
+                connectionsShared.sum(),
+                "peer_frames",
+                frames.sum(),
+                "peer_writes",
+                writes.sum()));
         for (Messages messages : byLoop) {
             for (Network.Channel channel : Network.Channel.values()) {
                 long count = messages.byChannel.getOpaque(channel.number());
