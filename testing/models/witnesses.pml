@@ -146,12 +146,12 @@ end:
 #endif
        check() }
   :: atomic { lacking -> anyOf(lacking); learn(bit(n)); check() }
-  :: atomic { kept && isCurrent && leftAndCaughtUp ->   /* it becomes a witness that has left */
+  :: atomic { kept && leftAndCaughtUp ->   /* it becomes a witness that has left, in what is otherwise the same record */
        anyOf(leftAndCaughtUp); unaware = unaware & ~bit(n);
 #ifndef BUG_ONE_THAT_LEFT_UNAWARE_IS_FORGOTTEN
        kept = kept | bit(n);
 #endif
-       saved = 0; n = 0;
+       saved = saved & ~bit(n); n = 0;
 #if REACH == REACH_A_DEAD_WITNESS_LEAVES_AFTER_ONE_HAS_CAUGHT_UP
        wasNarrowed = true
 #endif

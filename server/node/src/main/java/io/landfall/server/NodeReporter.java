@@ -12,6 +12,7 @@ import io.landfall.core.message.ToDirectory.Report;
 import io.landfall.replication.Groups;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.catalog.DirectoryLease;
+import io.landfall.server.catalog.VersionAges;
 import io.landfall.server.group.LocalGroups;
 import io.landfall.server.messaging.MessageBus;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class NodeReporter {
     private final LocalGroups members;
     private final long periodNanos;
     private final int mostGroups;
+    private final VersionAges ages;
     private final Map<Integer, Integer> messagesBefore = new HashMap<>();
     private final AtomicBoolean heardAPeer = new AtomicBoolean(true);
     private long heardNanos;
@@ -60,6 +62,7 @@ final class NodeReporter {
         this.members = members;
         periodNanos = settings.periodNanos();
         mostGroups = settings.mostGroups();
+        ages = new VersionAges(settings.shortPatienceNanos());
     }
 
     void start() {
@@ -88,6 +91,7 @@ final class NodeReporter {
             sayIfFull(known);
         }
         long now = bus.loop().nanoTime();
+        ages.seen(known.version(), now);
         heardNanos = heardAPeer.getAndSet(false) ? now : heardNanos;
         boolean canHoldGroups = !groups.isStalled() && now - heardNanos < DEAF_AFTER_NANOS;
         boolean hasNews = known.version() != seenVersion || owesWord(known, catalog.savedVersion());
@@ -138,14 +142,16 @@ final class NodeReporter {
                 .toList();
         int savedVersion = isAware && isDurable ? Math.min(known.version(), catalog.savedVersion()) : 0;
         boolean hasFirstCatalog = seenVersion <= 0 && known.version() > 0;
-        boolean hasCaughtUp = owesWord(known, savedVersion);
+        // A new version may come from a new leader, which has yet to hear it.
+        boolean isStillNamed = known.version() != seenVersion && known.moves().waitsFor(bus.self(), 0);
+        boolean hasCaughtUp = owesWord(known, savedVersion) || (isStillNamed && savedVersion > 0);
         if (isDue() || !voters.equals(reportedVoters) || hasFirstCatalog || hasCaughtUp) {
             long now = bus.loop().nanoTime();
             int millis = Math.clamp(NANOSECONDS.toMillis(now - reportedNanos), 0, Integer.MAX_VALUE);
             bus.send(
                     Catalog.DIRECTORY,
                     new ReplyAddress(bus.self(), -1, 0),
-                    new Report(known.version(), savedVersion, millis, describe(led), mostGroups));
+                    new Report(known.version(), savedVersion, ages.agedVersion(), millis, describe(led), mostGroups));
             reportedNanos = now;
             reportedVoters = voters;
             reportedSavedVersion = savedVersion;

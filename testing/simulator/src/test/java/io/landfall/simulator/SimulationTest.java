@@ -119,18 +119,6 @@ class SimulationTest {
         assertThat(campaign.seeds()).isEqualTo(24);
     }
 
-    /// See "Drains that follow each other can take longer than a minute" among the known issues. A change of timing
-    /// draws other seeds: about one in a thousand shows it.
-    @Test
-    void knownIssueDrainsThatFollowEachOtherCanTakeLongerThanAMinute() {
-        Campaign campaign = new Campaign(System.err);
-        LongStream.of(701_796, 702_602, 703_458, 703_494).forEach(seed -> campaign.add(Simulation.run(seed, null)));
-
-        assertThat(campaign.failedSeeds())
-                .as("if none fails, try 5,000 new ones before taking it off the list")
-                .isNotEmpty();
-    }
-
     @Test
     void aSeedRunsTheSameWayEachTime() {
         LongStream.range(0, 12).parallel().forEach(seed -> {

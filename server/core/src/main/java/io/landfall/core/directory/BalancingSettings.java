@@ -63,6 +63,11 @@ public record BalancingSettings(Duration replaceAfter, int movesPerNode, double 
         return lease.compareTo(LONGEST_SHORT_LEASE) < 0 ? lease : LONGEST_SHORT_LEASE;
     }
 
+    /// Somewhat longer than the short lease, which each node counts by its own clock.
+    public long shortPatienceNanos() {
+        return shortLease(replaceAfter).toNanos() * 11 / 10;
+    }
+
     /// How often a node reports to the directory when nothing changes. The directory's patience is counted in these.
     public long periodNanos() {
         long longest = LONGEST_PERIOD.toNanos();

@@ -40,8 +40,19 @@ public final class PendingMoves {
         redirected.remove(group);
     }
 
+    /// A record that only takes nodes off the unaware tells of no new change, so it stands in for the one before it.
     void record(Missed missed, int version) {
-        recorded.put(missed.group(), new Recorded(missed, version, true));
+        recorded.merge(
+                missed.group(),
+                new Recorded(missed, version, true),
+                (old, next) -> narrows(missed, old.missed) ? new Recorded(missed, old.version, old.isCurrent) : next);
+    }
+
+    private static boolean narrows(Missed next, Missed old) {
+        return !old.kept().isEmpty()
+                && !next.kept().isEmpty()
+                && next.unaware().size() < old.unaware().size()
+                && old.unaware().containsAll(next.unaware());
     }
 
     /// The groups whose members have changed since they last settled.

@@ -226,6 +226,7 @@ final class PlacementScheduler {
         liveness.heard(node);
         heaps.reported(node, report.mostGroups());
         recordHeap(node, report.mostGroups());
+        boolean hasCaughtUp = retainedVoters.isNews(node, report, catalog);
         List<Catalog.Missed> missed = retainedVoters.reported(node, report, catalog);
         decide(missed);
         hasNews |= !missed.isEmpty();
@@ -234,7 +235,13 @@ final class PlacementScheduler {
         boolean weighs = nowNanos - weighedNanos >= settings.periodNanos() * 9 / 10;
         if (weighs || (hasNews && nowNanos - lookedNanos >= BETWEEN_LOOKS_NANOS)) {
             look(weighs);
+        } else if (hasCaughtUp) {
+            releaseWitnesses();
         }
+    }
+
+    private void releaseWitnesses() {
+        decide(retainedVoters.released(catalog, groupReports::isWithout, nowNanos));
     }
 
     /// A heap without a limit needs no record, unless it had one before.
@@ -253,7 +260,7 @@ final class PlacementScheduler {
         List<Catalog.Settled> settled = settled();
         settled.forEach(move -> groupReports.moveEnded(move.group()));
         decide(settled);
-        decide(retainedVoters.released(catalog, nowNanos));
+        releaseWitnesses();
         hasNews = false;
         lookedNanos = nowNanos;
         if (weighs) {

@@ -1,5 +1,7 @@
 package io.landfall.core.directory;
 
+import static java.util.Comparator.reverseOrder;
+
 import io.landfall.core.directory.Catalog.Group;
 import io.landfall.core.directory.Catalog.Missed;
 import io.landfall.core.message.ToDirectory.Report;
@@ -8,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// Keeps the voters that have seen a change of members in their group, while others have missed it.
@@ -20,13 +24,14 @@ import java.util.stream.Stream;
 /// start doubts those once their [BalancingSettings#shortLease] has run out. A disk that lacks the change got its last
 /// one before the record was made.
 final class RetainedVoters {
+    private static final int CLOCKS_THAT_AGE_A_RECORD = 2;
+
     private final long startNanos;
     /// Somewhat longer than the lease, which a node counts from its last answer and by its own clock.
     private final long patienceNanos;
 
-    private final long shortPatienceNanos;
-
     private final Map<Integer, Integer> savedVersions = new HashMap<>();
+    private final Map<Integer, Integer> agedVersions = new HashMap<>();
     private final Map<Integer, Long> fetchedNanos = new HashMap<>();
     /// When this term first saw each record that keeps anyone, by the version that the record made.
     private final Map<Integer, Long> seenNanos = new HashMap<>();
@@ -34,8 +39,6 @@ final class RetainedVoters {
     RetainedVoters(BalancingSettings settings, long startNanos) {
         this.startNanos = startNanos;
         patienceNanos = BalancingSettings.lease(settings.replaceAfter()).toNanos() * 11 / 10 + settings.periodNanos();
-        shortPatienceNanos =
-                BalancingSettings.shortLease(settings.replaceAfter()).toNanos() * 11 / 10;
     }
 
     void fetched(int node, long nowNanos) {
@@ -54,6 +57,7 @@ final class RetainedVoters {
     /// The records that the report's leaders need before they may remove a voter.
     List<Missed> reported(int node, Report report, Catalog catalog) {
         savedVersions.put(node, report.savedVersion());
+        agedVersions.put(node, report.agedVersion());
         List<Missed> records = new ArrayList<>();
         for (Report.Led led : report.groups()) {
             List<Integer> unaware =
@@ -70,35 +74,24 @@ final class RetainedVoters {
                                 ? new Missed(group.id(), unaware, kept)
                                 : new Missed(
                                         group.id(), union(earlier.unaware(), unaware), union(earlier.kept(), kept)));
-            } else if (!led.unaware().isEmpty()) {
-                withoutThoseThatLeftAndCaughtUp(led, catalog.moves()).ifPresent(records::add);
             }
         }
         return records;
     }
 
-    /// A leader cannot see a node catch up that has left its group, and would keep even a dead voter on its account.
-    /// Such a node becomes a witness that has left, so it makes room for no other to leave.
-    ///
-    /// Every record counts as one of the present move, so that of an earlier move must stay as it is.
-    private Optional<Missed> withoutThoseThatLeftAndCaughtUp(Report.Led led, PendingMoves moves) {
-        Missed earlier = moves.missed(led.group());
-        List<Integer> caughtUp = led.unaware().stream()
-                .filter(id -> earlier.keepsWitnessesFor(id) && !led.voters().contains(id))
-                .filter(id -> savedVersions.getOrDefault(id, 0) >= moves.versionOf(led.group()))
-                .toList();
-        if (caughtUp.isEmpty() || !moves.isCurrent(led.group())) {
-            return Optional.empty();
-        }
-        List<Integer> unaware =
-                earlier.unaware().stream().filter(id -> !caughtUp.contains(id)).toList();
-        return Optional.of(new Missed(led.group(), unaware, union(earlier.kept(), caughtUp)));
+    /// Whether that report may let a witness go. Call before [#reported].
+    boolean isNews(int node, Report report, Catalog catalog) {
+        int saved = savedVersions.getOrDefault(node, 0);
+        return report.savedVersion() > saved && catalog.moves().waitsFor(node, saved);
     }
 
-    /// The records that let witnesses go.
-    List<Missed> released(Catalog catalog, long nowNanos) {
+    /// The records that let witnesses go, or that name fewer nodes as unaware.
+    ///
+    /// @param hasLeft whether the group's leader has said that the node has no vote there
+    List<Missed> released(Catalog catalog, BiPredicate<Group, Integer> hasLeft, long nowNanos) {
         Map<Integer, Missed> keeping = catalog.moves().keepingByVersion();
         seenNanos.keySet().retainAll(keeping.keySet());
+        int agedVersion = agedVersion();
         List<Missed> records = new ArrayList<>();
         keeping.forEach((version, missed) -> {
             long ageNanos = nowNanos - seenNanos.computeIfAbsent(version, _ -> nowNanos);
@@ -108,13 +101,39 @@ final class RetainedVoters {
             List<Integer> leased =
                     unaware.stream().filter(id -> !hasNoLease(id, nowNanos)).toList();
             boolean isForARetiredNode = leased.size() == 1 && isRetired(leased.getFirst(), catalog);
-            if (leased.isEmpty() || ageNanos > (isForARetiredNode ? shortPatienceNanos : patienceNanos)) {
+            if (leased.isEmpty() || ageNanos > patienceNanos || (isForARetiredNode && version <= agedVersion)) {
                 // The unaware stay on record, so that the leader need not ask again. But not for a later move.
                 boolean isCurrent = catalog.moves().isCurrent(missed.group());
                 records.add(new Missed(missed.group(), isCurrent ? unaware : List.of(), List.of()));
+            } else if (catalog.group(missed.group()) instanceof Group group) {
+                without(missed, id -> !unaware.contains(id) && hasLeft.test(group, id))
+                        .ifPresent(records::add);
             }
         });
         return records;
+    }
+
+    /// A node that has caught up and left may be switched off at any moment, and could then tell no later leader of
+    /// the directory, nor answer a later record. So its word is logged at once.
+    /// It becomes a witness that has left, so it makes room for no other to leave.
+    private static Optional<Missed> without(Missed earlier, Predicate<Integer> hasCaughtUpAndLeft) {
+        List<Integer> caughtUp =
+                earlier.unaware().stream().filter(hasCaughtUpAndLeft).toList();
+        List<Integer> unaware =
+                earlier.unaware().stream().filter(hasCaughtUpAndLeft.negate()).toList();
+        return caughtUp.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Missed(earlier.group(), unaware, union(earlier.kept(), caughtUp)));
+    }
+
+    /// The records up to this version are older than a short lease. The nodes time that, since a drain often moves the
+    /// directory's leader, whose own count would start again.
+    private int agedVersion() {
+        return agedVersions.values().stream()
+                .sorted(reverseOrder())
+                .skip(CLOCKS_THAT_AGE_A_RECORD - 1)
+                .findFirst()
+                .orElse(0);
     }
 
     private static boolean isRetired(int node, Catalog catalog) {
