@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +27,7 @@ class SlowRoundsTest {
     private static final int DEPTH = ProtocolSettings.defaults().depth();
     private static final Duration FAR = Duration.ofMillis(40);
     private static final int INSERTS = 2000;
+    private static final int INSERTS_OF_A_SPELL = 500;
     private static final long GAP_NANOS = 2_000_000;
     /// Two rounds, and three hops there and back.
     private static final int WORST_PLACEMENT_MILLIS = 400;
@@ -38,7 +40,11 @@ class SlowRoundsTest {
         List<Long> ofEightRuns = new ArrayList<>();
         for (int seed = 1; seed <= 8; seed++) {
             // The p99 of a usual run rests on its twenty slowest inserts, and varies by 5 ms with the seed.
-            List<Long> millis = insertMillis(seed, DEPTH, FAR, 4 * INSERTS, _ -> {});
+            List<Long> asAnswered = millisAsAnswered(seed, DEPTH, FAR, 4 * INSERTS, _ -> {});
+            assertThat(mostInOneSpellOver(limit, asAnswered))
+                    .as("no slow spell would by itself spoil the p99 of a usual run")
+                    .isLessThan(INSERTS / 100);
+            List<Long> millis = asAnswered.stream().sorted().toList();
             assertThat(percentile(50, millis)).isLessThan(limit);
             assertThat(percentile(99, millis)).isLessThanOrEqualTo(limit);
             assertThat(millis.getLast())
@@ -74,15 +80,26 @@ class SlowRoundsTest {
         assertThat(percentile(50, millis)).isLessThan(200);
     }
 
+    private static long mostInOneSpellOver(long limit, List<Long> asAnswered) {
+        return asAnswered.stream()
+                .gather(Gatherers.windowSliding(INSERTS_OF_A_SPELL))
+                .mapToLong(
+                        spell -> spell.stream().filter(millis -> millis > limit).count())
+                .max()
+                .orElseThrow();
+    }
+
     private static long percentile(int percent, List<Long> sorted) {
         return sorted.get(sorted.size() * percent / 100);
     }
 
     private static List<Long> insertMillis(long seed, int depth, Duration oneWay, Consumer<SimulatedCluster> trouble) {
-        return insertMillis(seed, depth, oneWay, INSERTS, trouble);
+        return millisAsAnswered(seed, depth, oneWay, INSERTS, trouble).stream()
+                .sorted()
+                .toList();
     }
 
-    private static List<Long> insertMillis(
+    private static List<Long> millisAsAnswered(
             long seed, int depth, Duration oneWay, int inserts, Consumer<SimulatedCluster> trouble) {
         World world = new World(seed);
         Plan plan = plan(depth);
@@ -109,10 +126,10 @@ class SlowRoundsTest {
         }
         assertThat(world.runUntil(() -> millis.size() == inserts, Duration.ofSeconds(20)))
                 .isTrue();
-        Collections.sort(millis);
+        List<Long> sorted = millis.stream().sorted().toList();
         System.out.printf(
                 "depth %d, %d nodes up: p50 %d ms, p99 %d ms%n",
-                depth, cluster.running().size(), percentile(50, millis), percentile(99, millis));
+                depth, cluster.running().size(), percentile(50, sorted), percentile(99, sorted));
         cluster.switchOff();
         return millis;
     }
