@@ -38,7 +38,7 @@ By someone who did not write that rule, in the simulator and on real processes.
 
 `anOrderFromBeforeAPowerCut…` and `namingAlsoWaitsForAVoter…` in `NewAddressesTest` failed before. The second costs a wait for one more node, which the cold start would have asked for next.
 
-## What is left
+## What seemed to be left
 
 The rule excuses a member that is empty, but it finds that out at the member's last known address. On five real processes, node 4 took node 3's former address while nodes 0 and 1 were down. After a power cut node 2 had an old disk,
 node 4 had none, and node 3 stayed off. `status` asked for node 4. After `proceed-without 4` the empty node became node 3, and a read gave the value from before a confirmed write. Node 0 no longer answered once the true node 3 had started.
@@ -50,4 +50,25 @@ The four that run hold and hear exactly what they would if node 3 had lost its d
 | Compare `--machine` | By default it is the host of the address, and a replaced machine may rightly have another name |
 | Make the order name the empty node too | It breaks the usual recovery from a dead node and a lost disk. And an operator who is asked for node 3 names it, which loses the same write |
 
-So `status` now says whom each empty node would become, beside its advice to give an order. `knownIssueAnEmptyNodeThatAnOrderNames…` is expected to fail.
+So for a while `status` said whom each empty node would become, and it was listed as having no fix.
+
+## A fourth reading: an address keeps its owner
+
+The proof is right, but it is about the cold start alone. It takes for granted that the address was allowed to change hands.
+The entry was also too narrow. By the same argument, with six nodes it needs no order: an empty node at a directory member's former address, two old disks and two members that were down. That scene was reasoned, and not run.
+The warning was printed only beside the advice to give an order, so it would not have shown.
+
+| Option | Result |
+| --- | --- |
+| Refuse the order until the operator confirms who the empty node is | Misses the case with no order. To cover that, every cold start with an empty disk in the directory would have to ask |
+| Let an address change hands once every node has saved that it is free | Two nodes that swap wait for each other, and may take the directory's majority with them |
+| Refuse it only while some node is silent | A node that has just died is not yet silent |
+| **A peer address belongs to its node until that is retired** | Chosen. It adds nothing to cold starts, leases or witnesses |
+
+Every catalog, however old, now gives an address the same living owner (`Catalog.ownerOfPeer`). The directory refuses `join`, `replace` and a move to such an address, and a node that is started there stops once the directory has answered it.
+A peer no longer names an empty node at an address that it only remembers a call from, since the node that stopped there has made one.
+A retired node's address may still be taken. To stale peers that is a retired node that was emptied, which [leases and witnesses](former-cluster.md) already allow for.
+
+**Tests.** In `NewAddressesTest`, the expected failure now passes, and the two tests of the refusals failed before.
+
+**Cost.** Two nodes can no longer swap their peer addresses: one takes another port. Stable names over changing IP addresses are as before. An address that changed hands under an earlier build stays where it is, with the old risk for disks from before that change.

@@ -62,24 +62,6 @@ class SickNodeStatusTest {
     }
 
     @Test
-    void aColdStartSaysWhomAnEmptyNodeWouldBecome() {
-        NodeStatus.Builder waiting = NodeStatus.newBuilder().setCluster("tide").setState(NodeStatus.State.UNCONFIRMED);
-        for (int id = 0; id < 5; id++) {
-            waiting.addNodesBuilder().setId(id).setApi("host" + id);
-        }
-        waiting.addGroupsBuilder()
-                .setName("directory/0")
-                .setCatchingUp(true)
-                .addWaitingFor(4)
-                .addAllVoters(List.of(0, 1, 2, 3, 4));
-        NodeStatus.Builder empty = NodeStatus.newBuilder().setState(NodeStatus.State.EMPTY);
-        empty.getSelfBuilder().setApi("host3");
-
-        assertThat(new StatusReport(new Health(Map.of("host0", waiting.build(), "host3", empty.build()))).text())
-                .contains("waiting for node 4", "The empty node at host3 would then become node 3");
-    }
-
-    @Test
     void soIsANodeThatRunsAnotherBuild() {
         StatusReport report = ifNodeOne(status -> status.setVersion("0.3.0").setCommit("abc1234"));
 

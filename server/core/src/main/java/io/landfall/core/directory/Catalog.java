@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -230,6 +231,9 @@ public final class Catalog {
     private final Map<Integer, Long> runs = new HashMap<>();
     private final Map<Integer, Ordered> drainOrders = new HashMap<>();
     private final Map<Integer, Integer> heaps = new HashMap<>();
+    /// Every peer address that has been on record, with the last node that had it.
+    private final Map<String, Integer> peerOwners = new HashMap<>();
+
     private final PendingMoves moves = new PendingMoves();
     private Retention retention = Retention.EVERYTHING;
     private int retentionVersion;
@@ -250,6 +254,7 @@ public final class Catalog {
         Catalog catalog = empty.with(InitialPlacer.found(founders, runOf, ledgerShards));
         Catalog first = new Catalog(ledgerShards, 0, catalog.nodes, catalog.groups, catalog.collections);
         founders.forEach(node -> first.runs.put(node.id, runOf.applyAsLong(node.id)));
+        first.peerOwners.putAll(catalog.peerOwners);
         return first;
     }
 
@@ -271,6 +276,7 @@ public final class Catalog {
         next.retentionVersion = retentionVersion;
         next.drainOrders.putAll(drainOrders);
         next.heaps.putAll(heaps);
+        next.peerOwners.putAll(peerOwners);
         next.moves.copy(moves);
         int made = version;
         for (Event event : events) {
@@ -284,7 +290,10 @@ public final class Catalog {
                 case DrainOrder order -> next.drainOrders.put(order.node, new Ordered(made, order.force));
                 case Heap heap -> next.heaps.put(heap.node, heap.mostGroups);
                 case Revocation revocation -> next.revokedTokens.add(revocation.tokenId);
-                case Node node -> set(next.nodes, node.id, node);
+                case Node node -> {
+                    set(next.nodes, node.id, node);
+                    next.peerOwners.put(node.peer, node.id);
+                }
                 case Term _ -> {}
                 case Settled settled -> next.moves.settle(settled.group);
                 case Missed missed -> next.moves.record(missed, made);
@@ -329,6 +338,20 @@ public final class Catalog {
 
     public List<Node> nodes() {
         return Collections.unmodifiableList(nodes);
+    }
+
+    /// The node that has or once had that peer address, unless it is retired. No other node may take the address.
+    /// An empty node is known only by it, and peers that missed the change would give that one the owner's ID.
+    public Optional<Node> ownerOfPeer(String peer) {
+        return Optional.ofNullable(peerOwners.get(peer)).map(nodes::get).filter(node -> !node.retired());
+    }
+
+    /// The node whose claim keeps this one from moving to that peer address.
+    public Optional<Node> rivalForPeer(int node, String peer) {
+        return ownerOfPeer(peer)
+                .filter(owner -> owner.id != node
+                        && node < nodes.size()
+                        && !nodes.get(node).peer.equals(peer));
     }
 
     public List<Group> groups() {

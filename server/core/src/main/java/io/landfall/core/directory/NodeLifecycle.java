@@ -26,6 +26,9 @@ final class NodeLifecycle {
                     known.get().peer().equals(fresh.peer()) && known.get().api().equals(fresh.api());
             return same ? DONE : invalid("node " + known.get().id() + " has one of those addresses; choose others");
         }
+        if (scheduler.catalog().ownerOfPeer(fresh.peer()).orElse(null) instanceof Node owner) {
+            return formerAddressOf(owner);
+        }
         if (nodes().size() >= MAX_NODES) {
             return invalid("this cluster has had " + MAX_NODES + " nodes, which is the most that it can");
         }
@@ -33,10 +36,14 @@ final class NodeLifecycle {
         return DONE;
     }
 
-    /// A node that has been started at other addresses is called there from now on.
+    /// A node that has been started at other addresses is called there from now on. If it has taken another
+    /// node's, the answer to its fetch shows it that, and it stops.
     void locate(int id, String api, String peer) {
         Node known = id < nodes().size() ? nodes().get(id) : null;
-        if (known != null && !known.retired() && !known.equals(known.at(api, peer))) {
+        if (known != null
+                && !known.retired()
+                && !known.equals(known.at(api, peer))
+                && scheduler.catalog().rivalForPeer(id, peer).isEmpty()) {
             scheduler.change(List.of(known.at(api, peer)));
         }
     }
@@ -112,6 +119,9 @@ final class NodeLifecycle {
             return invalid("that address belongs to node " + known.get().id()
                     + "; an empty node started there rejoins as that node by itself");
         }
+        if (scheduler.catalog().ownerOfPeer(request.fresh().peer()).orElse(null) instanceof Node owner) {
+            return formerAddressOf(owner);
+        }
         if (request.knownVersion()
                 < scheduler.catalog().lastDrainOrder(dead.id()).version()) {
             return outdated("the drain of node " + dead.id());
@@ -139,6 +149,11 @@ final class NodeLifecycle {
 
     private List<Node> nodes() {
         return scheduler.catalog().nodes();
+    }
+
+    private static ToGateway formerAddressOf(Node owner) {
+        return invalid("node " + owner.id() + " once had that peer address, and keeps it until it is retired;"
+                + " give the new node another --peer, such as another port");
     }
 
     private static ToGateway unknown(int node) {

@@ -12,6 +12,7 @@ import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.runtime.SizeLimits;
 import io.landfall.replication.Groups;
+import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.clock.AgeSource;
@@ -296,6 +297,7 @@ public final class CatalogCache {
                             refresh(via, requester, deadlineNanos, refreshed, timedOut);
                             return;
                         }
+                        stopAtAnothersAddress();
                         noteAnswered(run, via.loop());
                         asked.ifPresent(span -> lastGrant = new DirectoryLease.Grant(span, news.oldestLeaseMillis()));
                         refreshed.accept(catalog);
@@ -308,6 +310,20 @@ public final class CatalogCache {
                     }
                 },
                 timedOut);
+    }
+
+    /// Call only with all that the directory knows: an older catalog may not show that the owner is retired.
+    private void stopAtAnothersAddress() {
+        String peer = platform.self().getPeer();
+        if (catalog.rivalForPeer(self, peer).orElse(null) instanceof Catalog.Node owner) {
+            throw Halt.andStayDown(
+                    "it is node %d, and %s is or was the address of node %d, which keeps it until it is retired. Keep the data folder, and start it with --peer %s, or with an address that no other node has had"
+                            .formatted(
+                                    self,
+                                    peer,
+                                    owner.id(),
+                                    catalog.nodes().get(self).peer()));
+        }
     }
 
     /// The directory names this run in births, so it hears of it only once the disk has recorded it, and then at once.

@@ -99,7 +99,9 @@ public final class Handshakes {
     /// @param introduce whether the peer has said that it is empty
     public Hello helloFor(int peer, String dialled, String address, boolean introduce) {
         Self me = Objects.requireNonNull(self);
-        byte[] introduction = introduce && mayInvite.test(peer) ? me.introduction : new byte[0];
+        // The address that a node last called from may be another's, at which it was not allowed to stay.
+        boolean isAtItsOwnAddress = dialled.equals(addresses.get(peer));
+        byte[] introduction = introduce && isAtItsOwnAddress && mayInvite.test(peer) ? me.introduction : new byte[0];
         return new Hello(me.cluster, me.node, run, address, peer, dialled, introduction);
     }
 
