@@ -55,6 +55,9 @@ final class ClusterCommand {
         @Option(names = "--ledger-shards", paramLabel = "N", description = "Fixed for the life of the cluster.")
         int ledgerShards;
 
+        @Option(names = "--zones", paramLabel = "N", description = "Puts node i in zone-(i mod N).")
+        int zones;
+
         /// Gives every node `--test-faults`, so that a test can cut links. There is no gain to measure. Off,
         /// because a caller could then stop the cluster. Turn it on only for tests, such as those of
         /// journal/torture.md.
@@ -74,6 +77,7 @@ final class ClusterCommand {
             return LocalSettings.of(
                             nodes == null ? DEFAULT_NODES : nodes, basePort == null ? DEFAULT_BASE_PORT : basePort)
                     .withLedgerShards(ledgerShards)
+                    .withZones(zones)
                     .withTestFaults(testFaults)
                     .withNodeOptions(nodeOptions.toArray(String[]::new));
         }
@@ -81,6 +85,7 @@ final class ClusterCommand {
         LocalSettings forRestartOf(LocalSettings old, Path dir) {
             if ((nodes != null && nodes != old.nodes())
                     || (basePort != null && basePort != old.basePort())
+                    || (zones != 0 && zones != old.zones())
                     || (ledgerShards != 0 && ledgerShards != old.ledgerShards())) {
                 throw new ClusterException("the cluster in " + dir + " was formed with other options (" + old.nodes()
                         + " nodes, base port " + old.basePort() + "); leave them out, or use another folder");

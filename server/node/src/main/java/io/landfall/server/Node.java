@@ -10,6 +10,7 @@ import io.landfall.api.HopsRequest;
 import io.landfall.api.HopsResponse;
 import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
+import io.landfall.api.PreferLeadersRequest;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.api.Retention;
 import io.landfall.core.message.ToDirectory;
@@ -263,6 +264,13 @@ public final class Node implements NodeService {
         return order(() -> retentions
                 .request(retention, knownVersion(retention.hasCatalogVersion(), retention.getCatalogVersion()))
                 .thenCompose(calls::changeDirectory));
+    }
+
+    @Override
+    public CompletableFuture<Void> preferLeaders(PreferLeadersRequest request) {
+        return order(() -> calls.changeDirectory(new ToDirectory.PreferZones(
+                NodeInfos.zones(request.getZonesList()),
+                knownVersion(request.hasCatalogVersion(), request.getCatalogVersion()))));
     }
 
     @Override

@@ -38,6 +38,11 @@ final class NodeReporter {
     private static final long GLANCE_NANOS = MILLISECONDS.toNanos(500);
     private static final long DEAF_AFTER_NANOS = SECONDS.toNanos(10);
 
+    /// A node is strained once its loops have been busy for this share of their time, at so many glances in a row.
+    private static final double STRAINED_SHARE = 0.6;
+
+    private static final int STRAINED_GLANCES = 3;
+
     private final MessageBus bus;
     private final CatalogCache catalog;
     private final Groups groups;
@@ -54,6 +59,8 @@ final class NodeReporter {
     private int reportedSavedVersion;
     private boolean moving;
     private boolean wasFull;
+    private int busyGlances;
+    private Report.Condition reportedCondition = Report.Condition.SOUND;
 
     NodeReporter(MessageBus bus, CatalogCache catalog, Groups groups, LocalGroups members, BalancingSettings settings) {
         this.bus = bus;
@@ -94,6 +101,7 @@ final class NodeReporter {
         ages.seen(known.version(), now);
         heardNanos = heardAPeer.getAndSet(false) ? now : heardNanos;
         boolean canHoldGroups = !groups.isStalled() && now - heardNanos < DEAF_AFTER_NANOS;
+        busyGlances = bus.loop().strain() > STRAINED_SHARE ? busyGlances + 1 : 0;
         boolean hasNews = known.version() != seenVersion || owesWord(known, catalog.savedVersion());
         if (canHoldGroups && (moving || hasNews || isDue() || catalog.couldTakeAFirstLease())) {
             var _ = groups.status().thenAccept(held -> bus.loop().execute(() -> report(known, grant, held)));
@@ -151,7 +159,15 @@ final class NodeReporter {
             bus.send(
                     Catalog.DIRECTORY,
                     new ReplyAddress(bus.self(), -1, 0),
-                    new Report(known.version(), savedVersion, ages.agedVersion(), millis, describe(led), mostGroups));
+                    new Report(
+                            known.version(),
+                            savedVersion,
+                            ages.agedVersion(),
+                            millis,
+                            describe(led),
+                            mostGroups,
+                            condition()));
+            reportedCondition = condition();
             reportedNanos = now;
             reportedVoters = voters;
             reportedSavedVersion = savedVersion;
@@ -217,7 +233,14 @@ final class NodeReporter {
         return described;
     }
 
+    private Report.Condition condition() {
+        return new Report.Condition(busyGlances >= STRAINED_GLANCES, groups.isShunned());
+    }
+
+    /// Leaders that are gathered on this node must leave it at once, if it ceases to be sound.
     private boolean isDue() {
-        return bus.loop().nanoTime() - reportedNanos >= periodNanos;
+        return bus.loop().nanoTime() - reportedNanos >= periodNanos
+                || (reportedCondition.equals(Report.Condition.SOUND)
+                        && !condition().equals(reportedCondition));
     }
 }

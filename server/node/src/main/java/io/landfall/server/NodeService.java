@@ -9,6 +9,7 @@ import io.landfall.api.HopsRequest;
 import io.landfall.api.HopsResponse;
 import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
+import io.landfall.api.PreferLeadersRequest;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.api.Retention;
 import io.landfall.server.budget.Requester;
@@ -60,6 +61,8 @@ public interface NodeService {
 
     /// Completes once the directory has recorded it. Throws an `ApiException` if a time is out of range.
     CompletableFuture<Void> retain(Retention retention);
+
+    CompletableFuture<Void> preferLeaders(PreferLeadersRequest request);
 
     /// As far as this node has heard. Asks nobody.
     boolean isRevoked(String tokenId);

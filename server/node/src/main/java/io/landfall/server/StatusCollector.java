@@ -86,6 +86,7 @@ final class StatusCollector {
                 .setSelf(NodeInfo.newBuilder().setId(identity.node()))
                 .setCatalogVersion(known.version())
                 .setRetention(RetentionUpdater.describe(known.retention()))
+                .addAllPreferredZones(known.preferredZones())
                 .setLedgerShards(known.ledgerShards())
                 .setCollections(known.collections().size());
         for (Catalog.Node node : known.nodes()) {

@@ -24,6 +24,9 @@ public record LocalSettings(
         if (nodes < 5 || nodes > PEER_OFFSET) {
             throw new ClusterException("a local cluster has 5 to 100 nodes, not " + nodes);
         }
+        if (zones < 0) {
+            throw new ClusterException("a cluster cannot have " + zones + " zones");
+        }
         if (basePort < 1 || basePort + PEER_OFFSET + nodes > 65536) {
             throw new ClusterException("base port " + basePort + " leaves no room for the nodes; try 7400");
         }

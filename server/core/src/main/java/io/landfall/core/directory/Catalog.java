@@ -40,6 +40,7 @@ public final class Catalog {
                 case Retained retained -> retained.retention.write(out.number(7));
                 case DrainOrder order -> out.number(9).number(order.node).flag(order.force);
                 case Heap heap -> out.number(12).number(heap.node).number(heap.mostGroups);
+                case PreferredZones preferred -> out.number(16).list(preferred.zones, (zone, to) -> to.text(zone));
                 case Term term -> out.number(15).fixed(term.wallMillis);
                 case Settled settled -> out.number(13).number(settled.group);
                 case Missed missed ->
@@ -59,6 +60,7 @@ public final class Catalog {
                 case 13 -> new Settled(in.integer());
                 case 14 -> new Missed(in.integer(), in.integers(), in.integers());
                 case 15 -> new Term(in.fixed());
+                case 16 -> new PreferredZones(in.list(Decoder::text));
                 default -> throw new Decoder.Malformed("unknown kind of event");
             };
         }
@@ -194,6 +196,9 @@ public final class Catalog {
 
     public record Retained(Retention retention) implements Event {}
 
+    /// Leaders are to live in these zones, or anywhere if there are none. See [LeaderPlacer].
+    public record PreferredZones(List<String> zones) implements Event {}
+
     /// The operator has said whether this node is to leave. Its state is in a [Node] event.
     ///
     /// @param force whether its groups may go where they would not survive the loss of a zone
@@ -237,6 +242,8 @@ public final class Catalog {
     private final PendingMoves moves = new PendingMoves();
     private Retention retention = Retention.EVERYTHING;
     private int retentionVersion;
+    private List<String> preferredZones = List.of();
+    private int preferenceVersion;
 
     private Catalog(int ledgerShards, int version, List<Node> nodes, List<Group> groups, CollectionNames collections) {
         this.ledgerShards = ledgerShards;
@@ -274,6 +281,8 @@ public final class Catalog {
         next.runs.putAll(runs);
         next.retention = retention;
         next.retentionVersion = retentionVersion;
+        next.preferredZones = preferredZones;
+        next.preferenceVersion = preferenceVersion;
         next.drainOrders.putAll(drainOrders);
         next.heaps.putAll(heaps);
         next.peerOwners.putAll(peerOwners);
@@ -295,6 +304,10 @@ public final class Catalog {
                     next.peerOwners.put(node.peer, node.id);
                 }
                 case Term _ -> {}
+                case PreferredZones preferred -> {
+                    next.preferredZones = preferred.zones;
+                    next.preferenceVersion = made;
+                }
                 case Settled settled -> next.moves.settle(settled.group);
                 case Missed missed -> next.moves.record(missed, made);
                 case Group group -> {
@@ -415,6 +428,15 @@ public final class Catalog {
     /// The version that the last setting of the retention made.
     int retentionVersion() {
         return retentionVersion;
+    }
+
+    public List<String> preferredZones() {
+        return preferredZones;
+    }
+
+    /// The version that the last [PreferredZones] made.
+    int preferenceVersion() {
+        return preferenceVersion;
     }
 
     Ordered lastDrainOrder(int node) {

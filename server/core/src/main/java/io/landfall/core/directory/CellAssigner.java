@@ -63,9 +63,12 @@ final class CellAssigner {
             }
             // Each group should take its share of the difference in load along.
             double wanted = (loadPerNode(from) - loadPerNode(to)) / surplus;
+            int[] crowding = crowdingByLoop(from, to, kind);
             Optional<Group> chosen = draft.groupsOf(from, kind).stream()
                     .filter(hysteresis::mayMove)
-                    .min(comparingLong((Group group) -> -membersIn(to, group)).thenComparing(draft.nearest(wanted)));
+                    .min(comparingLong((Group group) -> -membersIn(to, group))
+                            .thenComparingInt(group -> crowding[group.id() % crowding.length])
+                            .thenComparing(draft.nearest(wanted)));
             if (chosen.isEmpty()) {
                 return;
             }
@@ -100,6 +103,14 @@ final class CellAssigner {
                         draft.set(group.boundFor(to));
                     });
         }
+    }
+
+    /// A group's number fixes its loop. So each cell needs groups of every remainder, or some of its loops would idle.
+    private int[] crowdingByLoop(int from, int to, PlacementDraft.Kind kind) {
+        int[] crowding = new int[ReplicaCounts.USUAL_LOOPS];
+        draft.groupsOf(to, kind).forEach(group -> crowding[group.id() % crowding.length]++);
+        draft.groupsOf(from, kind).forEach(group -> crowding[group.id() % crowding.length]--);
+        return crowding;
     }
 
     private double peakAfter(Group group, int to) {

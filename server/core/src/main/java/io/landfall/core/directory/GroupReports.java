@@ -22,6 +22,7 @@ final class GroupReports {
         List<Integer> passedOver = List.of();
 
         double load;
+        double latestLoad;
     }
 
     private final Map<Integer, Sighting> byGroup = new HashMap<>();
@@ -44,7 +45,8 @@ final class GroupReports {
             }
             Sighting seen = of(led.group());
             seen.term = led.term();
-            seen.load += weight * (1000.0 * led.messages() / millis - seen.load);
+            seen.latestLoad = 1000.0 * led.messages() / millis;
+            seen.load += weight * (seen.latestLoad - seen.load);
             if (report.version() >= seen.leastVersion) {
                 news |= !seen.current || !seen.voters.equals(led.voters()) || !seen.unreached.equals(led.unreached());
                 seen.current = true;
@@ -103,6 +105,11 @@ final class GroupReports {
     /// Messages a second that its leader handles, smoothed.
     double load(Group group) {
         return of(group.id()).load;
+    }
+
+    /// The same, but it rises at once.
+    double peakLoad(Group group) {
+        return Math.max(load(group), of(group.id()).latestLoad);
     }
 
     private Sighting of(int group) {

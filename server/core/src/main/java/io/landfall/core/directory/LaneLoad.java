@@ -3,7 +3,6 @@ package io.landfall.core.directory;
 import static java.util.Comparator.comparingDouble;
 
 import io.landfall.core.directory.Catalog.Group;
-import io.landfall.core.directory.Catalog.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,18 +33,18 @@ final class LaneLoad {
     /// Moved only as a last resort, since a shard's hand-over holds up a share of all bookings.
     private final List<Group> shards = new ArrayList<>();
 
-    private final int nodes;
+    private final List<Integer> nodes;
     private double average;
 
-    LaneLoad(List<Node> nodes, ToDoubleFunction<Group> load) {
+    LaneLoad(List<Integer> nodes, ToDoubleFunction<Group> load) {
         this.load = load;
-        this.nodes = nodes.size();
-        nodes.forEach(node -> total.put(node.id(), 0.0));
+        this.nodes = nodes;
+        nodes.forEach(node -> total.put(node, 0.0));
     }
 
     void add(Group group, PlacementDraft.Kind kind, boolean mayMove) {
         total.merge(group.home(), load(group), Double::sum);
-        average += load(group) / nodes;
+        average += load(group) / nodes.size();
         if (mayMove && kind != PlacementDraft.Kind.DIRECTORY) {
             (kind == PlacementDraft.Kind.SHARD ? shards : collections).add(group);
         }
@@ -94,7 +93,8 @@ final class LaneLoad {
         int from = busiest();
         return movable.stream()
                 .filter(group -> group.home() == from && load(group) > 0)
-                .flatMap(group -> group.members().stream().map(to -> new Move(group, to)))
+                .flatMap(group ->
+                        group.members().stream().filter(nodes::contains).map(to -> new Move(group, to)))
                 .filter(move -> load(move.group) < CLEARLY_LESS * (totalOf(from) - totalOf(move.to)))
                 .min(comparingDouble((Move move) ->
                                 Math.max(totalOf(from) - load(move.group), totalOf(move.to) + load(move.group)))

@@ -9,7 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/// Spreads the leaders of one cell by their measured load: first the hot collections over the nodes, and then the rest
+/// Spreads the leaders of some nodes of a cell by their measured load: first the hot collections over the nodes, and
+/// then the rest
 /// so that each [LaneLoad] is even.
 ///
 /// A load counts for the group's home, whoever leads just now, so a restart or an election moves no home. Each
@@ -26,20 +27,22 @@ final class LeaderBalancer {
     private final List<LaneLoad> lanes = new ArrayList<>();
     private final List<Group> hot = new ArrayList<>();
     private final Map<Integer, Double> heat = new HashMap<>();
-    private final int cell;
+    private final List<Integer> nodes;
 
-    LeaderBalancer(PlacementDraft draft, MoveHysteresis hysteresis, int cell, int loops) {
+    LeaderBalancer(
+            PlacementDraft draft, MoveHysteresis hysteresis, List<Catalog.Node> among, List<Group> groups, int loops) {
         this.draft = draft;
         this.hysteresis = hysteresis;
-        this.cell = cell;
+        nodes = among.stream().map(Catalog.Node::id).toList();
         for (int loop = 0; loop < loops; loop++) {
-            lanes.add(new LaneLoad(draft.nodesOf(cell), this::load));
+            lanes.add(new LaneLoad(nodes, this::load));
         }
-        double usual = draft.groupsOf(cell, PlacementDraft.Kind.COLLECTION).stream()
+        double usual = groups.stream()
+                .filter(group -> draft.kindOf(group) == PlacementDraft.Kind.COLLECTION)
                 .mapToDouble(this::load)
                 .average()
                 .orElse(0);
-        for (Group group : draft.groupsOf(cell)) {
+        for (Group group : groups) {
             boolean isHot = draft.kindOf(group) == PlacementDraft.Kind.COLLECTION && load(group) > HOT * usual;
             if (isHot) {
                 hot.add(group);
@@ -50,7 +53,7 @@ final class LeaderBalancer {
     }
 
     void spread() {
-        if (draft.nodesOf(cell).stream().noneMatch(node -> hysteresis.isBusy(totalOf(node.id())))) {
+        if (nodes.stream().noneMatch(node -> hysteresis.isBusy(totalOf(node)))) {
             return;
         }
         makeIfLasting("heat", separateHot());
@@ -66,8 +69,9 @@ final class LeaderBalancer {
         List<Move> moves = new ArrayList<>();
         for (Group group : hot) {
             int to = group.members().stream()
+                    .filter(nodes::contains)
                     .min(comparingDouble(this::heatOf).thenComparingDouble(this::totalOf))
-                    .orElseThrow();
+                    .orElse(group.home());
             if (hysteresis.mayMove(group) && heatOf(to) + load(group) < LaneLoad.CLEARLY_LESS * heatOf(group.home())) {
                 heat.merge(group.home(), -load(group), Double::sum);
                 heat.merge(to, load(group), Double::sum);

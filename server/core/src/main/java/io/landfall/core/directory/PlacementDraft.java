@@ -126,6 +126,10 @@ final class PlacementDraft {
         return catalog.moves().missed(group.id()).keepsWitnessesFor(node.id());
     }
 
+    List<String> preferredZones() {
+        return catalog.preferredZones();
+    }
+
     boolean isForcedOut(Node node) {
         return catalog.lastDrainOrder(node.id()).force();
     }

@@ -34,6 +34,7 @@ final class PlacementScheduler {
     private final HeapCapacity heaps;
     private final RetainedVoters retainedVoters;
     private final MoveHysteresis hysteresis;
+    private final LeaderPlacer leaders;
     private final GroupScanner scanner = new GroupScanner();
 
     private Catalog catalog;
@@ -63,6 +64,7 @@ final class PlacementScheduler {
         this.metrics = metrics;
 
         hysteresis = new MoveHysteresis(settings.leastLoad(), metrics);
+        leaders = new LeaderPlacer(settings.loops(), hysteresis);
         cells = new CellPlanner(catalog.nodes());
         groupCounts = new ReplicaCounts(catalog.nodes(), catalog.groups());
         collectionCounts = new ReplicaCounts(catalog.nodes(), catalog.collections());
@@ -230,6 +232,7 @@ final class PlacementScheduler {
         List<Catalog.Missed> missed = retainedVoters.reported(node, report, catalog);
         decide(missed);
         hasNews |= !missed.isEmpty();
+        hasNews |= leaders.reported(node, report.condition());
         hasNews |= groupReports.take(report, catalog.groups().size());
         hasNews |= catalog.nodes().get(node).state() == Node.State.ABSENT;
         boolean weighs = nowNanos - weighedNanos >= settings.periodNanos() * 9 / 10;
@@ -289,12 +292,26 @@ final class PlacementScheduler {
                 }
             }
         }
+        leaders.place(draft);
+        decide(draft.changes());
+    }
+
+    /// The homes are logged with the order, since a later term could not tell that it had set some free.
+    void prefer(List<String> zones) {
+        placeLeaders();
+        decide(List.of(new Catalog.PreferredZones(zones)));
+        placeLeaders();
+    }
+
+    private void placeLeaders() {
+        PlacementDraft draft = new PlacementDraft(catalog, cells, liveness, groupReports, heaps);
+        leaders.place(draft);
         decide(draft.changes());
     }
 
     private void spreadLoad(PlacementDraft draft, CellAssigner cellAssigner, List<Integer> healthy) {
         List<Integer> atRest = healthy.stream().filter(draft::isAtRest).toList();
-        atRest.forEach(cell -> new LeaderBalancer(draft, hysteresis, cell, settings.loops()).spread());
+        leaders.weigh(draft, atRest);
         cellAssigner.spreadHeat(atRest);
     }
 

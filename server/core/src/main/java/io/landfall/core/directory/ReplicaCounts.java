@@ -10,7 +10,7 @@ import java.util.Map;
 /// because a shard is much more work.
 final class ReplicaCounts {
     /// A group runs on the loop that its number gives, modulo the node's loops. This suits one, two and four.
-    private static final int USUAL_LOOPS = 4;
+    static final int USUAL_LOOPS = 4;
 
     private final int[] held;
     private final int[] homes;

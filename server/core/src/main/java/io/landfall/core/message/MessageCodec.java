@@ -69,6 +69,7 @@ public final class MessageCodec {
             new Kind(43, ToDirectory.Drain.class, ToDirectory.Drain::read),
             new Kind(44, ToDirectory.Report.class, ToDirectory.Report::read),
             new Kind(45, ToDirectory.Retain.class, ToDirectory.Retain::read),
+            new Kind(80, ToDirectory.PreferZones.class, ToDirectory.PreferZones::read),
             new Kind(46, ToGateway.Pruned.class, in -> new ToGateway.Pruned(in.number())),
             new Kind(47, ToGateway.Cancel.class, _ -> new ToGateway.Cancel()),
             new Kind(48, ToGateway.Saturated.class, ToGateway.Saturated::read),

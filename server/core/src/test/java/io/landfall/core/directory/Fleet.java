@@ -27,6 +27,7 @@ final class Fleet {
     ToDoubleFunction<Group> load = _ -> 0;
     Runnable afterEachPeriod = () -> {};
     IntUnaryOperator mostGroups = _ -> Integer.MAX_VALUE;
+    final Map<Integer, Report.Condition> conditions = new HashMap<>();
     int swaps;
     int homeChanges;
 
@@ -119,8 +120,16 @@ final class Fleet {
                 .count();
     }
 
+    void prefer(String... zones) {
+        scheduler.prefer(List.of(zones));
+    }
+
     void runMinutes(int minutes) {
-        for (int period = 0; period < minutes * 60 / PERIOD_SECONDS; period++) {
+        runPeriods((int) (minutes * 60 / PERIOD_SECONDS));
+    }
+
+    void runPeriods(int periods) {
+        for (int period = 0; period < periods; period++) {
             Catalog before = catalog();
             report();
             follow(before);
@@ -149,9 +158,12 @@ final class Fleet {
                         node.id(),
                         new Report(
                                 version,
+                                version,
+                                0,
                                 5000,
                                 led.getOrDefault(node.id(), List.of()),
-                                mostGroups.applyAsInt(node.id())));
+                                mostGroups.applyAsInt(node.id()),
+                                conditions.getOrDefault(node.id(), Report.Condition.SOUND)));
             }
         }
     }

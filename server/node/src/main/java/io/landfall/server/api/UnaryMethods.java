@@ -23,6 +23,7 @@ import io.landfall.api.OutcomeRequest;
 import io.landfall.api.OverviewRequest;
 import io.landfall.api.PartialFeedRequest;
 import io.landfall.api.PartialsRequest;
+import io.landfall.api.PreferLeadersRequest;
 import io.landfall.api.ProceedWithoutRequest;
 import io.landfall.api.ReadRequest;
 import io.landfall.api.ReadResponse;
@@ -121,6 +122,9 @@ final class UnaryMethods {
             case Retention retention ->
                 changeDirectory(
                         headers, waitedMillis, () -> backend.nodeService().retain(retention));
+            case PreferLeadersRequest prefer ->
+                changeDirectory(
+                        headers, waitedMillis, () -> backend.nodeService().preferLeaders(prefer));
             case HopsRequest hops -> backend.nodeService().hops(hops);
             case Faults faults -> {
                 backend.setFaults(faults);

@@ -3,12 +3,15 @@ package io.landfall.server.common;
 import com.google.common.net.HostAndPort;
 import io.landfall.api.NodeInfo;
 import io.landfall.core.directory.Catalog;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /// Checks and turns the API's description of a node into the catalog's, and back.
 public final class NodeInfos {
     private static final int MOST_ADDRESS_CHARS = 260;
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+
+    private static final int MOST_ZONES = 100;
 
     private NodeInfos() {}
 
@@ -76,5 +79,14 @@ public final class NodeInfos {
                 .setDraining(node.state() == Catalog.Node.State.DRAINING)
                 .setAbsent(node.state() == Catalog.Node.State.ABSENT)
                 .build();
+    }
+
+    /// Checks the names, and gives each once.
+    public static List<String> zones(List<String> given) {
+        if (given.size() > MOST_ZONES || !given.stream().allMatch(zone -> !zone.isEmpty() && isPlace(zone))) {
+            throw ApiException.invalid(
+                    "name at most " + MOST_ZONES + " zones, each with 1 to 64 letters, digits, '.', '_' or '-'");
+        }
+        return given.stream().distinct().toList();
     }
 }

@@ -12,6 +12,7 @@ import io.landfall.api.HopsResponse;
 import io.landfall.api.JoinRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.Outcome;
+import io.landfall.api.PreferLeadersRequest;
 import io.landfall.api.ReplaceRequest;
 import io.landfall.api.Retention;
 import io.landfall.server.NodeService;
@@ -160,6 +161,11 @@ final class ScriptedNode implements Backend, NodeService, AutoCloseable {
     public CompletableFuture<Void> revoke(String tokenId) {
         revoked.add(tokenId);
         return revocationSaved;
+    }
+
+    @Override
+    public CompletableFuture<Void> preferLeaders(PreferLeadersRequest request) {
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

@@ -50,6 +50,11 @@ public interface Loop extends Executor {
         return 0;
     }
 
+    /// The share of their time for which the node's loops have lately been busy.
+    default double strain() {
+        return 0;
+    }
+
     /// Stretches a timeout with the beat. Asking again for what is merely slow would add load to a crowded machine.
     default long patienceNanos(long usualNanos) {
         return Math.max(usualNanos, usualNanos / LONGEST_UNSTRETCHED_BEAT_NANOS * beatNanos());

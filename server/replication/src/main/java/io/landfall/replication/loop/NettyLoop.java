@@ -144,6 +144,11 @@ public final class NettyLoop implements Loop {
         return (long) (ease * mostNanos);
     }
 
+    @Override
+    public double strain() {
+        return load.share();
+    }
+
     private boolean isOnLoop() {
         return isInTurn() || (hasSockets && thread.inEventLoop());
     }

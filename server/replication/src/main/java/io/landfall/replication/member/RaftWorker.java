@@ -36,6 +36,7 @@ public final class RaftWorker {
     private static final int MOST_TAIL_BYTES = 32 << 10;
 
     private static final int MAX_HANDOVERS_AT_ONCE = 8;
+    private static final double STRAIN_THAT_HURRIES_HANDOVERS = 0.8;
     /// Of the rate for copies.
     private static final double LEAST_FEED_SHARE = 0.1;
 
@@ -351,9 +352,9 @@ public final class RaftWorker {
     }
 
     /// Whether another group may change its leader now. Each pauses for a moment, so only a few do at a time.
-    /// A busy group takes the whole allowance.
+    /// A busy group takes the whole allowance, unless this node is so short of time that waiting would cost more.
     boolean takeHandover(boolean busy) {
-        int cost = busy ? MAX_HANDOVERS_AT_ONCE : 1;
+        int cost = busy && loop.strain() < STRAIN_THAT_HURRIES_HANDOVERS ? MAX_HANDOVERS_AT_ONCE : 1;
         if (handovers < cost) {
             return false;
         }

@@ -1,0 +1,197 @@
+package io.landfall.core.directory;
+
+import static io.landfall.core.directory.PlacementTest.found;
+import static io.landfall.core.directory.PlacementTest.node;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingDouble;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.core.directory.Catalog.Group;
+import io.landfall.core.message.ToDirectory.Report.Condition;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LeaderPlacerTest {
+    private static final int LOOPS = 4;
+
+    @Test
+    void aLightLoadGathersEachCellOnTwoOrThreeNodesForGood() {
+        Fleet fleet = gathered();
+        assertThat(homes(fleet)).hasSizeBetween(12, 18);
+        int moves = fleet.homeChanges;
+        Random noise = new Random(1);
+        ToDoubleFunction<Group> steady = fleet.load;
+        fleet.load = group -> steady.applyAsDouble(group) * noise.nextDouble(0.7, 1.3);
+        fleet.runMinutes(5);
+        fleet.startNewTerm();
+        fleet.runMinutes(5);
+        assertThat(fleet.homeChanges).isEqualTo(moves);
+        assertThat(fleet.swaps).isZero();
+    }
+
+    @Test
+    void aSmallClusterIsNotGathered() {
+        Fleet fleet = fleet(10, 20);
+        offer(fleet, 3_000);
+        fleet.runMinutes(5);
+        assertThat(homes(fleet)).hasSize(10);
+    }
+
+    @Test
+    void aSurgeSpreadsThemAtOnceAlsoInANewTerm() {
+        Fleet fleet = gathered();
+        fleet.createUpTo(30);
+        fleet.startNewTerm();
+        offer(fleet, 300_000);
+        fleet.runPeriods(2);
+        assertThat(homes(fleet)).hasSize(30);
+        assertThat(busiestNode(fleet)).isLessThan(1.2 * 300_000 * 19 / 30);
+    }
+
+    @Test
+    void aNodeThatIsStrainedOrShunnedSpreadsOnlyItsOwnCell() {
+        for (Condition condition : List.of(new Condition(true, false), new Condition(false, true))) {
+            Fleet fleet = gathered();
+            Set<Integer> before = homes(fleet);
+            fleet.conditions.put(fleet.catalog().groups().getLast().home(), condition);
+            fleet.runPeriods(2);
+            assertThat(homes(fleet)).hasSizeBetween(before.size() + 2, before.size() + 3);
+            fleet.conditions.clear();
+            fleet.runMinutes(3);
+            assertThat(homes(fleet)).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void aDeadNodesLeadersAreGatheredOnAnother() {
+        Fleet fleet = gathered();
+        int dead = fleet.catalog().groups().getLast().home();
+        int before = homes(fleet).size();
+        fleet.silent.add(dead);
+        fleet.runMinutes(1);
+        assertThat(homes(fleet)).hasSize(before).doesNotContain(dead);
+    }
+
+    @Test
+    void aLoadThatComesAndGoesIsSoonLeftSpread() {
+        Fleet fleet = gathered();
+        int moves = 0;
+        for (int wave = 0; wave < 5; wave++) {
+            moves = fleet.homeChanges;
+            offer(fleet, 200_000);
+            fleet.runMinutes(1);
+            offer(fleet, 30_000);
+            fleet.runMinutes(5);
+        }
+        assertThat(homes(fleet)).hasSize(30);
+        assertThat(fleet.homeChanges).isEqualTo(moves);
+    }
+
+    @Test
+    void aClusterGrownFromFiveLeadsLikeOneFormedAtThirty() {
+        Fleet formed = gathered();
+        Fleet grown = fleet(5, 20);
+        offer(grown, 30_000);
+        IntStream.range(5, 30).forEach(id -> grown.join("z" + id % 3, "m" + id));
+        grown.runMinutes(15);
+        assertThat(homes(grown)).hasSizeLessThanOrEqualTo(homes(formed).size());
+        assertThat(busiestNode(grown)).isLessThan(1.1 * busiestNode(formed));
+        assertThat(busiestLoop(grown)).isLessThan(1.1 * busiestLoop(formed));
+    }
+
+    @Test
+    void leadersFollowThePreferenceAndSpreadWhenItEnds() {
+        for (int nodes : List.of(5, 7, 30)) {
+            Fleet fleet = fleet(nodes, 20);
+            offer(fleet, 10_000 * nodes);
+            fleet.prefer("z0");
+            fleet.runMinutes(2);
+            assertThat(zones(fleet)).containsExactly("z0");
+            fleet.prefer("z1", "z2");
+            fleet.createUpTo(10);
+            fleet.runMinutes(2);
+            assertThat(zones(fleet)).containsExactlyInAnyOrder("z1", "z2");
+            fleet.startNewTerm();
+            fleet.prefer();
+            assertThat(homes(fleet)).hasSize(nodes);
+        }
+    }
+
+    @Test
+    void aPreferredNodeThatIsUnfitGivesWayToTheOtherUntilItIsBack() {
+        Fleet fleet = fleet(5, 20);
+        fleet.prefer("z0");
+        fleet.conditions.put(3, new Condition(false, true));
+        fleet.runPeriods(2);
+        assertThat(homes(fleet)).containsExactly(0);
+        fleet.conditions.clear();
+        fleet.silent.add(0);
+        fleet.runMinutes(1);
+        assertThat(homes(fleet)).containsExactly(3);
+        fleet.startNewTerm();
+        fleet.silent.clear();
+        fleet.runPeriods(2);
+        assertThat(homes(fleet)).containsExactlyInAnyOrder(0, 3);
+    }
+
+    @Test
+    void leadersStayInThePreferredZoneWhileTheClusterGrows() {
+        Fleet fleet = fleet(5, 20);
+        fleet.prefer("z1");
+        fleet.afterEachPeriod = () -> assertThat(zones(fleet)).containsExactly("z1");
+        IntStream.range(5, 15).forEach(id -> fleet.join("z" + id % 3, "m" + id));
+        fleet.runMinutes(10);
+        assertThat(homes(fleet)).hasSize(5);
+    }
+
+    private static Fleet gathered() {
+        Fleet fleet = fleet(30, 60);
+        offer(fleet, 30_000);
+        fleet.runPeriods(10);
+        assertThat(homes(fleet)).hasSize(30);
+        fleet.runMinutes(1);
+        return fleet;
+    }
+
+    private static Fleet fleet(int nodes, int shards) {
+        Fleet fleet = new Fleet(found(nodes, id -> node(id, "z" + id % 3, "m" + id), shards, 600));
+        fleet.useLoops(LOOPS);
+        return fleet;
+    }
+
+    /// A booking brings its shard nine messages, and its collections ten.
+    private static void offer(Fleet fleet, double bookings) {
+        Catalog catalog = fleet.catalog();
+        fleet.load = group -> catalog.isCollection(group.id())
+                ? 10 * bookings / catalog.collections().size()
+                : group.id() == Catalog.DIRECTORY ? 0 : 9 * bookings / catalog.ledgerShards();
+    }
+
+    private static Set<Integer> homes(Fleet fleet) {
+        return fleet.catalog().groups().stream().map(Group::home).collect(toSet());
+    }
+
+    private static Set<String> zones(Fleet fleet) {
+        return homes(fleet).stream()
+                .map(node -> fleet.catalog().nodes().get(node).zone())
+                .collect(toSet());
+    }
+
+    private static double busiestNode(Fleet fleet) {
+        return Collections.max(fleet.catalog().groups().stream()
+                .collect(groupingBy(Group::home, summingDouble(fleet.load)))
+                .values());
+    }
+
+    private static double busiestLoop(Fleet fleet) {
+        return Collections.max(fleet.catalog().groups().stream()
+                .collect(groupingBy(group -> LOOPS * group.home() + group.id() % LOOPS, summingDouble(fleet.load)))
+                .values());
+    }
+}
