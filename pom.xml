@@ -24,6 +24,7 @@
     <module>server/security</module>
     <module>server/node</module>
     <module>tools/local</module>
+    <module>tools/backup</module>
     <module>tools/bench</module>
     <module>tools/ycsb</module>
     <module>testing/checker</module>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.landfall</groupId>
+      <artifactId>landfall-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.landfall</groupId>
       <artifactId>landfall-server</artifactId>
       <version>${project.version}</version>
     </dependency>

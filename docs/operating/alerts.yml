@@ -79,3 +79,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A node's certificate expires within 30 days. Its log says which one to renew.
+      - alert: LandfallBackupIsOld
+        expr: landfall_backup_age_seconds > 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The last cut that a backup holds is over a day old. Check `landfall backup`.

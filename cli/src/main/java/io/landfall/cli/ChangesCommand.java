@@ -1,28 +1,52 @@
 package io.landfall.cli;
 
+import com.google.protobuf.Timestamp;
+import com.google.protobuf.util.Timestamps;
 import io.landfall.api.Change;
+import io.landfall.api.ClusterChangesRequest;
+import io.landfall.api.ClusterEvent;
+import io.landfall.api.CollectionChange;
+import io.landfall.api.CutRequest;
+import io.landfall.api.Outcome;
 import io.landfall.api.Write;
 import io.landfall.client.Landfall;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "changes",
-        description = "Shows a collection's commit order: which transaction wrote what, at each revision.",
+        description = {
+            "Shows a collection's commit order: which transaction wrote what, at each revision.",
+            "With --all, it shows the whole cluster's transactions, cut by cut."
+        },
         footer = "%nExample: landfall changes invoices --after 41 --follow")
 final class ChangesCommand implements Runnable {
+    private static final int PAGE = 10_000;
+
     static final List<String> HEADINGS = List.of("REVISION", "TRANSACTION", "KEY", "VALUE");
 
-    @Parameters(paramLabel = "COLLECTION", description = "The collection to read.")
+    @Parameters(paramLabel = "COLLECTION", arity = "0..1", description = "The collection to read.")
     String collection = "";
 
     @Option(names = "--after", paramLabel = "REVISION", description = "Starts after this one (default: 0).")
     long after;
+
+    @Option(names = "--all", description = "Instead of a collection. The first use turns the ledger's feed on.")
+    boolean all;
+
+    @Option(
+            names = "--cursor",
+            paramLabel = "X",
+            description = "With --all, starts after this one (default: the oldest kept).")
+    String cursor = "";
 
     @Option(
             names = {"-f", "--follow"},
@@ -37,6 +61,15 @@ final class ChangesCommand implements Runnable {
 
     @Override
     public void run() {
+        if (all != collection.isEmpty() || (all ? after != 0 : !cursor.isEmpty())) {
+            throw new ParameterException(
+                    connection.command.commandLine(),
+                    "give either COLLECTION [--after REVISION], or --all [--cursor X]");
+        }
+        if (all) {
+            showCluster();
+            return;
+        }
         try (Landfall landfall = connection.open()) {
             Stream<Change> changes =
                     follow ? landfall.followChanges(collection, after) : landfall.changes(collection, after);
@@ -45,6 +78,66 @@ final class ChangesCommand implements Runnable {
                 changes.limit(limit.get()).forEach(follow ? listing::addNow : listing::add);
             }
         }
+    }
+
+    private void showCluster() {
+        try (Landfall landfall = connection.open()) {
+            Stream<ClusterEvent> events = follow ? landfall.followCluster(cursor) : eventsSoFar(landfall);
+            try (var listing = new Listing<>(
+                    connection.json,
+                    List.of("TIME", "TRANSACTION", "COLLECTION", "REVISION", "KEY", "VALUE"),
+                    ChangesCommand::eventRows)) {
+                long left = limit.get();
+                for (Iterator<ClusterEvent> each = events.iterator(); left > 0 && each.hasNext(); ) {
+                    ClusterEvent event = each.next();
+                    left -= event.hasTransaction() ? 1 : 0;
+                    cursor = event.getCursor();
+                    if (follow) {
+                        listing.addNow(event);
+                    } else {
+                        listing.add(event);
+                    }
+                }
+            }
+            System.err.println("To go on from here: --cursor " + cursor);
+        }
+    }
+
+    /// Up to a cut that is taken now.
+    private Stream<ClusterEvent> eventsSoFar(Landfall landfall) {
+        Timestamp now = landfall.async()
+                .takeCut(CutRequest.newBuilder().setFollow(true).build())
+                .join()
+                .getTime();
+        var request = ClusterChangesRequest.newBuilder().setCursor(cursor).setLimit(PAGE);
+        return Stream.iterate(
+                        Optional.of(landfall.clusterChanges(request.build())),
+                        Optional::isPresent,
+                        last -> last.filter(page -> !page.getCaughtUp()
+                                        && page.getEventsList().stream()
+                                                .noneMatch(event -> event.hasResolved()
+                                                        && event.getTime().equals(now)))
+                                .map(page -> landfall.clusterChanges(
+                                        request.setCursor(page.getCursor()).build())))
+                .flatMap(page -> page.orElseThrow().getEventsList().stream());
+    }
+
+    private static List<List<String>> eventRows(ClusterEvent event) {
+        Outcome outcome = event.getTransaction().getOutcome();
+        String id = outcome.getId() + (outcome.getOutcome() == Outcome.Kind.PARTIAL ? " (partial)" : "");
+        List<List<String>> rows = new ArrayList<>();
+        for (CollectionChange change : event.getTransaction().getChangesList()) {
+            for (Write write : change.getWritesList()) {
+                rows.add(List.of(
+                        Timestamps.toString(event.getTime()),
+                        id,
+                        change.getCollection(),
+                        Long.toString(change.getRevision()),
+                        write.getKey(),
+                        Words.withCause(write)));
+            }
+        }
+        return rows;
     }
 
     static List<List<String>> rows(Change change) {

@@ -1,6 +1,8 @@
 package io.landfall.cli;
 
 import io.landfall.api.NodeStatus;
+import io.landfall.backup.RestorePlan;
+import io.landfall.local.Admins;
 import io.landfall.local.ClusterException;
 import io.landfall.local.Health;
 import io.landfall.local.LocalCluster;
@@ -95,7 +97,20 @@ final class ClusterCommand {
     }
 
     @Command(description = "Starts a cluster, or restarts the one in D. Returns when it serves.")
-    void up(@Mixin Folder folder, @Mixin Shape shape) throws IOException, GeneralSecurityException {
+    void up(
+            @Mixin Folder folder,
+            @Mixin Shape shape,
+            @Option(names = "--restore", paramLabel = "BACKUP", description = "Loads this backup into the new cluster.")
+                    @Nullable
+                    Path backup,
+            @Mixin RestoreOptions restore)
+            throws IOException, GeneralSecurityException {
+        RestorePlan plan = restore.plan(backup);
+        if (plan != null && shape.ledgerShards != 0 && shape.ledgerShards != plan.ledgerShards()) {
+            throw new ClusterException(
+                    "the backup has " + plan.ledgerShards() + " ledger shards; leave out --ledger-shards");
+        }
+        shape.ledgerShards = plan == null ? shape.ledgerShards : plan.ledgerShards();
         try (LocalCluster cluster = LocalCluster.exists(folder.dir)
                 ? reopen(folder.dir, shape)
                 : LocalCluster.create(folder.dir, shape.forNewCluster())) {
@@ -103,6 +118,12 @@ final class ClusterCommand {
                 secure(cluster);
             }
             cluster.up();
+            if (plan != null) {
+                Admins admins = new Admins(() -> cluster.credentials().onlyFor(cluster.id()));
+                String result = RestoreOptions.restore(
+                        plan, admins, cluster.addresses(), CATCH_UP_WAIT, folder.dir.resolve("undone.jsonl"));
+                (folder.json ? System.err : System.out).println(result);
+            }
             folder.report("Serving at " + String.join(",", cluster.addresses())
                     + "\nStop it with: ./landfall cluster down --dir " + folder.dir);
         }

@@ -1,12 +1,14 @@
 package io.landfall.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /// Prints items as they come: as a table for people, or as one JSON object to a line.
@@ -69,8 +71,16 @@ final class Listing<T extends Message> implements AutoCloseable {
 
     /// Protobuf's printer escapes apostrophes and the like, so its output is written out again.
     static void printJson(Message message) {
+        printJson(Map.of(), message);
+    }
+
+    /// @param first fields to put before the message's own
+    static void printJson(Map<String, String> first, Message message) {
         try {
-            print(JSON.readTree(JsonFormat.printer().print(message)).toString());
+            ObjectNode line = JSON.createObjectNode();
+            first.forEach(line::put);
+            print(line.setAll((ObjectNode) JSON.readTree(JsonFormat.printer().print(message)))
+                    .toString());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

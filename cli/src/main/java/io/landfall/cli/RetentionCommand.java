@@ -43,6 +43,18 @@ final class RetentionCommand implements Runnable {
     @Nullable
     Duration changes;
 
+    /// Lets backups and the cluster's stream follow the ledger, and keeps a cut each second. Off, because it stores
+    /// each outcome twice and pauses commits for a round trip each second; journal/backup.md has the cost.
+    /// A backup or the stream's first reader turns it on. Set it yourself for a time longer than any reader's
+    /// absence.
+    @Option(
+            names = "--feed",
+            paramLabel = "TIME",
+            converter = FeedTime.class,
+            description = "For the feed that backups and `changes --all` read, or `off`.")
+    @Nullable
+    Duration feed;
+
     @Mixin
     ClusterOption cluster = new ClusterOption();
 
@@ -58,10 +70,13 @@ final class RetentionCommand implements Runnable {
         if (changes != null) {
             wanted.setChanges(changes);
         }
+        if (feed != null) {
+            wanted.setFeed(feed);
+        }
         try (Admins admins = new Admins()) {
             Health health = Health.pastHandovers(() -> Health.ask(admins, cluster.addresses()));
             NodeStatus status = health.newest();
-            if (outcomes != null || changes != null) {
+            if (outcomes != null || changes != null || feed != null) {
                 // The request may outlive this command, in a node that is paused, and must not then undo a later one.
                 wanted.setCatalogVersion(status.getCatalogVersion());
                 status = admins.at(health.takingOrders()).setRetention(wanted.build());
@@ -73,17 +88,23 @@ final class RetentionCommand implements Runnable {
             }
             print(
                     status.getRetention().getOutcomes().getSeconds(),
-                    status.getRetention().getChanges().getSeconds());
+                    status.getRetention().getChanges().getSeconds(),
+                    status.getRetention().getFeed().getSeconds());
         }
     }
 
-    private void print(long outcomeSeconds, long changeSeconds) {
+    private void print(long outcomeSeconds, long changeSeconds, long feedSeconds) {
         if (json) {
-            System.out.println("{\"outcomes\":\"" + outcomeSeconds + "s\",\"changes\":\"" + changeSeconds + "s\"}");
+            System.out.println("{\"outcomes\":\"" + outcomeSeconds + "s\",\"changes\":\"" + changeSeconds + "s\""
+                    + (feedSeconds == 0 ? "" : ",\"feed\":\"" + feedSeconds + "s\"") + "}");
         } else {
             System.out.println("Outcomes are kept for " + inWords(outcomeSeconds)
                     + (outcomeSeconds > 0 ? " if their names are UUIDv7s, and otherwise for ever." : "."));
             System.out.println("Changes are kept for " + inWords(changeSeconds) + ".");
+            if (feedSeconds > 0) {
+                System.out.println("The feed is kept for " + inWords(feedSeconds)
+                        + (changeSeconds > 0 ? ", or for three quarters as long as changes if that is less." : "."));
+            }
         }
     }
 
@@ -93,6 +114,16 @@ final class RetentionCommand implements Runnable {
             unit++;
         }
         return seconds == 0 ? "ever" : "" + seconds / UNIT_SECONDS[unit] + UNITS.charAt(unit);
+    }
+
+    static final class FeedTime implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            if (!text.equals("off") && !Time.FORM.matcher(text).matches()) {
+                throw new TypeConversionException("write a time like 90s, 45m, 12h or 30d, or `off`");
+            }
+            return text.equals("off") ? Duration.getDefaultInstance() : new Time().convert(text);
+        }
     }
 
     static final class Time implements ITypeConverter<Duration> {

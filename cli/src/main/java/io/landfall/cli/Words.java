@@ -34,6 +34,11 @@ final class Words {
         };
     }
 
+    /// With what was added.
+    static String withCause(Write write) {
+        return of(write) + (write.hasDelta() ? " (" + (write.getDelta() < 0 ? "" : "+") + write.getDelta() + ")" : "");
+    }
+
     static String of(Action action) {
         Add add = action.getAdd();
         return switch (action.getKindCase()) {

@@ -1,12 +1,17 @@
 package io.landfall.client;
 
+import io.grpc.Status;
 import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.ChangesResponse;
+import io.landfall.api.ClusterChangesRequest;
+import io.landfall.api.ClusterChangesResponse;
 import io.landfall.api.Collection;
 import io.landfall.api.CreateCollectionRequest;
+import io.landfall.api.CutRequest;
+import io.landfall.api.CutResponse;
 import io.landfall.api.Declined;
 import io.landfall.api.ListCollectionsRequest;
 import io.landfall.api.PartialFeedRequest;
@@ -17,10 +22,13 @@ import io.landfall.api.ReadRequest;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.ScanRequest;
 import io.landfall.api.ScanResponse;
+import io.landfall.api.SnapshotRequest;
+import io.landfall.api.SnapshotResponse;
 import io.landfall.api.Transaction;
 import io.landfall.client.Exchange.Until;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -79,7 +87,37 @@ public final class AsyncLandfall {
     }
 
     public CompletableFuture<ChangesResponse> changes(ChangesRequest request) {
-        return call(Call.newBuilder().setChanges(request)).thenApply(Answer::getChanges);
+        // A revision is only a number, so it is taken to be from the cluster that last gave this collection's changes.
+        Map<String, String> sources = cluster.changeSources();
+        String source = request.getAfter() == 0 ? "" : sources.getOrDefault(request.getCollection(), "");
+        var sent = request.getCluster().isEmpty() ? request.toBuilder().setCluster(source) : request.toBuilder();
+        return call(Call.newBuilder().setChanges(sent))
+                .thenApply(Answer::getChanges)
+                .whenComplete((page, error) -> {
+                    if (error == null) {
+                        sources.put(request.getCollection(), page.getCluster());
+                    } else if (LandfallException.unwrap(error) instanceof LandfallException refusal
+                            && refusal.code() == Status.Code.OUT_OF_RANGE) {
+                        sources.remove(request.getCollection());
+                    }
+                });
+    }
+
+    public CompletableFuture<String> clusterId() {
+        return call(Call.newBuilder().setListCollections(ListCollectionsRequest.getDefaultInstance()))
+                .thenApply(answer -> answer.getCollections().getCluster());
+    }
+
+    public CompletableFuture<SnapshotResponse> snapshot(SnapshotRequest request) {
+        return call(Call.newBuilder().setSnapshot(request)).thenApply(Answer::getSnapshot);
+    }
+
+    public CompletableFuture<CutResponse> takeCut(CutRequest request) {
+        return call(Call.newBuilder().setCut(request)).thenApply(Answer::getCut);
+    }
+
+    public CompletableFuture<ClusterChangesResponse> clusterChanges(ClusterChangesRequest request) {
+        return call(Call.newBuilder().setClusterChanges(request)).thenApply(Answer::getClusterChanges);
     }
 
     public CompletableFuture<PartialsResponse> partials(PartialsRequest request) {

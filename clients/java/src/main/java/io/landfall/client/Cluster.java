@@ -14,7 +14,9 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The links to the nodes, and the few threads that run them. */
 final class Cluster implements Window.Host, AutoCloseable {
+    private final Map<String, String> changeSources = new ConcurrentHashMap<>();
     private final Settings settings;
     private final EventLoopGroup loops;
     private final List<Link> links = new ArrayList<>();
@@ -209,5 +212,10 @@ final class Cluster implements Window.Host, AutoCloseable {
             // The quiet period lets gRPC close its connections on these threads.
             loops.shutdownGracefully(200, 2_000, TimeUnit.MILLISECONDS);
         }
+    }
+
+    /** By collection, the ID of the cluster that last gave its changes. */
+    Map<String, String> changeSources() {
+        return changeSources;
     }
 }

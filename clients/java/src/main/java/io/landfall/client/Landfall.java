@@ -4,6 +4,9 @@ import io.grpc.Status;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.ChangesResponse;
+import io.landfall.api.ClusterChangesRequest;
+import io.landfall.api.ClusterChangesResponse;
+import io.landfall.api.ClusterEvent;
 import io.landfall.api.Collection;
 import io.landfall.api.Entry;
 import io.landfall.api.PartialFeedRequest;
@@ -13,6 +16,9 @@ import io.landfall.api.PartialsResponse;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.ScanRequest;
 import io.landfall.api.ScanResponse;
+import io.landfall.api.SnapshotRequest;
+import io.landfall.api.SnapshotResponse;
+import io.landfall.api.SnapshotScan;
 import io.landfall.api.Transaction;
 import java.time.Duration;
 import java.util.Arrays;
@@ -160,16 +166,77 @@ public final class Landfall implements AutoCloseable {
      * answers for a whole deadline; follow again after the last revision seen.
      */
     public Stream<Change> followChanges(String collection, long after) {
+        return followChanges(collection, after, "");
+    }
+
+    /**
+     * The same, from a saved position.
+     *
+     * @param clusterId the {@link #clusterId} that was saved with the revision. Any other cluster throws {@code
+     *     OUT_OF_RANGE}, since it would skip changes
+     */
+    public Stream<Change> followChanges(String collection, long after, String clusterId) {
         var request = ChangesRequest.newBuilder()
                 .setCollection(collection)
                 .setAfter(after)
+                .setCluster(clusterId)
                 .setFollowing(true);
         return pages(page(AsyncLandfall::changes, request.build()), page -> true, page -> {
                     request.setAfter(page.getChangesCount() > 0 ? lastRevision(page) : request.getAfter());
                     return page(
-                            AsyncLandfall::changes, request.setWait(FOLLOW_WAIT).build());
+                            AsyncLandfall::changes,
+                            request.setCluster(page.getCluster())
+                                    .setWait(FOLLOW_WAIT)
+                                    .build());
                 })
                 .flatMap(page -> page.getChangesList().stream());
+    }
+
+    /** Tells this cluster from every other, and so from the one that it was restored from. */
+    public String clusterId() {
+        return await(blocking().clusterId());
+    }
+
+    /** Keys and ranges of several collections at one cut, in one call. They may take 3 MiB. */
+    public SnapshotResponse snapshot(SnapshotRequest request) {
+        return await(blocking().snapshot(request));
+    }
+
+    /**
+     * Ranges of any size at one cut: each transaction is in it wholly or not at all, and all that was confirmed before
+     * this call is in it. Close the result.
+     */
+    public Snapshot snapshot(List<SnapshotScan> ranges) {
+        return new Snapshot(blocking().forStream(), ranges, false);
+    }
+
+    /** The same, with the cursor from which {@link #followCluster} gives exactly what the snapshot lacks. */
+    public Snapshot snapshotToFollow(List<SnapshotScan> ranges) {
+        return new Snapshot(blocking().forStream(), ranges, true);
+    }
+
+    /** One page of the transactions that have landed anywhere, from a cursor. */
+    public ClusterChangesResponse clusterChanges(ClusterChangesRequest request) {
+        return await(blocking().clusterChanges(request));
+    }
+
+    /**
+     * Every transaction that lands after the cursor, whole and once, with a mark after each second's cut. An empty cursor
+     * starts at the oldest that is kept, and turns the ledger's feed on if need be. It blocks and throws as {@link
+     * #followChanges} does.
+     */
+    public Stream<ClusterEvent> followCluster(String cursor) {
+        var request = ClusterChangesRequest.newBuilder().setCursor(cursor);
+        return pages(
+                        page(AsyncLandfall::clusterChanges, request.build()),
+                        page -> true,
+                        page -> page(
+                                AsyncLandfall::clusterChanges,
+                                request.setCursor(page.getCursor())
+                                        .setLimit(Snapshot.PAGE)
+                                        .setWait(FOLLOW_WAIT)
+                                        .build()))
+                .flatMap(page -> page.getEventsList().stream());
     }
 
     /** One page of the open partials. */

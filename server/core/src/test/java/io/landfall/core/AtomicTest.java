@@ -122,7 +122,7 @@ class AtomicTest {
         trio.heldUp = (_, message) ->
                 message instanceof ToCollection.Step step && step.ticket().equals(FIRST);
         book();
-        trio.a.receive(new ToCollection.Last(FIRST));
+        trio.a.receive(new ToCollection.Last(FIRST, Rig.FIRST_OFFER, false));
         trio.submit("next", put(KEY, 2), null);
         trio.pass(60_000);
         assertThat(trio.a.open()).isEqualTo(2);
@@ -135,7 +135,7 @@ class AtomicTest {
     @Test
     void noOrdinaryPartIsStagedBehindIt() {
         book();
-        trio.a.receive(new ToCollection.Last(FIRST));
+        trio.a.receive(new ToCollection.Last(FIRST, Rig.FIRST_OFFER, false));
         trio.holdMillis = 10_000;
         trio.submit("ordinary", put(KEY, 2), null);
         assertThat(trio.a.open()).isOne();

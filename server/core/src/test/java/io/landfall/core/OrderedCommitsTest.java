@@ -34,7 +34,7 @@ class OrderedCommitsTest {
         rivals.pend(1, put(KEY, 1));
         rivals.pendLast(2, put(KEY, 2));
         assertThat(rivals.partState(2)).isEqualTo(PartState.absent());
-        assertThat(rig.answers).containsOnlyOnce(new ToLedger.Blocked(ticket(2), 20));
+        assertThat(rig.answers).containsOnlyOnce(new ToLedger.Blocked(ticket(2), 20, Rig.FIRST_OFFER));
 
         rivals.last(1);
         assertThat(rivals.partState(2)).isEqualTo(PartState.staged());

@@ -85,7 +85,7 @@ final class Rivals {
     }
 
     void last(int number) {
-        rig.receive(new ToCollection.Last(ticket(number)));
+        rig.receive(new ToCollection.Last(ticket(number), rig.term() * Rig.FIRST_OFFER, false));
     }
 
     void step(Verb verb, int number) {

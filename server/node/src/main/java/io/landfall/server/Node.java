@@ -3,6 +3,8 @@ package io.landfall.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.Status;
+import io.landfall.api.BackupRequest;
+import io.landfall.api.BackupResponse;
 import io.landfall.api.ClusterOverview;
 import io.landfall.api.DrainRequest;
 import io.landfall.api.Faults;
@@ -20,6 +22,7 @@ import io.landfall.replication.net.Network;
 import io.landfall.replication.solo.SoloGroups;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
+import io.landfall.server.calls.BackupCalls;
 import io.landfall.server.calls.CallRouter;
 import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.calls.ClientCall;
@@ -63,6 +66,7 @@ public final class Node implements NodeService {
     private final List<Gateway> gateways;
     private final CallRouter calls;
     private final RetentionUpdater retentions;
+    private final BackupCalls backups;
     private final StatusCollector report;
 
     private final MetricsCollector meters;
@@ -143,6 +147,8 @@ public final class Node implements NodeService {
                 ClusterIdentity.of(identity),
                 () -> groups.isShunned() || groups.isOutOfTouch());
         report = new StatusCollector(identity, catalog, groups, members, meters);
+        backups =
+                new BackupCalls(gateways, catalog, ClusterIdentity.of(identity).peerName());
         reporter.start();
         retentions = new RetentionUpdater(catalog, members, clocks);
         first.loop().execute(() -> retentions.keepTicking(first.loop()));
@@ -271,6 +277,14 @@ public final class Node implements NodeService {
         return order(() -> calls.changeDirectory(new ToDirectory.PreferZones(
                 NodeInfos.zones(request.getZonesList()),
                 knownVersion(request.hasCatalogVersion(), request.getCatalogVersion()))));
+    }
+
+    @Override
+    public CompletableFuture<BackupResponse> backup(Requester requester, BackupRequest request, int deadlineMillis) {
+        ApiException refusal = report.refusal();
+        return refusal == null
+                ? backups.run(requester, request, deadlineMillis)
+                : CompletableFuture.failedFuture(refusal);
     }
 
     @Override

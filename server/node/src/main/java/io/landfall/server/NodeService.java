@@ -1,6 +1,8 @@
 package io.landfall.server;
 
 import io.landfall.api.Answer;
+import io.landfall.api.BackupRequest;
+import io.landfall.api.BackupResponse;
 import io.landfall.api.Call;
 import io.landfall.api.ClusterOverview;
 import io.landfall.api.DrainRequest;
@@ -63,6 +65,9 @@ public interface NodeService {
     CompletableFuture<Void> retain(Retention retention);
 
     CompletableFuture<Void> preferLeaders(PreferLeadersRequest request);
+
+    /// One step of a backup or a restore. Fails with an `ApiException`.
+    CompletableFuture<BackupResponse> backup(Requester requester, BackupRequest request, int deadlineMillis);
 
     /// As far as this node has heard. Asks nobody.
     boolean isRevoked(String tokenId);

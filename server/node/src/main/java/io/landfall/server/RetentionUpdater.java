@@ -33,7 +33,7 @@ final class RetentionUpdater {
     /// does none, and nor does one that cannot check its clock against those of other nodes.
     void keepTicking(Loop loop) {
         Retention retention = catalog.get().retention();
-        if (retention.prunes() && catalog.isFresh(loop.nanoTime())) {
+        if (catalog.get().retentionVersion() > 0 && catalog.isFresh(loop.nanoTime())) {
             clocks.agreeAndAskAgain().ifPresent(wallMillis -> members.age(retention, wallMillis));
         }
         loop.schedule(TICK_NANOS, () -> keepTicking(loop));
@@ -43,6 +43,7 @@ final class RetentionUpdater {
     CompletableFuture<ToDirectory.Retain> request(io.landfall.api.Retention asked, int knownVersion) {
         long outcomes = asked.hasOutcomes() ? millis(asked.getOutcomes()) : ToDirectory.Retain.UNCHANGED;
         long changes = asked.hasChanges() ? millis(asked.getChanges()) : ToDirectory.Retain.UNCHANGED;
+        long feed = asked.hasFeed() ? millis(asked.getFeed()) : ToDirectory.Retain.UNCHANGED;
         CompletableFuture<Long> setAt = new CompletableFuture<>();
         if (outcomes == ToDirectory.Retain.UNCHANGED || outcomes == Retention.FOR_EVER) {
             setAt.complete(0L);
@@ -55,13 +56,14 @@ final class RetentionUpdater {
                                     + " check `landfall status`, and send this again"))));
         }
         return setAt.thenApply(
-                millis -> new ToDirectory.Retain(new Retention(outcomes, changes, millis), knownVersion));
+                millis -> new ToDirectory.Retain(new Retention(outcomes, changes, millis, feed), knownVersion));
     }
 
     static io.landfall.api.Retention describe(Retention retention) {
         return io.landfall.api.Retention.newBuilder()
                 .setOutcomes(Durations.fromMillis(retention.outcomesMillis()))
                 .setChanges(Durations.fromMillis(retention.changesMillis()))
+                .setFeed(Durations.fromMillis(retention.feedMillis()))
                 .build();
     }
 

@@ -50,6 +50,7 @@ final class StatusCollector {
                     NodeStatus.Builder status = digestOf(known).cluster.toBuilder()
                             .setOpenTransactions(open.transactions())
                             .setOpenParts(open.parts())
+                            .setBackedUpMillis(members.backedUpMillis())
                             .setSlowLog(groups.hasSlowLog())
                             .putAllCounters(groups.counters());
                     groups.shunnedFor()

@@ -87,6 +87,11 @@ public record Operation(
         };
     }
 
+    /// Whether it needs changes or outcomes that it does not name, and so may fall behind any retention.
+    public boolean readsACut() {
+        return call.hasSnapshot() || call.hasClusterChanges();
+    }
+
     /// Whether it was refused because its name has another fingerprint.
     public boolean wasOtherRequest() {
         return heard().getFailure().getOtherRequest();

@@ -154,6 +154,17 @@ class CheckerTest {
                         s -> s.moveAfter("book", "scan a").moveAfter("scan a", "early read")),
                 new Lie(
                         "serializable",
+                        "half a booking in a cut",
+                        s -> s.change("cut", "through:1, also:[2]", "also:[2]")),
+                new Lie(
+                        "serializable",
+                        "a stale snapshot",
+                        s -> s.change(
+                                "snapshot",
+                                "revision:3, int:0, transaction:'rival'",
+                                "revision:2, int:1, transaction:'book'")),
+                new Lie(
+                        "serializable",
                         "a rival after a booking in one collection, and before it in the other",
                         s -> s.change("rival", "{collection:'b', revision:2}", "{collection:'b', revision:0}")),
                 new Lie("right-reads", "a wrong value", s -> s.change("early read", "int:2", "int:1")),
@@ -275,6 +286,11 @@ class CheckerTest {
                                 "feed end",
                                 "{partialFeed:{events:[{cursor:'2', partial:{id:'half', outcome:'PARTIAL'}}], cursor:'2', caughtUp:true}}")),
                 new Lie("partials-feed", "never read to its end", s -> s.answer("feed end", null)),
+                new Lie("cluster-stream", "another write", s -> s.change("stream", "int:2", "int:3")),
+                new Lie(
+                        "cluster-stream",
+                        "a cut left out",
+                        s -> s.change("stream", "{resolved:1}", "{resolved:1}, {resolved:3}")),
                 new Lie(
                         "expiry",
                         "no retention",

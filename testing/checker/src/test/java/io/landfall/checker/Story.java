@@ -98,6 +98,19 @@ final class Story {
         }
         add("partials", "{partials:{}}", "{partials:{partials:[" + HALF + "]}}");
         add("feed", "{partialFeed:{}}", "{partialFeed:{events:[{cursor:'1', partial:" + HALF + "}], cursor:'1'}}");
+        add(
+                "cut",
+                "{cut:{collections:['a', 'b']}}",
+                "{cut:{collections:[{collection:'a', through:3}, {collection:'b', through:1, also:[2]}]}}");
+        add(
+                "snapshot",
+                "{snapshot:{reads:[{collection:'a', keys:['seats']}]}}",
+                "{snapshot:{reads:[{collection:'a', entries:[{key:'seats', revision:3, int:0, transaction:'rival'}]}]}}");
+        add(
+                "stream",
+                "{clusterChanges:{}}",
+                "{clusterChanges:{cursor:'1', events:[{transaction:{outcome:" + STOCKED
+                        + ", changes:[{collection:'a', revision:1, writes:[{key:'seats', int:2}]}]}}, {resolved:1}]}}");
         add("feed end", "{partialFeed:{cursor:'1'}}", "{partialFeed:{cursor:'1', caughtUp:true}}");
         add(
                 "scan a",

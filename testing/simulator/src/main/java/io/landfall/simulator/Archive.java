@@ -57,7 +57,7 @@ final class Archive implements World.StoreWatcher {
                     .setAfter(changes.getFirst().revision() - 1)
                     .setLocal(true);
             var page = ResponseMapper.changes(
-                    new ToGateway.Changes(changes.getLast().revision(), changes));
+                    new ToGateway.Changes(changes.getLast().revision(), changes), false);
             operations.add(new Operation(
                     -1,
                     nowNanos,

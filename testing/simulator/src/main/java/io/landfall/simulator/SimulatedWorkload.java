@@ -31,6 +31,7 @@ final class SimulatedWorkload {
     private final List<String> collections = new ArrayList<>();
     private final List<Transaction> submitted = new ArrayList<>();
     private final Map<String, Integer> repairs = new HashMap<>();
+    private Runnable withEachBurst = () -> {};
     private int names;
     private int declines;
     private int booking;
@@ -95,6 +96,10 @@ final class SimulatedWorkload {
         return collections;
     }
 
+    void withEachBurst(Runnable more) {
+        withEachBurst = more;
+    }
+
     void start() {
         if (!stopped) {
             burst();
@@ -104,6 +109,7 @@ final class SimulatedWorkload {
 
     /// Starts a few bookings and reads within the next few milliseconds.
     void burst() {
+        withEachBurst.run();
         for (int i = world.random().nextInt(1, plan.clients() + 1); i > 0; i--) {
             world.after(world.random().nextLong(15_000_000), this::book);
         }

@@ -77,13 +77,15 @@ public final class Simulation {
     private final SimulatedWorkload workload;
     private final Retainer retainer;
     private final Life life;
+    private final Visitor visitor;
     private final boolean hasFormerMembers;
     private final FaultBudget budget;
     private final Outages outages;
     private final Operator operator;
     private final Archive archive = new Archive();
 
-    private Simulation(long seed, @Nullable PrintStream narration) {
+    private Simulation(long seed, @Nullable PrintStream narration, Visitor visitor) {
+        this.visitor = visitor;
         world = new World(seed);
         if (hasSmallMessages(seed)) {
             world.limitMessages(SMALL_MESSAGE_BYTES);
@@ -98,6 +100,9 @@ public final class Simulation {
         calls = new Calls(world, cluster, diary);
         workload = new SimulatedWorkload(world, plan, calls);
         workload.mixInAtomic(atomicShare(seed));
+        if (takesCuts(seed)) {
+            workload.withEachBurst(new Auditor(world, calls, workload, diary)::burst);
+        }
         retainer = new Retainer(world, cluster, diary);
         life = hasFormerMembers ? new Life(0, null, 0.01) : Life.draw(world, plan);
         budget = new FaultBudget(cluster);
@@ -117,10 +122,24 @@ public final class Simulation {
         return List.of(0.0, 0.2, 0.5, 0.0, 0.85).get(Math.floorMod(seed, 5));
     }
 
+    /// Every third seed from 10,000 on, apart from those with former members.
+    static boolean takesCuts(long seed) {
+        return Math.abs(seed) >= 10_000 && seed < FIRST_WITH_FORMER_MEMBERS && Math.abs(seed) % 3 == 1;
+    }
+
+    /// Lets the time of the faults pass. A test may use the cluster meanwhile.
+    interface Visitor {
+        void spend(World world, SimulatedCluster cluster, Duration time);
+    }
+
     /// @param seed a negative one relays messages, as a large cluster does
     /// @param narration where to tell of every call and fault, if anywhere
     public static Result run(long seed, @Nullable PrintStream narration) {
-        Simulation simulation = new Simulation(seed, narration);
+        return run(seed, narration, (world, _, time) -> world.runFor(time));
+    }
+
+    static Result run(long seed, @Nullable PrintStream narration, Visitor visitor) {
+        Simulation simulation = new Simulation(seed, narration, visitor);
         Throwable failure = null;
         try {
             simulation.play();
@@ -211,7 +230,7 @@ public final class Simulation {
         for (int i = 0; i < REPAIRERS; i++) {
             new Repairer(world, calls, workload, nemesis).start();
         }
-        world.runFor(plan.length());
+        visitor.spend(world, cluster, plan.length());
         nemesis.finish();
 
         diary.note("heal");

@@ -39,6 +39,7 @@ class ArchitectureTest {
             entry("client", List.of("api")),
             entry("junit", List.of("api", "client")),
             entry("local", List.of("api", "client")),
+            entry("backup", List.of("api", "core")),
             entry("bench", List.of("api", "client")),
             entry("ycsb", List.of("api", "client")),
             entry("checker", List.of("api")),
@@ -48,6 +49,7 @@ class ArchitectureTest {
                     "cli",
                     List.of(
                             "api",
+                            "backup",
                             "bench",
                             "checker",
                             "client",

@@ -32,7 +32,8 @@ final class AppliedCommits {
     private int valueAt;
 
     private int valueBytes;
-    private boolean isSum;
+    boolean isSum;
+    long delta;
     private long note;
     private boolean mayDisplace;
 
@@ -71,7 +72,7 @@ final class AppliedCommits {
             keyBytes = body.skipArray();
             keyAt = body.position() - keyBytes;
             var _ = body.signed();
-            int action = Action.skipToValue(body);
+            int action = body.integer();
             if (action != Action.NONE) {
                 isSum = action == Action.ADD;
                 note = isSum ? WriteMetadata.ORDINARY : notes.number();
@@ -79,6 +80,8 @@ final class AppliedCommits {
                 valueAt = source.position();
                 if (isSum) {
                     var _ = notes.signed();
+                    delta = body.signed();
+                    body.skipNumbers(2);
                 } else {
                     Value.skip(body);
                 }
@@ -122,7 +125,10 @@ final class AppliedCommits {
         List<Change.Write> writes = new ArrayList<>(touchesLeft);
         while (nextWrite()) {
             Decoder value = new Decoder(bytes, valueAt, valueAt + valueBytes);
-            writes.add(new Change.Write(key(), isSum ? new Value.Int(value.signed()) : Value.read(value)));
+            writes.add(
+                    isSum
+                            ? new Change.Write(key(), new Value.Int(value.signed()), delta)
+                            : new Change.Write(key(), Value.read(value)));
         }
         return new Change(revision, copy(idAt, idBytes), writes);
     }

@@ -5,6 +5,7 @@ import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Change;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.PageBudget;
+import io.landfall.core.runtime.RevisionAges;
 import io.landfall.core.runtime.SizeLimits;
 import io.landfall.core.runtime.SpareBuffers;
 import io.landfall.core.runtime.UnsavedRecords;
@@ -51,6 +52,12 @@ final class CommitHistory {
 
     long revision() {
         return revision;
+    }
+
+    /// For a restored collection, which has had no commit.
+    void startAt(long first) {
+        revision = first;
+        takenThrough = first;
     }
 
     /// @param notes its [WriteMetadata], as an array

@@ -40,6 +40,9 @@ final class HistoryRows {
     /// Stands where an encoded [Value] would start.
     private static final int LEFT_OUT = 4;
 
+    /// Comes before an add's delta, which comes before its sum.
+    private static final int DELTA = 24;
+
     private record Version(long revision, Bytes key) {}
 
     private HistoryRows() {}
@@ -63,6 +66,9 @@ final class HistoryRows {
                 while (commit.nextWrite()) {
                     int idInKey = commit.findIdInKey();
                     writeKey(commit, idInKey, row);
+                    if (commit.isSum) {
+                        row.number(DELTA).signed(commit.delta);
+                    }
                     if (commit.isFirstValue()
                             && (shortLived.isEmpty() || !shortLived.contains(new Version(revision, commit.key())))) {
                         row.number(LEFT_OUT);
@@ -124,12 +130,17 @@ final class HistoryRows {
             List<Change.Write> writes = new ArrayList<>(1);
             for (int head = in.integer(); head != END_OF_WRITES; head = in.integer()) {
                 Bytes key = readKey(head, in, id.array());
+                Long delta = null;
+                if (row[in.position()] == DELTA) {
+                    in.skip(1);
+                    delta = in.signed();
+                }
                 boolean isLeftOut = row[in.position()] == LEFT_OUT;
                 if (isLeftOut) {
                     in.skip(1);
                 }
                 if (revision > after) {
-                    writes.add(new Change.Write(key, isLeftOut ? find(rows, revision, key) : Value.read(in)));
+                    writes.add(new Change.Write(key, isLeftOut ? find(rows, revision, key) : Value.read(in), delta));
                 } else if (!isLeftOut) {
                     Value.skip(in);
                 }

@@ -208,7 +208,8 @@ final class LockManager {
                 turns.endFor(part);
             }
             if (!part.blockedOnce && part.isNew() && part.asker != null) {
-                context.reply(part.asker, new ToLedger.Blocked(part.ticket, context.group()));
+                context.reply(
+                        part.asker, new ToLedger.Blocked(part.ticket, context.group(), part.offer(proposals.term())));
             }
             markBlocked(part, Metric.WAITED_FOR_RIVAL, blocked.lock);
         }

@@ -4,8 +4,10 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.ProvisionalRevisions;
+import io.landfall.core.model.Value;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.Metric;
@@ -143,6 +145,23 @@ final class ReadHandler {
 
     private boolean haveAtomicWrite(KeyLock[] locks) {
         return atomics.writeOf(locks, atomics.now()) != null;
+    }
+
+    void copy(ReplyAddress from, ToGroup.CopyRows request) {
+        proposals.hold(() -> replica.answerCopy(from, request));
+    }
+
+    void copy(ReplyAddress from, ToGroup.CopyLog request) {
+        proposals.hold(() -> replica.answerCopy(from, request));
+    }
+
+    boolean isUnwritten() {
+        return whole.state.revision() == 0;
+    }
+
+    /// Takes the revision that a restore has given the collection.
+    void restored() {
+        whole.state = new KeyState(replica.revision(), Bytes.EMPTY, Value.absent());
     }
 
     private KeyLock[] pin(ToCollection.Read request) {

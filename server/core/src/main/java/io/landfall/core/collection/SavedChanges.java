@@ -2,6 +2,7 @@ package io.landfall.core.collection;
 
 import io.landfall.core.model.Change;
 import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.RevisionAges;
 import java.util.function.Consumer;
 
 /// Finds a collection's changes in its rows, for tools that have no replica.

@@ -163,9 +163,9 @@ final class CoordinatedTransaction {
         }
     }
 
-    void blocked(int collection) {
+    void blocked(int collection, long offer) {
         if (participantIn(collection) instanceof Participant participant) {
-            participant.blocked();
+            participant.blocked(offer);
         }
         advance();
     }
@@ -204,9 +204,10 @@ final class CoordinatedTransaction {
         }
     }
 
-    private void advance() {
+    void advance() {
         if (phase == Phase.STAGING) {
             advanceStaging();
+            transactions.cutGate().advanced(this);
         }
         if (phase == Phase.SETTLING
                 && !any(participant -> !participant.partState().isFinal())) {
@@ -230,7 +231,7 @@ final class CoordinatedTransaction {
             participants.stream()
                     .filter(participant -> participant.partState() instanceof PartState.Revoked)
                     .forEach(participant -> participant.ask(Verb.RESTAGE));
-        } else if (durablyBegun) {
+        } else if (durablyBegun && transactions.cutGate().allowsCommit()) {
             renewOrCommit();
         }
     }
@@ -247,7 +248,7 @@ final class CoordinatedTransaction {
                 last = participant;
             }
         }
-        if (last != null) {
+        if (last != null && transactions.cutGate().allowsLast()) {
             last.tellLastIfBlocked();
         }
     }
@@ -385,7 +386,9 @@ final class CoordinatedTransaction {
     private void close(TransactionOutcome found) {
         phase = Phase.CLOSED;
         TransactionOutcome outcome = found.stamped(binding.stamp());
+        long positionBefore = ledger.feed().position();
         ledger.close(ticket, record, binding, outcome);
+        transactions.cutGate().closed(this, outcome, positionBefore);
         participants.forEach(Participant::close);
         transactions.remove(this);
         callers.answerAll(outcome);
@@ -463,10 +466,28 @@ final class CoordinatedTransaction {
                 header.isAtomic(),
                 nowNanos - startNanos,
                 participants.stream().map(Participant::collection).toList(),
-                participants.stream()
-                        .filter(Participant::isAsking)
-                        .map(Participant::collection)
-                        .toList());
+                awaitedCollections());
+    }
+
+    List<Integer> awaitedCollections() {
+        return participants.stream()
+                .filter(Participant::isAsking)
+                .map(Participant::collection)
+                .toList();
+    }
+
+    /// Whether COMMIT or CANCEL has been sent.
+    boolean isDecided() {
+        return phase == Phase.SETTLING;
+    }
+
+    /// Whether it is undecided, and yet a rival may be staged behind it.
+    boolean hasLastInForce() {
+        return phase == Phase.STAGING && any(Participant::hasLastInForce);
+    }
+
+    void withdrawLast() {
+        participants.forEach(Participant::withdrawLast);
     }
 
     boolean isInherited() {

@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.landfall.core.ledger.LedgerRecord;
 import io.landfall.core.ledger.LedgerShard;
+import io.landfall.core.message.BetweenShards;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.AttemptStamp;
 import io.landfall.core.model.CallOrigin;
@@ -15,6 +17,7 @@ import io.landfall.core.model.LockedKey;
 import io.landfall.core.model.NameFate;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
+import io.landfall.core.model.RestoreProgress;
 import io.landfall.core.model.Retention;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionHeader;
@@ -47,12 +50,18 @@ public final class Coordinator implements LeaderRole {
     private final LedgerRecordLoader records;
     private final PartialsHandler partials;
     private final OrphanResolver orphans;
+    private final CutDriver cuts;
 
     /// Submits that came while the log or the store was behind. They may hold turns, so they wait here instead of being
     /// refused, and their delay tells clients to slow down. Each is charged to its client as an open request.
     private final SequencedMap<ReplyAddress, ToLedger.Submit> awaitingRoom = new LinkedHashMap<>();
 
+    /// For a ledger of one shard.
     public Coordinator(GroupContext context, LedgerShard ledger) {
+        this(context, ledger, 1);
+    }
+
+    public Coordinator(GroupContext context, LedgerShard ledger, int shards) {
         this.context = context;
         this.ledger = ledger;
         proposals = ledger.proposals();
@@ -60,6 +69,7 @@ public final class Coordinator implements LeaderRole {
         records = new LedgerRecordLoader(context, ledger, transactions);
         partials = new PartialsHandler(context, ledger, transactions);
         orphans = new OrphanResolver(context, ledger, transactions, records);
+        cuts = new CutDriver(context, ledger, shards);
         new TreeMap<>(ledger.applied()).forEach(transactions::takeOver);
     }
 
@@ -70,6 +80,10 @@ public final class Coordinator implements LeaderRole {
             if (transactions.ofTicket(reply.ticket()) instanceof CoordinatedTransaction transaction) {
                 transaction.hear(reply);
             }
+            return;
+        }
+        if (ledger.restore().takes(from, message)) {
+            ledger.restore().receive(from, message, transactions.size() == 0, ledger::restored);
             return;
         }
         CoordinatedTransaction inherited = inheritedRunOf(message);
@@ -122,8 +136,8 @@ public final class Coordinator implements LeaderRole {
                         new TransactionId(request.name(), 1),
                         request.origin(),
                         record -> decline(from, request, record));
-            case ToLedger.Blocked(Ticket ticket, int collection) ->
-                transactions.ifOpen(ticket, transaction -> transaction.blocked(collection));
+            case ToLedger.Blocked(Ticket ticket, int collection, long offer) ->
+                transactions.ifOpen(ticket, transaction -> transaction.blocked(collection, offer));
             case ToLedger.Wound(Ticket ticket) -> transactions.ifOpen(ticket, CoordinatedTransaction::wound);
             case ToLedger.LockedOut(Ticket ticket, LockedKey lock) ->
                 transactions.ifOpen(ticket, transaction -> transaction.callers().lockedOut(lock));
@@ -133,6 +147,16 @@ public final class Coordinator implements LeaderRole {
             }
             case ToLedger.AwaitsWatermark(int collection) ->
                 transactions.collectionTracker().of(collection).awaitsWatermark();
+
+            case ToLedger.NextCut request -> ledger.feed().nextCut(from, request);
+            case ToLedger.TakeCut request -> cuts.request(from, request);
+            case BetweenShards.CutOrder order -> transactions.cutGate().obey(from, order);
+            case BetweenShards.CutReport report -> cuts.hear(report);
+            case BetweenShards.CutDelayed delay -> cuts.hear(delay);
+            case BetweenShards.CutRefused(long attempt) -> cuts.refused(attempt);
+            case ToGroup.CopyRows request -> ledger.feed().copy(from, request);
+            case ToGroup.CopyLog request -> ledger.feed().copy(from, request);
+            case ToLedger.BackedUp(long millis) -> ledger.feed().backedUp(from, millis);
             case ToLedger.ListPartials request -> partials.list(from, request);
             case ToLedger.FeedPartials request -> partials.feed(from, request);
             case ToLedger.Acknowledge request ->
@@ -240,8 +264,17 @@ public final class Coordinator implements LeaderRole {
         } else {
             NameFate fate = transactions.fateOf(lookup.id().name(), record);
             proposals.answer(
-                    from, new ToGateway.Declined(ToGateway.Declined.Why.UNKNOWN_ID, "", fate.isBlank() ? null : fate));
+                    from,
+                    new ToGateway.Declined(
+                            ToGateway.Declined.Why.UNKNOWN_ID, restoreNote(), fate.isBlank() ? null : fate));
         }
+    }
+
+    private String restoreNote() {
+        return ledger.restoredFrom() instanceof RestoreProgress.Source source
+                ? ". This cluster was restored to cut " + source.cut()
+                        + " of a backup: the old cluster may have confirmed the ID after that backup ended, but none of it is in this data"
+                : "";
     }
 
     /// An open attempt may already have landed, also one that a predecessor began, so a decline waits for its outcome.
@@ -292,7 +325,9 @@ public final class Coordinator implements LeaderRole {
         }
         boolean hasRuns = transactions.tick();
         boolean hasWatchers = partials.tick();
-        return ledger.trim() || hasRuns || hasWatchers || !awaitingRoom.isEmpty();
+        boolean hasCuts = cuts.tick();
+        boolean hasReaders = ledger.feed().tick();
+        return ledger.trim() || hasCuts || hasReaders || hasRuns || hasWatchers || !awaitingRoom.isEmpty();
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.Metric;
 import org.jspecify.annotations.Nullable;
 
 /// A coordinator's conversation with one part: the question that it keeps asking, and the last answer.
@@ -37,10 +38,10 @@ final class Participant {
     private boolean started;
     private boolean doubtful;
     private long absentSince;
-    /// Whether its collection has said that it waits for a rival, and has not since been told that it is the last.
-    private boolean blocked;
+    /// The highest [ToLedger.Blocked#offer] that it has heard, and the one that it last answered with LAST. 0 for none.
+    private long offer;
 
-    private boolean wasEverBlocked;
+    private long takenOffer;
     private long askedNanos;
     /// The hold that the last answer speaks of began no earlier than this.
     private long protectedSinceNanos;
@@ -138,20 +139,31 @@ final class Participant {
         request = null;
     }
 
-    void blocked() {
-        blocked = true;
-        wasEverBlocked = true;
+    void blocked(long offered) {
+        offer = Math.max(offer, offered);
     }
 
     boolean wasEverBlocked() {
-        return wasEverBlocked;
+        return offer > 0;
     }
 
     /// A part that is not blocked will be staged before the message could help, so most transactions send none.
     void tellLastIfBlocked() {
-        if (blocked) {
-            blocked = false;
-            contact.send(new ToCollection.Last(ticket));
+        if (offer > takenOffer) {
+            takenOffer = offer;
+            contact.send(new ToCollection.Last(ticket, offer, false));
+        }
+    }
+
+    /// Whether its collection may stage a rival behind it.
+    boolean hasLastInForce() {
+        return takenOffer > 0 && takenOffer == offer;
+    }
+
+    void withdrawLast() {
+        if (hasLastInForce()) {
+            context.mark(Metric.LAST_WITHDRAWN);
+            contact.send(new ToCollection.Last(ticket, takenOffer, true));
         }
     }
 

@@ -34,6 +34,7 @@ final class TransactionTable {
     private final GroupContext context;
     private final LedgerShard ledger;
     private final CollectionTracker collectionTracker;
+    private final CutGate cutGate;
     private final TicketMap<CoordinatedTransaction> byTicket;
     private final Map<Bytes, CoordinatedTransaction> byName = new HashMap<>();
 
@@ -42,6 +43,7 @@ final class TransactionTable {
         this.ledger = ledger;
         byTicket = new TicketMap<>(context.group());
         collectionTracker = new CollectionTracker(context, ledger);
+        cutGate = new CutGate(context, ledger, this);
     }
 
     /// BEGIN and the PENDs go out together. The caller has charged the client for
@@ -118,6 +120,10 @@ final class TransactionTable {
 
     int size() {
         return byTicket.size();
+    }
+
+    CutGate cutGate() {
+        return cutGate;
     }
 
     CollectionTracker collectionTracker() {

@@ -37,7 +37,9 @@ public final class Catalog {
                             .number(group.cell);
                 case Run run -> out.number(3).number(run.node).fixed(run.run);
                 case Revocation revocation -> out.number(2).text(revocation.tokenId);
-                case Retained retained -> retained.retention.write(out.number(7));
+                case Retained(Retention kept)
+                when kept.feedMillis() == Retention.NO_FEED -> kept.writeWithoutFeed(out.number(7));
+                case Retained retained -> retained.retention.write(out.number(24));
                 case DrainOrder order -> out.number(9).number(order.node).flag(order.force);
                 case Heap heap -> out.number(12).number(heap.node).number(heap.mostGroups);
                 case PreferredZones preferred -> out.number(16).list(preferred.zones, (zone, to) -> to.text(zone));
@@ -54,7 +56,8 @@ public final class Catalog {
                 case 1 -> Node.readFields(in);
                 case 2 -> new Revocation(in.text());
                 case 3 -> new Run(in.integer(), in.fixed());
-                case 7 -> new Retained(Retention.read(in));
+                case 7 -> new Retained(Retention.readWithoutFeed(in));
+                case 24 -> new Retained(Retention.read(in));
                 case 9 -> new DrainOrder(in.integer(), in.flag());
                 case 12 -> new Heap(in.integer(), in.integer());
                 case 13 -> new Settled(in.integer());
@@ -426,7 +429,7 @@ public final class Catalog {
     }
 
     /// The version that the last setting of the retention made.
-    int retentionVersion() {
+    public int retentionVersion() {
         return retentionVersion;
     }
 
@@ -443,7 +446,7 @@ public final class Catalog {
         return drainOrders.getOrDefault(node, new Ordered(0, false));
     }
 
-    Set<String> revokedTokens() {
+    public Set<String> revokedTokens() {
         return Collections.unmodifiableSet(revokedTokens);
     }
 

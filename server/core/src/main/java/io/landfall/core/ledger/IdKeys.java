@@ -1,5 +1,8 @@
 package io.landfall.core.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Bytes;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -46,6 +49,23 @@ final class IdKeys {
         key[NAME_BYTES - 1] = (byte) (capital ? 1 : 0);
         System.arraycopy(text, UUID_CHARS, key, NAME_BYTES, text.length - UUID_CHARS);
         return small && capital ? id : new Bytes(key);
+    }
+
+    /// The ID whose row has this key, or whose lasting copy has.
+    static TransactionId id(Bytes key) {
+        byte[] bytes = key.array();
+        if (bytes[0] != TIMED && bytes[0] != LASTING) {
+            return TransactionId.parse(key);
+        }
+        HexFormat hex =
+                bytes[NAME_BYTES - 1] == 0 ? HexFormat.of() : HexFormat.of().withUpperCase();
+        StringBuilder text = new StringBuilder(hex.formatHex(bytes, 1, NAME_BYTES - 1));
+        text.insert(8, '-').insert(13, '-').insert(18, '-').insert(23, '-');
+        return TransactionId.parse(Bytes.of(text + new String(bytes, NAME_BYTES, bytes.length - NAME_BYTES, UTF_8)));
+    }
+
+    static boolean isLastingCopy(Bytes key) {
+        return key.array()[0] == LASTING;
     }
 
     /// The time in a key's name, or [#UNTIMED].

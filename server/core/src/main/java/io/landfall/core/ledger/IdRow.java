@@ -59,6 +59,12 @@ final class IdRow extends CachedRow {
         super(key);
     }
 
+    static IdRow of(Bytes key, byte[] stored) {
+        IdRow row = new IdRow(key);
+        row.load(stored);
+        return row;
+    }
+
     @Override
     protected int mostBytes() {
         return USUAL_BYTES;

@@ -9,6 +9,7 @@ import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.LeaderRole;
 import io.landfall.core.runtime.ProposalBatcher;
 import io.landfall.core.runtime.Replica;
+import io.landfall.core.runtime.RestoreRow;
 import io.landfall.core.runtime.SavedSet;
 import io.landfall.core.runtime.UnsavedRecords;
 import io.landfall.core.wire.Bytes;
@@ -33,6 +34,14 @@ public final class LedgerReplica extends Replica {
         CLOSE_PARTIAL(4),
         HORIZON(5),
         CLOCK(6),
+        /// Turns the feed on or off; see [FeedRows].
+        FEED(24),
+        /// Time has passed for the feed.
+        AGE(25),
+        CUT(26),
+        BACKED_UP(27),
+        /// A batch of a restore; see [RestoreRow].
+        LOAD(28),
         /// Closes a ticket and puts the row of its ID. BEGIN has the ID, so the key is left out.
         CLOSE_WITH_ROW(7);
 
@@ -59,6 +68,8 @@ public final class LedgerReplica extends Replica {
     private final SavedSet<BeginRecord> open;
     private final PartialRows partials;
     private final ExpiredRows expired;
+    private final FeedRows feed;
+    private final RestoreRow restore;
     private final UnsavedRecords unsavedRows;
     private @Nullable Ticket lastBegun;
 
@@ -69,6 +80,8 @@ public final class LedgerReplica extends Replica {
         unsavedRows = new UnsavedRecords(context.spareBuffers());
         partials = new PartialRows(saved);
         expired = new ExpiredRows(saved);
+        feed = new FeedRows(saved, context.sizes());
+        restore = new RestoreRow(saved);
     }
 
     @Override
@@ -82,6 +95,33 @@ public final class LedgerReplica extends Replica {
             case CLOSE_PARTIAL -> partials.closed(TransactionId.read(entry));
             case HORIZON -> expired.advance(entry.number());
             case CLOCK -> expired.setClock(entry.number());
+            case FEED -> feed.turn(entry.flag());
+            case AGE -> feed.ages().pass(entry.number(), entry.number(), feed.position());
+            case CUT -> feed.cut(entry.array());
+            case BACKED_UP -> feed.backedUp(entry.number());
+            case LOAD -> restore.apply(entry, this::load, this::restoreHorizon);
+        }
+    }
+
+    private void load(Decoder batch) {
+        Decoder key = new Decoder(batch.buffer());
+        while (batch.hasMore()) {
+            batch.copy().enterArray(key);
+            if (PartialRows.isIndex(batch.buffer()[key.position()])) {
+                partials.loaded(key);
+            }
+            put(batch);
+        }
+    }
+
+    /// A feed that was turned on early has the loaded rows, which no reader may take for new outcomes.
+    private void restoreHorizon(long millis) {
+        if (millis > expired.horizonMillis()) {
+            expired.advance(millis);
+            expired.setClock(Math.max(millis, expired.clockMillis()));
+        }
+        if (feed.isOn()) {
+            feed.turn(true);
         }
     }
 
@@ -92,6 +132,7 @@ public final class LedgerReplica extends Replica {
         entry.skipArray();
         int bytes = entry.position() - start;
         unsavedRows.add(bytes).raw(entry.buffer(), start, bytes);
+        feed.add(entry.buffer(), start, entry.position());
     }
 
     private void putRowOf(TransactionId id, Decoder entry) {
@@ -99,7 +140,10 @@ public final class LedgerReplica extends Replica {
         int start = entry.position();
         entry.skipArray();
         int bytes = entry.position() - start;
-        unsavedRows.add(key.array().length + bytes).bytes(key).raw(entry.buffer(), start, bytes);
+        Encoder records = unsavedRows.add(key.array().length + bytes);
+        int recordAt = records.size();
+        records.bytes(key).raw(entry.buffer(), start, bytes);
+        feed.add(records.buffer(), recordAt, records.size());
     }
 
     /// Tickets begin in order, which is what lets a watermark speak for all those below it.
@@ -126,6 +170,8 @@ public final class LedgerReplica extends Replica {
         return open.takeUnsaved()
                 .andThen(partials.takeUnsaved())
                 .andThen(expired.takeUnsaved())
+                .andThen(feed.takeUnsaved())
+                .andThen(restore.takeUnsaved())
                 .andThen(rows -> taken.forEach(puts -> save(puts, rows)));
     }
 
@@ -153,11 +199,25 @@ public final class LedgerReplica extends Replica {
     @Override
     protected void prune() {
         expired.drop(context.rows(), open.items().values());
+        feed.prune(context.rows());
     }
 
     @Override
     protected LeaderRole lead(ProposalBatcher proposals) {
         return coordinators.lead(context, new LedgerShard(context, proposals, this));
+    }
+
+    /// The time of the last cut that a backup has reported, or 0. Any thread may call.
+    public long backedUpMillis() {
+        return feed.backedUpMillis();
+    }
+
+    FeedRows feed() {
+        return feed;
+    }
+
+    RestoreRow restore() {
+        return restore;
     }
 
     ExpiredRows expired() {

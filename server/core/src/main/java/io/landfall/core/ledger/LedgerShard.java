@@ -9,6 +9,7 @@ import io.landfall.core.model.AttemptStamp;
 import io.landfall.core.model.CallOrigin;
 import io.landfall.core.model.Closure;
 import io.landfall.core.model.Decline;
+import io.landfall.core.model.RestoreProgress;
 import io.landfall.core.model.Retention;
 import io.landfall.core.model.Ticket;
 import io.landfall.core.model.TransactionHeader;
@@ -18,6 +19,7 @@ import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.runtime.ProposalBatcher;
 import io.landfall.core.runtime.RecentRows;
+import io.landfall.core.runtime.RestoreLoader;
 import io.landfall.core.runtime.RowCache;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
@@ -34,7 +36,9 @@ public final class LedgerShard {
     private final LedgerPace pacer;
     private final LedgerReplica replica;
     private final RowCache<IdRow> cache;
-    private final ExpiryHorizon horizon;
+    private ExpiryHorizon horizon;
+    private final Feed feed;
+    private final RestoreLoader restore;
     private long nextSequence;
 
     LedgerShard(GroupContext context, ProposalBatcher proposals, LedgerReplica replica) {
@@ -45,6 +49,26 @@ public final class LedgerShard {
         // Few IDs are asked for again once their outcome is saved, so they would only crowd the cache.
         cache = new RowCache<>(context, proposals, RecentRows.NONE, IdRow::new);
         horizon = new ExpiryHorizon(context, proposals, replica.expired());
+        feed = new Feed(context, proposals, replica);
+        restore = new RestoreLoader(context, proposals, replica, replica.restore(), LedgerReplica.Decision.LOAD);
+    }
+
+    public Feed feed() {
+        return feed;
+    }
+
+    /// Takes the horizon that a restore has given the shard.
+    public void restored() {
+        horizon = new ExpiryHorizon(context, proposals, replica.expired());
+    }
+
+    public RestoreLoader restore() {
+        return restore;
+    }
+
+    /// Null unless the shard was loaded from a backup.
+    public RestoreProgress.@Nullable Source restoredFrom() {
+        return replica.restore().progress() instanceof RestoreProgress progress ? progress.source() : null;
     }
 
     public ProposalBatcher proposals() {
@@ -191,7 +215,11 @@ public final class LedgerShard {
     }
 
     public void age(Retention retention, long wallMillis) {
+        if (restore.isLoading()) {
+            return;
+        }
         horizon.advance(retention, wallMillis);
+        feed.age(retention.feedKeptMillis(), wallMillis);
     }
 
     /// Whether nothing may be said or recorded of this ID any more. Once true, it stays true.
@@ -281,6 +309,7 @@ public final class LedgerShard {
     /// Ends a decision that has said which row it writes.
     private void writeRow(Encoder decision, IdRow row) {
         decision.array(row.encode());
+        feed.rowWritten();
         cache.written(row);
         row.wasStored = false;
         boolean ofPartial =
@@ -289,6 +318,7 @@ public final class LedgerShard {
             decision.choice(LedgerReplica.Decision.PUT)
                     .bytes(IdKeys.lasting(row.key))
                     .array(row.encode());
+            feed.rowWritten();
         }
     }
 }

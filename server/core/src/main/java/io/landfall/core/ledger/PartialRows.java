@@ -17,6 +17,7 @@ import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /// A shard's two indexes of partials: the open ones by ID, and the feed of all of them by position.
@@ -41,17 +42,36 @@ final class PartialRows {
 
     void opened(TransactionId id) {
         long position = ++count;
-        unsaved.add(rows -> {
-            rows.put(GroupRows.Table.KEYS, openKey(id.bytes()), new byte[0]);
-            rows.put(
-                    GroupRows.Table.KEYS,
-                    feedKey(position),
-                    id.write(new Encoder()).toArray());
-            rows.put(
-                    GroupRows.Table.STATE,
-                    COUNT_ROW.array(),
-                    new Encoder().number(position).toArray());
-        });
+        unsaved.add(rows -> index(id, position, true, (key, row) -> rows.put(GroupRows.Table.KEYS, key, row)));
+        saveCount();
+    }
+
+    /// A restore loads a row of one of the indexes.
+    void loaded(Decoder key) {
+        count = Math.max(count, positionOf(key));
+        saveCount();
+    }
+
+    private void saveCount() {
+        byte[] row = new Encoder().number(count).toArray();
+        unsaved.add(rows -> rows.put(GroupRows.Table.STATE, COUNT_ROW.array(), row));
+    }
+
+    /// Gives the keys and rows that a partial has in the indexes.
+    static void index(TransactionId id, long position, boolean isOpen, BiConsumer<byte[], byte[]> rows) {
+        if (isOpen) {
+            rows.accept(openKey(id.bytes()), new byte[0]);
+        }
+        rows.accept(feedKey(position), id.write(new Encoder()).toArray());
+    }
+
+    static boolean isIndex(byte firstOfKey) {
+        return firstOfKey == OPEN || firstOfKey == FEED;
+    }
+
+    /// 0 for a key of the open ones.
+    static long positionOf(Decoder key) {
+        return key.number() == FEED ? key.fixed() : 0;
     }
 
     void closed(TransactionId id) {
@@ -125,9 +145,7 @@ final class PartialRows {
         byte[] stored = requireNonNull(
                 rows.get(GroupRows.Table.KEYS, IdKeys.lasting(IdKeys.of(id)).array()));
         budget.spend(stored.length);
-        IdRow row = new IdRow(id);
-        row.load(stored);
-        return row;
+        return IdRow.of(id, stored);
     }
 
     private static long count(GroupRows.View rows) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.directory.CatalogHistory;
 import io.landfall.core.model.LockedKey;
+import io.landfall.core.model.RestoreProgress;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import io.landfall.core.wire.Numbered;
@@ -71,6 +72,20 @@ public final class MessageCodec {
             new Kind(45, ToDirectory.Retain.class, ToDirectory.Retain::read),
             new Kind(80, ToDirectory.PreferZones.class, ToDirectory.PreferZones::read),
             new Kind(46, ToGateway.Pruned.class, in -> new ToGateway.Pruned(in.number())),
+            new Kind(96, BetweenShards.CutOrder.class, BetweenShards.CutOrder::read),
+            new Kind(97, BetweenShards.CutReport.class, BetweenShards.CutReport::read),
+            new Kind(98, BetweenShards.CutDelayed.class, BetweenShards.CutDelayed::read),
+            new Kind(99, BetweenShards.CutRefused.class, in -> new BetweenShards.CutRefused(in.number())),
+            new Kind(100, ToLedger.TakeCut.class, ToLedger.TakeCut::read),
+            new Kind(101, ToGateway.CutTaken.class, ToGateway.CutTaken::read),
+            new Kind(102, ToGateway.NoCut.class, in -> new ToGateway.NoCut(in.integer())),
+            new Kind(103, ToGroup.CopyRows.class, in -> new ToGroup.CopyRows(in.bytes())),
+            new Kind(104, ToGroup.CopyLog.class, in -> new ToGroup.CopyLog(in.number(), in.integer())),
+            new Kind(105, ToGateway.Records.class, ToGateway.Records::read),
+            new Kind(106, ToGroup.Load.class, ToGroup.Load::read),
+            new Kind(107, ToGateway.Loaded.class, in -> new ToGateway.Loaded(in.optional(RestoreProgress::read))),
+            new Kind(108, ToLedger.BackedUp.class, in -> new ToLedger.BackedUp(in.number())),
+            new Kind(109, ToLedger.NextCut.class, in -> new ToLedger.NextCut(in.number(), in.integer())),
             new Kind(47, ToGateway.Cancel.class, _ -> new ToGateway.Cancel()),
             new Kind(48, ToGateway.Saturated.class, ToGateway.Saturated::read),
             new Kind(49, ToLedger.Blocked.class, ToLedger.Blocked::read),

@@ -4,10 +4,30 @@ import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// One step of a collection's commit order.
 public record Change(long revision, Bytes transaction, List<Write> writes) {
-    public record Write(Bytes key, Value value) {}
+    /// @param delta what an add added, to give the value. Null for a put, and in changes that formats up to 8 stored
+    public record Write(Bytes key, Value value, @Nullable Long delta) {
+        public Write(Bytes key, Value value) {
+            this(key, value, null);
+        }
+
+        /// About how many bytes it takes.
+        public int size() {
+            return Long.BYTES + key.array().length + value.size();
+        }
+
+        void write(Encoder out) {
+            value.write(out.bytes(key));
+            out.optional(delta, (amount, o) -> o.signed(amount));
+        }
+
+        static Write read(Decoder in) {
+            return new Write(in.bytes(), Value.read(in), in.optional(Decoder::signed));
+        }
+    }
 
     /// What the key's write leaves behind. A deleted key is like one that never existed.
     public KeyState state(Write write) {
@@ -15,10 +35,10 @@ public record Change(long revision, Bytes transaction, List<Write> writes) {
     }
 
     public void write(Encoder out) {
-        out.number(revision).bytes(transaction).list(writes, (write, o) -> write.value.write(o.bytes(write.key)));
+        out.number(revision).bytes(transaction).list(writes, Write::write);
     }
 
     public static Change read(Decoder in) {
-        return new Change(in.number(), in.bytes(), in.list(i -> new Write(i.bytes(), Value.read(i))));
+        return new Change(in.number(), in.bytes(), in.list(Write::read));
     }
 }

@@ -20,6 +20,7 @@ public enum Reason implements Numbered {
     NO_ACTIONS(12),
     PARTIAL_CLOSED(13),
     DECLINED(14),
+    UNDONE(24),
     /// Only for a part. The API calls it `BUSY`, and marks the part as `saturated`.
     SATURATED(15);
 

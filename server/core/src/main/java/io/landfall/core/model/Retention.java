@@ -6,7 +6,10 @@ import io.landfall.core.wire.Encoder;
 /// How long the operator wants outcomes and changes to be kept, at least.
 ///
 /// @param setAtMillis a time that a majority of clocks had reached when the operator set the retention of outcomes
-public record Retention(long outcomesMillis, long changesMillis, long setAtMillis) {
+/// @param feedMillis how long the shards keep their feeds, or [#NO_FEED]
+public record Retention(long outcomesMillis, long changesMillis, long setAtMillis, long feedMillis) {
+    public static final long NO_FEED = 0;
+    public static final long USUAL_FEED_MILLIS = 24 * 3_600_000L;
     public static final long FOR_EVER = 0;
     public static final Retention EVERYTHING = new Retention(FOR_EVER, FOR_EVER, 0);
 
@@ -15,20 +18,33 @@ public record Retention(long outcomesMillis, long changesMillis, long setAtMilli
 
     private static final long LONGEST_STEP_MILLIS = 60_000;
 
+    public Retention(long outcomesMillis, long changesMillis, long setAtMillis) {
+        this(outcomesMillis, changesMillis, setAtMillis, NO_FEED);
+    }
+
     /// How often a group logs the passing of time.
     public static long stepMillis(long keptMillis) {
         return Math.min(keptMillis / STEPS, LONGEST_STEP_MILLIS);
     }
 
-    public boolean prunes() {
-        return outcomesMillis != FOR_EVER || changesMillis != FOR_EVER;
+    /// The feed names changes by their revisions, so it must be pruned well before they are.
+    public long feedKeptMillis() {
+        return changesMillis == FOR_EVER ? feedMillis : Math.min(changesMillis * 3 / 4, feedMillis);
     }
 
     public void write(Encoder out) {
-        out.number(outcomesMillis).number(changesMillis).number(setAtMillis);
+        writeWithoutFeed(out).number(feedMillis);
+    }
+
+    public Encoder writeWithoutFeed(Encoder out) {
+        return out.number(outcomesMillis).number(changesMillis).number(setAtMillis);
     }
 
     public static Retention read(Decoder in) {
+        return new Retention(in.number(), in.number(), in.number(), in.number());
+    }
+
+    public static Retention readWithoutFeed(Decoder in) {
         return new Retention(in.number(), in.number(), in.number());
     }
 }

@@ -1,5 +1,7 @@
 package io.landfall.core.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
@@ -15,6 +17,21 @@ public record TransactionId(Bytes name, int attempt) {
     public static final int LAST_ATTEMPT = 999_999_999;
 
     private static final byte[] REPAIR_BYTES = Bytes.of(REPAIR).array();
+
+    /// The opposite of [#bytes].
+    public static TransactionId parse(Bytes id) {
+        byte[] text = id.array();
+        int digits = text.length;
+        while (digits > 0 && text[digits - 1] >= '0' && text[digits - 1] <= '9') {
+            digits--;
+        }
+        if (digits == text.length || digits == 0 || text[digits - 1] != '~') {
+            return new TransactionId(id, 1);
+        }
+        return new TransactionId(
+                new Bytes(Arrays.copyOf(text, digits - 1)),
+                Integer.parseInt(new String(text, digits, text.length - digits, UTF_8)));
+    }
 
     public Bytes repairName() {
         return Bytes.of(name + REPAIR);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.model.Cut;
 import io.landfall.core.model.Retention;
 import java.util.function.Consumer;
 
@@ -58,6 +59,9 @@ public final class LeaderRunner {
 
     public void age(Retention retention, long wallMillis) {
         leader.age(retention, wallMillis);
+        if (context.group() == Cut.DRIVER) {
+            keepTicking();
+        }
     }
 
     public int open() {

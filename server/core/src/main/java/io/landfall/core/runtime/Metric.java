@@ -26,6 +26,13 @@ public enum Metric {
     STAGE_MICROS,
     COMMIT,
     COMMIT_MICROS,
+    /// The time from ordering all shards to pause for a cut until they all had.
+    CUT_PAUSE,
+    CUT_PAUSE_MICROS,
+    /// An attempt at a cut succeeded, or was ended by an election or a late message.
+    CUT,
+    CUT_ABANDONED,
+    LAST_WITHDRAWN,
     /// A request found its effect already stored by an earlier leader, which never answered it.
     HIDDEN_PEND,
     HIDDEN_COMMIT,

@@ -34,6 +34,11 @@ public final class Decoder {
         this.end = end;
     }
 
+    /// Another reader of what this one has yet to read.
+    public Decoder copy() {
+        return new Decoder(buffer, position, end);
+    }
+
     public boolean hasMore() {
         return position < end;
     }

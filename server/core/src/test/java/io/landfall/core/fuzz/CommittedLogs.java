@@ -115,7 +115,8 @@ final class CommittedLogs {
                 keys.compute(
                         touch.key(),
                         (_, _) -> value instanceof Value.Absent ? null : new KeyState(revision, id, value));
-                writes.add(new Change.Write(touch.key(), value));
+                writes.add(new Change.Write(
+                        touch.key(), value, touch.action() instanceof Action.Add add ? add.delta() : null));
             }
         }
         states(collection).add(keys);

@@ -8,15 +8,20 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import io.landfall.api.Answer;
+import io.landfall.api.BackupResponse;
 import io.landfall.api.Call;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesResponse;
+import io.landfall.api.ClusterChangesResponse;
+import io.landfall.api.SnapshotEntries;
+import io.landfall.api.SnapshotResponse;
 import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.calls.ClientCall;
 import io.landfall.server.common.ApiException;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The heap that the API's messages occupy as objects. A request is measured before it is decoded, by counting its
@@ -116,6 +121,23 @@ final class DecodedSizes {
     static long ofAnswer(Message answer) {
         return switch (answer) {
             case Answer any when any.hasChanges() -> ofAnswer(any.getChanges());
+            case Answer any when any.hasClusterChanges() -> ofAnswer(any.getClusterChanges());
+            case Answer any when any.hasSnapshot() -> ofAnswer(any.getSnapshot());
+            case BackupResponse page -> ofItems(page, page.getCatalog().getCollectionsCount());
+            case SnapshotResponse snapshot ->
+                ofItems(
+                        snapshot,
+                        Stream.concat(snapshot.getReadsList().stream(), snapshot.getScansList().stream())
+                                .mapToInt(SnapshotEntries::getEntriesCount)
+                                .sum());
+            case ClusterChangesResponse page ->
+                ofItems(
+                        page,
+                        page.getEventsCount()
+                                + page.getEventsList().stream()
+                                        .flatMap(event -> event.getTransaction().getChangesList().stream())
+                                        .mapToInt(change -> 1 + change.getWritesCount())
+                                        .sum());
             case Any page -> ofItems(page, EncodedBodies.fields(page));
             case ChangesResponse page ->
                 ofItems(

@@ -5,12 +5,16 @@ import com.google.protobuf.Message;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.protobuf.StatusProto;
+import io.landfall.api.BackupResponse;
 import io.landfall.api.ChangesResponse;
+import io.landfall.api.ClusterChangesResponse;
+import io.landfall.api.CutResponse;
 import io.landfall.api.Failure;
 import io.landfall.api.Fate;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartialFeedResponse;
 import io.landfall.api.PartialsResponse;
+import io.landfall.api.SnapshotResponse;
 import io.landfall.server.budget.Reservation;
 import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.common.ApiException;
@@ -73,13 +77,17 @@ final class Failures {
         return inPlaceOfAnswer(answer instanceof Any
                 || answer instanceof ChangesResponse
                 || answer instanceof PartialsResponse
-                || answer instanceof PartialFeedResponse);
+                || answer instanceof PartialFeedResponse
+                || answer instanceof SnapshotResponse
+                || answer instanceof CutResponse
+                || answer instanceof ClusterChangesResponse
+                || answer instanceof BackupResponse);
     }
 
     static Failure inPlaceOf(ClientAnswer answer) {
         return inPlaceOfAnswer(
                 switch (answer.kind()) {
-                    case READ, SCAN, CHANGES, PARTIALS, PARTIAL_FEED -> true;
+                    case READ, SCAN, CHANGES, PARTIALS, PARTIAL_FEED, SNAPSHOT, CUT, CLUSTER_CHANGES -> true;
                     case FAILURE, COLLECTION, COLLECTIONS, OUTCOME, RESPONSE_NOT_SET -> false;
                 });
     }

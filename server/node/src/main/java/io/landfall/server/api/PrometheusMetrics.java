@@ -49,6 +49,7 @@ final class PrometheusMetrics {
         metrics.addTransactions(readings);
         metrics.addReplication(readings);
         metrics.addNode();
+        metrics.addBackup();
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(text, metrics.all.build());
@@ -77,6 +78,15 @@ final class PrometheusMetrics {
             }
         }
         all.metricSnapshot(waits.build());
+    }
+
+    private void addBackup() {
+        counter("cuts", "Consistent cuts that this node took, for snapshots and the feed.", count("cut"));
+        long backedUp = status.getBackedUpMillis();
+        gauge(
+                "backup_age_seconds",
+                "The age of the last cut that a backup holds, or -1 if this node knows of none.",
+                backedUp == 0 ? -1 : Math.max(0, System.currentTimeMillis() - backedUp) / 1000);
     }
 
     private void addThrottles() {

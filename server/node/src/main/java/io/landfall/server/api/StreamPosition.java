@@ -4,6 +4,8 @@ import com.google.protobuf.Duration;
 import com.google.protobuf.Message;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.ChangesResponse;
+import io.landfall.api.ClusterChangesRequest;
+import io.landfall.api.ClusterChangesResponse;
 import io.landfall.api.PartialFeedRequest;
 import io.landfall.api.PartialFeedResponse;
 import io.landfall.server.common.ApiException;
@@ -38,6 +40,9 @@ sealed interface StreamPosition {
                 throw ApiException.invalid("a node's own copy cannot be followed; leave out \"local\"");
             case ChangesRequest changes ->
                 new Changes(changes.toBuilder().clearWait().setFollowing(true).build());
+
+            case ClusterChangesRequest all ->
+                new WholeCluster(all.toBuilder().clearWait().build());
             case PartialFeedRequest partials ->
                 new Partials(partials.toBuilder().clearWait().build());
             default -> throw new IllegalStateException("no stream for " + request.getClass());
@@ -100,6 +105,33 @@ sealed interface StreamPosition {
             return ((PartialFeedResponse) page)
                     .getEventsList().stream()
                             .map(event -> new Event(event.getCursor(), event.getPartial()))
+                            .toList();
+        }
+    }
+
+    record WholeCluster(ClusterChangesRequest request) implements StreamPosition {
+        @Override
+        public String method() {
+            return "ClusterChanges";
+        }
+
+        @Override
+        public StreamPosition after(Message page) {
+            String cursor = ((ClusterChangesResponse) page).getCursor();
+            return new WholeCluster(
+                    request.toBuilder().setCursor(cursor).setWait(HEARTBEAT).build());
+        }
+
+        @Override
+        public StreamPosition resume(String eventId) {
+            return new WholeCluster(request.toBuilder().setCursor(eventId).build());
+        }
+
+        @Override
+        public List<Event> events(Message page) {
+            return ((ClusterChangesResponse) page)
+                    .getEventsList().stream()
+                            .map(event -> new Event(event.getCursor(), event))
                             .toList();
         }
     }

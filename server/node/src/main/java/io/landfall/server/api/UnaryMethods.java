@@ -7,9 +7,12 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Answer;
+import io.landfall.api.BackupRequest;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
+import io.landfall.api.ClusterChangesRequest;
 import io.landfall.api.CreateCollectionRequest;
+import io.landfall.api.CutRequest;
 import io.landfall.api.DeclineRequest;
 import io.landfall.api.DrainRequest;
 import io.landfall.api.Faults;
@@ -32,6 +35,7 @@ import io.landfall.api.Retention;
 import io.landfall.api.RevokeRequest;
 import io.landfall.api.ScanRequest;
 import io.landfall.api.ScanResponse;
+import io.landfall.api.SnapshotRequest;
 import io.landfall.api.StatusRequest;
 import io.landfall.api.Transaction;
 import io.landfall.security.Grant;
@@ -125,6 +129,8 @@ final class UnaryMethods {
             case PreferLeadersRequest prefer ->
                 changeDirectory(
                         headers, waitedMillis, () -> backend.nodeService().preferLeaders(prefer));
+            case BackupRequest step ->
+                backend.nodeService().backup(requester, step, Math.max(1, deadlineMillis(headers) - waitedMillis));
             case HopsRequest hops -> backend.nodeService().hops(hops);
             case Faults faults -> {
                 backend.setFaults(faults);
@@ -210,6 +216,9 @@ final class UnaryMethods {
             case PartialFeedRequest feed -> call.setPartialFeed(feed);
             case AcknowledgeRequest acknowledge -> call.setAcknowledge(acknowledge);
             case DeclineRequest decline -> call.setDecline(decline);
+            case SnapshotRequest snapshot -> call.setSnapshot(snapshot);
+            case CutRequest cut -> call.setCut(cut);
+            case ClusterChangesRequest changes -> call.setClusterChanges(changes);
             default -> throw new IllegalStateException("no call for " + method);
         };
     }

@@ -113,6 +113,17 @@ final class Permissions implements Caller {
         switch (call.getRequestCase()) {
             case SCAN -> require(READ, call.getScan().getCollection());
             case CHANGES -> require(READ, call.getChanges().getCollection());
+            case SNAPSHOT -> {
+                call.getSnapshot().getReadsList().forEach(read -> require(READ, read.getCollection()));
+                call.getSnapshot().getScansList().forEach(scan -> require(READ, scan.getCollection()));
+            }
+            case CUT -> {
+                call.getCut().getCollectionsList().forEach(collection -> require(READ, collection));
+                if (call.getCut().getFollow()) {
+                    require(READ, EVERYWHERE);
+                }
+            }
+            case CLUSTER_CHANGES -> require(READ, EVERYWHERE);
             case CREATE_COLLECTION -> require(ADMIN, call.getCreateCollection().getName());
             case RESOLVE -> requireCouldSubmit(call.getResolve().getId());
             case DECLINE -> {
@@ -137,7 +148,7 @@ final class Permissions implements Caller {
     /// @param level what the caller needs in each collection of an outcome
     private Answer visiblePartOf(Answer answer, Grant.Level level) {
         switch (answer.getResponseCase()) {
-            case READ, SCAN, COLLECTION -> {}
+            case READ, SCAN, COLLECTION, SNAPSHOT, CUT -> {}
             case OUTCOME -> {
                 requireInAll(level, answer.getOutcome());
                 return withVisibleLock(fates.narrow(answer));
@@ -147,7 +158,7 @@ final class Permissions implements Caller {
                 return withVisibleLock(fates.narrow(answer));
             }
             // It may have waited minutes for news.
-            case CHANGES -> requireCurrent();
+            case CHANGES, CLUSTER_CHANGES -> requireCurrent();
             case COLLECTIONS -> {
                 Answer.Builder cut = answer.toBuilder();
                 cut.getCollectionsBuilder()

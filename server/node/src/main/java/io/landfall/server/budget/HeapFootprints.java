@@ -3,6 +3,7 @@ package io.landfall.server.budget;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Change;
 import io.landfall.core.model.KeyState;
@@ -33,6 +34,8 @@ public final class HeapFootprints {
                     case ToCollection.EndTurn turn -> ofKeys(turn.read().keys(), Part.KEY_BYTES);
                     case ToCollection.Scan scan -> ofKeys(List.of(scan.prefix(), scan.start(), scan.end()), 0);
                     case ToCollection.ScanLocally local -> of(local.scan());
+                    case ToGroup.Load load -> 2L * load.batch().length;
+                    case ToGateway.Records page -> page.records().length;
                     case ToLedger.Submit submit -> submit.bodyBytes();
                     case ToGateway.KeyStates states -> ofStates(states.states());
                     case ToGateway.Page page ->

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.ChangesRequest;
+import io.landfall.api.ChangesResponse;
 import io.landfall.api.ListCollectionsResponse;
 import io.landfall.api.ScanRequest;
 import io.landfall.core.directory.Catalog;
@@ -57,6 +58,8 @@ public final class CallRouter {
     private final CatalogCache catalog;
     private final RequestMapper requests;
     private final LedgerCalls ledger;
+    private final CutCalls cuts;
+    private final String clusterName;
     private final BooleanSupplier isUnfit;
     private final int shards;
     private final int clusterHash;
@@ -78,7 +81,9 @@ public final class CallRouter {
         this.requests = requests;
         ledger = new LedgerCalls(catalog);
         shards = catalog.get().ledgerShards();
-        clusterHash = cluster.peerName().hashCode();
+        clusterName = cluster.peerName();
+        clusterHash = clusterName.hashCode();
+        cuts = new CutCalls(catalog, clusterHash);
     }
 
     public void run(Requester requester, List<ClientCall> calls, Consumer<ClientAnswer> answers) {
@@ -192,6 +197,9 @@ public final class CallRouter {
             case PARTIAL_FEED -> FeedPage.plan(given.message().getPartialFeed(), clusterHash, shards, ledger);
             case ACKNOWLEDGE -> ledger.acknowledge(given.message().getAcknowledge());
             case READ -> read(given, known);
+            case SNAPSHOT -> SnapshotCall.plan(given.message().getSnapshot(), known, cuts);
+            case CUT -> cuts.plan(given.message().getCut(), known);
+            case CLUSTER_CHANGES -> ClusterPage.plan(given.message().getClusterChanges(), known, cuts, ledger);
             case SCAN -> scan(given.message().getScan(), known);
             case CHANGES -> changes(given.message().getChanges(), known);
             case CREATE_COLLECTION ->
@@ -235,7 +243,12 @@ public final class CallRouter {
                         page -> exchange.answer(exchange.writer().scan(page))));
     }
 
-    private static Plan changes(ChangesRequest request, Catalog known) {
+    private Plan changes(ChangesRequest request, Catalog known) {
+        if (!request.getCluster().isEmpty() && !request.getCluster().equals(clusterName)) {
+            throw new ApiException(
+                    Status.Code.OUT_OF_RANGE,
+                    "that position is from another cluster, or from before a restore; scan the collection, and go on from the revision of the scan's first page");
+        }
         ToCollection.ListChanges list = RequestMapper.changes(request);
         int waitMillis = RequestMapper.waitMillis(request.getWait());
         if (waitMillis > 0 && list.local()) {
@@ -243,20 +256,28 @@ public final class CallRouter {
         }
         int group = NameRules.collection(request.getCollection(), known);
         return new Plan(
-                group, exchange -> awaitChanges(exchange, group, list, new LongPollBudget(exchange, waitMillis)));
+                group,
+                exchange -> awaitChanges(exchange, request, group, list, new LongPollBudget(exchange, waitMillis)));
     }
 
-    private static void awaitChanges(
-            GatewayCall exchange, int group, ToCollection.ListChanges list, LongPollBudget wait) {
+    private void awaitChanges(
+            GatewayCall exchange, ChangesRequest asked, int group, ToCollection.ListChanges list, LongPollBudget wait) {
         int millis = wait.nextMillis();
         Message request = millis == 0 ? list : new ToCollection.AwaitChanges(list, millis);
         exchange.ask(group, request, ToGateway.Changes.class, changes -> {
             if (changes.revision() < list.after() && !list.local()) {
                 exchange.fail(Status.Code.INVALID_ARGUMENT, notReached(list.after(), changes.revision()));
             } else if (changes.changes().isEmpty() && wait.nextMillis() > 0) {
-                awaitChanges(exchange, group, list, wait);
+                awaitChanges(exchange, asked, group, list, wait);
             } else {
-                exchange.answer(Answer.newBuilder().setChanges(ResponseMapper.changes(changes)));
+                ChangesResponse page = ResponseMapper.changes(changes, asked.getDetail());
+                exchange.answer(Answer.newBuilder()
+                        .setChanges(
+                                asked.hasCluster()
+                                        ? page.toBuilder()
+                                                .setCluster(clusterName)
+                                                .build()
+                                        : page));
             }
         });
     }
@@ -300,8 +321,9 @@ public final class CallRouter {
         exchange.answer(Answer.newBuilder().setCollections(kept.response));
     }
 
-    private static ListCollectionsResponse describeCollections(Catalog known) {
-        ListCollectionsResponse.Builder response = ListCollectionsResponse.newBuilder();
+    private ListCollectionsResponse describeCollections(Catalog known) {
+        ListCollectionsResponse.Builder response =
+                ListCollectionsResponse.newBuilder().setCluster(clusterName);
         known.collections().stream()
                 .filter(group -> group.birth().recorded())
                 .sorted(Comparator.comparing(Catalog.Group::name))

@@ -158,7 +158,7 @@ public final class ClientCall {
                 && switch (kind) {
                     case SUBMIT -> transaction().sinceMicros == 0;
                     case READ -> !read().release;
-                    case SCAN, CHANGES -> true;
+                    case SCAN, CHANGES, SNAPSHOT, CLUSTER_CHANGES -> true;
                     default -> false;
                 };
     }

@@ -234,14 +234,26 @@ final class GatewayCall {
     }
 
     static Failure failureOf(ToGateway.Declined declined) {
+        return refusalOf(declined).toFailure();
+    }
+
+    static ApiException refusalOf(ToGateway.Declined declined) {
         String what = declined.message();
-        ApiException refusal = switch (declined.why()) {
+        return switch (declined.why()) {
             case INVALID -> ApiException.invalid(what);
             case OUTDATED ->
                 new ApiException(
                         Status.Code.ABORTED,
                         "another request has just set " + what + "; send this again if you still mean it");
             case OVERLOADED -> new ApiException(Status.Code.RESOURCE_EXHAUSTED, what);
+            case RESTORING ->
+                new ApiException(
+                        Status.Code.UNAVAILABLE,
+                        "the cluster is being restored from a backup; send this again once `landfall restore` has finished");
+            case NO_FEED ->
+                new ApiException(
+                        Status.Code.FAILED_PRECONDITION,
+                        "the cluster keeps no feed; turn it on with `landfall retention --feed 24h`");
             case NOT_PARTIAL -> new ApiException(Status.Code.FAILED_PRECONDITION, what + "; look it up");
             case BEING_REPAIRED ->
                 new ApiException(Status.Code.ABORTED, "the repair " + what + "; send this again once that has ended");
@@ -252,13 +264,13 @@ final class GatewayCall {
             case UNKNOWN_ID ->
                 new ApiException(
                         Status.Code.NOT_FOUND,
-                        "the ledger has not seen this ID, but it may still arrive; send it again, or resolve it");
+                        "the ledger has not seen this ID, but it may still arrive; send it again, or resolve it"
+                                + what);
             case OTHER_REQUEST ->
                 new ApiException(
                         Status.Code.ALREADY_EXISTS,
                         "the name " + what
                                 + " belongs to a request with another fingerprint; give this one a name of its own");
         };
-        return refusal.toFailure();
     }
 }

@@ -25,13 +25,13 @@ public final class ResponseMapper {
         return NameRules.toToken(Bytes.of(partial.getId()));
     }
 
-    public static ChangesResponse changes(ToGateway.Changes answer) {
+    public static ChangesResponse changes(ToGateway.Changes answer, boolean detail) {
         ChangesResponse.Builder response = ChangesResponse.newBuilder().setRevision(answer.revision());
         for (Change change : answer.changes()) {
             io.landfall.api.Change.Builder out = io.landfall.api.Change.newBuilder()
                     .setRevision(change.revision())
                     .setTransactionBytes(wrap(change.transaction()));
-            change.writes().forEach(write -> out.addWrites(write(write)));
+            change.writes().forEach(write -> out.addWrites(detail ? inDetail(write) : write(write)));
             response.addChanges(out);
         }
         return response.build();
@@ -48,8 +48,17 @@ public final class ResponseMapper {
         return UnsafeByteOperations.unsafeWrap(bytes.array());
     }
 
+    static Write.Builder inDetail(Change.Write write) {
+        Write.Builder out = write(write);
+        if (write.delta() != null) {
+            out.setDelta(write.delta());
+        }
+        return out;
+    }
+
     private static Write.Builder write(Change.Write write) {
         Write.Builder out = Write.newBuilder().setKeyBytes(wrap(write.key()));
+
         return switch (write.value()) {
             case Value.Absent _ -> out.setDeleted(true);
             case Value.Int(long number) -> out.setInt(number);

@@ -95,6 +95,7 @@ public final class RetryAdvice {
             case OTHER_ATTEMPT -> "another attempt stood in its way";
             case PARTIAL_CLOSED -> "its partial had already been closed";
             case DECLINED -> "the application declined this name";
+            case UNDONE -> "it had landed, but the cluster was restored to an earlier cut";
             case INTERRUPTED, NO_ACTIONS, REASON_UNSPECIFIED, UNRECOGNIZED ->
                 "its coordinator failed before it was staged";
         };
@@ -113,6 +114,7 @@ public final class RetryAdvice {
             case TIMED_OUT -> "check `landfall status`, and retry as " + next;
             case OTHER_ATTEMPT -> "that one has since been lost too, so look it up";
             case PARTIAL_CLOSED -> "look that up to see how";
+            case UNDONE -> "check what it did outside Landfall, and to land it again, submit " + next;
             default -> "retry as " + next;
         };
     }

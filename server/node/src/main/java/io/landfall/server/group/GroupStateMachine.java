@@ -3,6 +3,7 @@ package io.landfall.server.group;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.core.collection.CollectionReplica;
+import io.landfall.core.ledger.LedgerReplica;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToLedger;
@@ -140,6 +141,10 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
     @Override
     public boolean hasFragileWork() {
         return runner != null && runner.isStaging();
+    }
+
+    long backedUpMillis() {
+        return replica instanceof LedgerReplica shard ? shard.backedUpMillis() : 0;
     }
 
     int messagesLed() {

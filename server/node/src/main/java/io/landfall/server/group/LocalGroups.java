@@ -7,6 +7,7 @@ import io.landfall.core.directory.Catalog;
 import io.landfall.core.directory.DirectoryReplica;
 import io.landfall.core.ledger.LedgerReplica;
 import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.model.Cut;
 import io.landfall.core.model.Retention;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.GroupRows;
@@ -99,7 +100,8 @@ public final class LocalGroups implements StateMachine.Factory {
         }
         return founded.isCollection(context.group())
                 ? new CollectionReplica(context, saved)
-                : new LedgerReplica(context, saved, Coordinator::new);
+                : new LedgerReplica(
+                        context, saved, (host, ledger) -> new Coordinator(host, ledger, founded.ledgerShards()));
     }
 
     /// Call on the group's loop.
@@ -124,6 +126,12 @@ public final class LocalGroups implements StateMachine.Factory {
     public int messagesLed(int group) {
         GroupStateMachine member = byGroup.get(group);
         return member == null ? 0 : member.messagesLed();
+    }
+
+    /// The time of the last cut that a backup has reported, or 0 if this node does not know of one.
+    public long backedUpMillis() {
+        GroupStateMachine member = byGroup.get(Cut.DRIVER);
+        return member == null ? 0 : member.backedUpMillis();
     }
 
     /// Lets every group that is led here move its retention on.

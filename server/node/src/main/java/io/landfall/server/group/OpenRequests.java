@@ -4,6 +4,7 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.runtime.HashChains;
 import io.landfall.core.runtime.Metric;
@@ -78,7 +79,10 @@ final class OpenRequests {
     static boolean isNewWork(MessageBus.Letter letter) {
         Message message = letter.message();
         return message instanceof ToCollection.Pend
-                || (letter.from().inbox() < 0 && (message instanceof ToCollection || message instanceof ToLedger));
+                || (letter.from().inbox() < 0
+                        && (message instanceof ToCollection
+                                || message instanceof ToLedger
+                                || message instanceof ToGroup));
     }
 
     void admit(MessageBus.Letter letter, Handler handler) {

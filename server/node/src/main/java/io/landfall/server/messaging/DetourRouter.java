@@ -1,6 +1,7 @@
 package io.landfall.server.messaging;
 
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.BetweenShards;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
@@ -94,7 +95,7 @@ public final class DetourRouter {
     private static boolean isAboutAPart(Message message, int inbox) {
         return switch (message) {
             case ToCollection.Pend _, ToCollection.Step _, ToCollection.Last _, ToCollection.Forget _ -> true;
-            case ToCollection.Recheck _, ToLedger.AwaitsWatermark _ -> true;
+            case ToCollection.Recheck _, ToLedger.AwaitsWatermark _, BetweenShards _ -> true;
             case ToLedger.PartReply _, ToLedger.Overdue _, ToLedger.Wound _, ToLedger.Blocked _ -> true;
             case ToGateway.NotLeader _ -> inbox > Catalog.DIRECTORY;
             default -> false;

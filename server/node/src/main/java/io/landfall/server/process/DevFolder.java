@@ -9,13 +9,14 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /// All that `landfall dev` keeps. Its log is not Raft's, so neither kind of node uses the other's folder.
 ///
 /// ```
-/// development   the format of the rows. It is locked while the node runs
+/// development   the format of the rows, and a random ID. It is locked while the node runs
 /// log/, state/  as in a [DataFolder]
 /// ```
 record DevFolder(Path root, FileChannel lock) {
@@ -61,6 +62,16 @@ record DevFolder(Path root, FileChannel lock) {
             lock.write(stored.clear().putInt(0, DataFolder.FORMAT), 0);
             lock.force(true);
         }
+    }
+
+    /// Tells its data from that of any other folder, for backups and for readers' positions.
+    long id() throws IOException {
+        ByteBuffer stored = ByteBuffer.allocate(Long.BYTES);
+        if (lock.read(stored, Integer.BYTES) < Long.BYTES) {
+            lock.write(stored.clear().putLong(0, new SecureRandom().nextLong()), Integer.BYTES);
+            lock.force(true);
+        }
+        return stored.getLong(0);
     }
 
     Path log() {

@@ -42,7 +42,7 @@ import java.util.concurrent.CompletionException;
 
 /// A cluster of one [Node] on loopback, which forms itself. Only its groups differ from a real node's.
 final class DevNode implements Backend {
-    private static final String CLUSTER = "dev";
+
     private static final String HOST = "127.0.0.1";
     /// Nothing listens there, but every node has a peer address.
     private static final String NO_PEER = HOST + ":1";
@@ -50,6 +50,7 @@ final class DevNode implements Backend {
     private static final int CALL_MILLIS = 60_000;
 
     private final DevFolder folder;
+    private final String cluster;
     private final NodeSettings settings = new SettingsOptions().toSettings();
     private final MemoryBudget budget =
             MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
@@ -57,8 +58,9 @@ final class DevNode implements Backend {
     /// Done once the collections exist, so that a caller that is early waits, and is not told that they do not.
     private final CompletableFuture<NodeService> ready = new CompletableFuture<>();
 
-    DevNode(DevFolder folder) {
+    DevNode(DevFolder folder) throws IOException {
         this.folder = folder;
+        cluster = "dev-" + Long.toHexString(folder.id());
     }
 
     /// Returns its address once it serves. The API's libraries take as long to start as all else, so both start at
@@ -111,7 +113,7 @@ final class DevNode implements Backend {
                 () -> System.nanoTime() - startNanos,
                 new SecureRandom(),
                 0);
-        Node node = Node.start(new NodeIdentity(CLUSTER, 0, List.of(self), 1), platform, settings, budget);
+        Node node = Node.start(new NodeIdentity(cluster, 0, List.of(self), 1), platform, settings, budget);
         // Answered only once this node's copy of the catalog is up to date.
         call(node, Call.newBuilder().setListCollections(ListCollectionsRequest.getDefaultInstance()));
         for (String name : collections) {
@@ -167,7 +169,7 @@ final class DevNode implements Backend {
 
     @Override
     public Optional<String> cluster() {
-        return Optional.of(CLUSTER);
+        return Optional.of(cluster);
     }
 
     @Override

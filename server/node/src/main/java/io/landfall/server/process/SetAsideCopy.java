@@ -53,7 +53,7 @@ public record SetAsideCopy(boolean hasRows, boolean isCollection, boolean hasLat
         if (isCollection) {
             SavedChanges.forEach(
                     rows,
-                    change -> visitor.accept(ResponseMapper.changes(new ToGateway.Changes(0, List.of(change)))
+                    change -> visitor.accept(ResponseMapper.changes(new ToGateway.Changes(0, List.of(change)), false)
                             .getChanges(0)));
         }
         return isCollection;

@@ -21,10 +21,12 @@ import io.landfall.api.Call;
 import io.landfall.api.Calls;
 import io.landfall.api.ClusterOverview;
 import io.landfall.api.CollectionOverview;
+import io.landfall.api.CutRequest;
 import io.landfall.api.LandfallGrpc;
 import io.landfall.api.LongPending;
 import io.landfall.api.Outcome;
 import io.landfall.api.PartOutcome;
+import io.landfall.api.SnapshotRequest;
 import io.landfall.api.Transaction;
 import io.landfall.security.Authority;
 import io.landfall.security.Grant;
@@ -295,7 +297,12 @@ class EveryRouteTest {
                 request.setField(field, THEIRS);
             }
         }
-        if (request instanceof Transaction.Builder transaction) {
+        if (request instanceof SnapshotRequest.Builder snapshot) {
+            snapshot.addReadsBuilder().setCollection("mine");
+            snapshot.addScansBuilder().setCollection(THEIRS);
+        } else if (request instanceof CutRequest.Builder cut) {
+            cut.addCollections("mine").addCollections(THEIRS);
+        } else if (request instanceof Transaction.Builder transaction) {
             transaction.addPartsBuilder().setCollection("mine");
             transaction.addPartsBuilder().setCollection(THEIRS);
         }
@@ -310,7 +317,9 @@ class EveryRouteTest {
                 .addParts(PartOutcome.newBuilder().setCollection(THEIRS))
                 .build();
         Answer.Builder answer = Answer.newBuilder();
-        if (call.getChanges().hasWait() || call.getPartialFeed().hasWait()) {
+        if (call.getChanges().hasWait()
+                || call.getPartialFeed().hasWait()
+                || call.getClusterChanges().hasWait()) {
             answer.getFailureBuilder().setCode(Status.Code.UNAVAILABLE.value());
             return answer.build();
         }
@@ -322,6 +331,7 @@ class EveryRouteTest {
                 answer.getPartialFeedBuilder().addEventsBuilder().setPartial(partial);
             case CREATE_COLLECTION -> answer.getCollectionBuilder().setName(THEIRS);
             case READ -> answer.getReadBuilder().setRevision(1);
+            case CLUSTER_CHANGES -> answer.getClusterChangesBuilder().setCursor("1");
             case SCAN -> answer.getScanBuilder().setRevision(1);
             case CHANGES -> answer.getChangesBuilder().setRevision(1);
             default -> answer.setOutcome(partial);

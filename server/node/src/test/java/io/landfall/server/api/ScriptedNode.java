@@ -2,6 +2,8 @@ package io.landfall.server.api;
 
 import com.linecorp.armeria.server.Route;
 import io.landfall.api.Answer;
+import io.landfall.api.BackupRequest;
+import io.landfall.api.BackupResponse;
 import io.landfall.api.Call;
 import io.landfall.api.ClusterOverview;
 import io.landfall.api.DrainRequest;
@@ -221,5 +223,10 @@ final class ScriptedNode implements Backend, NodeService, AutoCloseable {
     @Override
     public CompletableFuture<Void> drain(DrainRequest request) {
         return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<BackupResponse> backup(Requester requester, BackupRequest request, int deadlineMillis) {
+        return CompletableFuture.completedFuture(BackupResponse.getDefaultInstance());
     }
 }

@@ -53,7 +53,9 @@ public final class RequestChecks {
                 FeedCursor.parse(call.getPartialFeed().getCursor(), 0, 3).toString();
             case ACKNOWLEDGE -> NameRules.id(call.getAcknowledge().getIdBytes());
             case DECLINE -> REQUESTS.decline(call.getDecline());
-            case LIST_COLLECTIONS, REQUEST_NOT_SET -> call;
+            case CLUSTER_CHANGES ->
+                ClusterCursor.parse(call.getClusterChanges().getCursor(), 0, 3).toString();
+            case SNAPSHOT, CUT, LIST_COLLECTIONS, REQUEST_NOT_SET -> call;
         };
     }
 }

@@ -69,6 +69,9 @@ final class AnswersAreWellFormed extends Promise {
             case DECLINE ->
                 Dossier.nameOf(answer.getOutcome().getId()).equals(operation.id()) && consistent(answer.getOutcome());
             case PARTIALS -> answer.hasPartials();
+            case SNAPSHOT -> answer.hasSnapshot();
+            case CUT -> answer.hasCut();
+            case CLUSTER_CHANGES -> answer.hasClusterChanges();
             case PARTIAL_FEED -> answer.hasPartialFeed();
             case REQUEST_NOT_SET -> false;
         };
@@ -103,7 +106,7 @@ final class AnswersAreWellFormed extends Promise {
         return switch (latestReason(loss)) {
             case STALE, EXISTS, BUSY, OVERTAKEN, TIMED_OUT, INTERRUPTED, RESOLVED ->
                 loss.getRetryable() == (!loss.hasFate() || loss.getFate().getState() == Fate.State.LOST);
-            case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW, PARTIAL_CLOSED, DECLINED, OTHER_ATTEMPT ->
+            case OUT_OF_BOUNDS, NOT_AN_INTEGER, OVERFLOW, PARTIAL_CLOSED, DECLINED, OTHER_ATTEMPT, UNDONE ->
                 !loss.getRetryable();
             case NO_ACTIONS, REASON_UNSPECIFIED, UNRECOGNIZED -> false;
         };

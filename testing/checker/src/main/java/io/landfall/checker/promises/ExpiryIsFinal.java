@@ -25,7 +25,7 @@ final class ExpiryIsFinal extends Promise {
         for (Operation operation : facts.operations()) {
             boolean refused = operation.failedWith(Status.Code.OUT_OF_RANGE);
             findings.require(!refused || facts.conditions().retention(), "%s met a retention nobody set", operation);
-            if (!refused) {
+            if (!refused || operation.readsACut()) {
                 continue;
             }
             Dossier dossier = facts.dossier(operation.id());

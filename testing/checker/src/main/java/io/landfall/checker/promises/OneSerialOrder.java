@@ -1,10 +1,14 @@
 package io.landfall.checker.promises;
 
 import io.landfall.api.Check;
+import io.landfall.api.Entry;
 import io.landfall.api.Outcome;
 import io.landfall.api.Part;
 import io.landfall.api.Reason;
+import io.landfall.api.SnapshotResponse;
+import io.landfall.api.SnapshotScan;
 import io.landfall.checker.Findings;
+import io.landfall.checker.Operation;
 import io.landfall.checker.facts.CommitOrder;
 import io.landfall.checker.facts.Dossier;
 import io.landfall.checker.facts.Facts;
@@ -13,6 +17,7 @@ import io.landfall.checker.facts.Rules;
 import io.landfall.checker.facts.Use;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -20,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /// Looks for a cycle in the dependencies between all that landed, across collections.
 ///
@@ -27,6 +33,8 @@ import java.util.stream.LongStream;
 /// those that it did not see (rw). Unchecked adds commute, so no edge joins two of them; an order that fails only
 /// because of their bounds is not found. A transaction also comes after all that had ended before it was submitted.
 final class OneSerialOrder extends Promise {
+    private static final long NO_REVISION = 1L << 62;
+
     OneSerialOrder() {
         super("serializable", "All that landed has one serial order across collections, which agrees with real time.");
     }
@@ -47,14 +55,26 @@ final class OneSerialOrder extends Promise {
         var graph = new Graph();
         var byPlace = new LinkedHashMap<Place, Accesses>();
         var lives = new ArrayList<Life>();
+        var nodes = new HashMap<String, Integer>();
         for (Dossier dossier : facts.dossiers()) {
             List<Part> parts = dossier.parts().stream()
                     .filter(part -> tookEffect(facts, dossier, part))
                     .toList();
             if (!parts.isEmpty()) {
                 int node = graph.addNode(dossier.id());
+                nodes.put(dossier.id(), node);
                 lives.add(new Life(node, dossier.submittedNanos(), dossier.finalNanos()));
                 parts.forEach(part -> addAccesses(facts, dossier, part, node, byPlace));
+            }
+        }
+        var cuts = new CutsInOrder(facts, graph, nodes);
+        StreamHasEachLandingOnce.readers(facts).forEach(cuts::addStream);
+        for (Operation read : facts.operations()) {
+            if (read.heard().hasCut() || read.heard().hasSnapshot()) {
+                int node = graph.addNode(read.toString());
+                lives.add(new Life(node, read.startNanos(), read.endNanos()));
+                cuts.addCut(node, read.heard().getCut());
+                addSnapshot(facts, read, node, byPlace, findings);
             }
         }
         byPlace.forEach((place, accesses) -> addDependencies(graph, place, accesses));
@@ -65,6 +85,44 @@ final class OneSerialOrder extends Promise {
         if (!lives.isEmpty()) {
             findings.require(cycle.isEmpty(), "each must come before the next: %s", describe(cycle));
         }
+    }
+
+    /// A snapshot is a transaction of checks. A counter with no revision of its own, and a key that was absent more
+    /// than once, say nothing of its place.
+    private static void addSnapshot(
+            Facts facts, Operation read, int node, Map<Place, Accesses> byPlace, Findings findings) {
+        shownBy(facts, read).forEach((place, entry) -> {
+            CommitOrder order = facts.order(place.collection);
+            long revision = entry.getRevision();
+            boolean wasDeleted = revision == 0
+                    && order.statesOf(List.of(place.key), 0, order.last())
+                            .anyMatch(state ->
+                                    state > 0 && order.entryAt(place.key, state).getRevision() == 0);
+            if (revision < NO_REVISION && !wasDeleted) {
+                findings.require(entry.equals(order.entryAt(place.key, revision)), "%s showed %s", read, entry);
+                byPlace.computeIfAbsent(place, _ -> new Accesses(new ArrayList<>(1), new ArrayList<>(1)))
+                        .ordered
+                        .add(new Between(node, revision, revision));
+            }
+        });
+    }
+
+    /// A scan shows that the other keys of its range are absent.
+    private static Map<Place, Entry> shownBy(Facts facts, Operation read) {
+        Map<Place, Entry> shown = new LinkedHashMap<>();
+        for (SnapshotScan scan : read.call().getSnapshot().getScansList()) {
+            facts.order(scan.getCollection()).keys().tailSet(scan.getStart()).stream()
+                    .filter(key -> key.startsWith(scan.getPrefix())
+                            && (scan.getEnd().isEmpty() || key.compareTo(scan.getEnd()) < 0))
+                    .forEach(key -> shown.put(
+                            new Place(scan.getCollection(), key),
+                            Entry.newBuilder().setKey(key).build()));
+        }
+        SnapshotResponse answer = read.heard().getSnapshot();
+        Stream.concat(answer.getReadsList().stream(), answer.getScansList().stream())
+                .forEach(found -> found.getEntriesList()
+                        .forEach(entry -> shown.put(new Place(found.getCollection(), entry.getKey()), entry)));
+        return shown;
     }
 
     private static boolean tookEffect(Facts facts, Dossier dossier, Part part) {

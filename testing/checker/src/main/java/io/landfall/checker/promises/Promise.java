@@ -35,6 +35,7 @@ public abstract class Promise {
                 new PartialsAreListed(),
                 new ClosedOnce(),
                 new FeedHasEachPartialOnce(),
+                new StreamHasEachLandingOnce(),
                 new ExpiryIsFinal(),
                 new AtomicsAreWhole(),
                 new AtomicsAreSeen(),

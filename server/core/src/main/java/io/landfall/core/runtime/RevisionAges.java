@@ -1,7 +1,6 @@
-package io.landfall.core.collection;
+package io.landfall.core.runtime;
 
 import io.landfall.core.model.Retention;
-import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
@@ -9,11 +8,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 
-/// How old a collection's revisions are at least, and so which changes are no longer kept.
+/// How old a collection's revisions are at least, and so which changes are no longer kept. The positions of a ledger
+/// shard's feed age in the same way.
 ///
 /// Its clock is the sum of the times that leaders have logged as passing (see [AgeClock]). It falls behind when the
 /// collection has no leader and never runs ahead, so a change is never pruned early, whatever wall clocks say.
-final class RevisionAges {
+public final class RevisionAges {
     private static final Bytes ROW = Bytes.of("ages");
 
     /// The revision had been reached by then.
@@ -24,7 +24,7 @@ final class RevisionAges {
     private long prunedThrough;
     private boolean changed;
 
-    RevisionAges(GroupRows.View saved) {
+    public RevisionAges(GroupRows.View saved) {
         byte[] row = saved.get(GroupRows.Table.STATE, ROW.array());
         if (row != null) {
             Decoder in = new Decoder(row);
@@ -35,7 +35,7 @@ final class RevisionAges {
     }
 
     /// Changes up to this revision are given to nobody, whether or not their rows have been dropped yet.
-    long prunedThrough() {
+    public long prunedThrough() {
         return prunedThrough;
     }
 
@@ -44,7 +44,14 @@ final class RevisionAges {
         return prunedThrough > 0 || !stamps.isEmpty();
     }
 
-    void pass(long millis, long keptMillis, long revision) {
+    /// Jumps to a revision, before which nothing is kept.
+    public void skipTo(long revision) {
+        changed = true;
+        stamps.clear();
+        prunedThrough = revision;
+    }
+
+    public void pass(long millis, long keptMillis, long revision) {
         changed = true;
         clockMillis += millis;
         while (!stamps.isEmpty() && clockMillis - stamps.getFirst().millis >= keptMillis) {
@@ -57,7 +64,7 @@ final class RevisionAges {
         }
     }
 
-    Consumer<GroupRows.Writer> takeUnsaved() {
+    public Consumer<GroupRows.Writer> takeUnsaved() {
         if (!changed) {
             return _ -> {};
         }

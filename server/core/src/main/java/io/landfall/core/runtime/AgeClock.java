@@ -1,44 +1,51 @@
-package io.landfall.core.collection;
+package io.landfall.core.runtime;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.landfall.core.model.Retention;
-import io.landfall.core.runtime.GroupContext;
-import io.landfall.core.runtime.ProposalBatcher;
+import io.landfall.core.wire.Numbered;
+import java.util.function.LongSupplier;
 
 /// A leader's part in [RevisionAges]: it logs how much time has passed since its last such entry was applied.
 ///
 /// It logs the lesser of what its own monotonic clock and the agreed wall time say, so neither can hurry it alone.
-final class AgeClock {
+public final class AgeClock {
     private final GroupContext context;
     private final ProposalBatcher proposals;
-    private final CollectionReplica replica;
+    private final RevisionAges ages;
+    private final LongSupplier revision;
+    private final Numbered decision;
     private long sinceNanos;
     private long sinceWallMillis = Long.MAX_VALUE;
     private boolean logging;
 
-    AgeClock(GroupContext context, ProposalBatcher proposals, CollectionReplica replica) {
+    /// @param revision the applied one
+    /// @param decision what starts the entry, which the replica applies with [RevisionAges#pass]
+    public AgeClock(
+            GroupContext context,
+            ProposalBatcher proposals,
+            RevisionAges ages,
+            LongSupplier revision,
+            Numbered decision) {
         this.context = context;
         this.proposals = proposals;
-        this.replica = replica;
+        this.ages = ages;
+        this.revision = revision;
+        this.decision = decision;
         sinceNanos = context.nanoTime();
     }
 
-    void tick(long keptMillis, long wallMillis) {
+    public void tick(long keptMillis, long wallMillis) {
         sinceWallMillis = Math.min(sinceWallMillis, wallMillis);
-        RevisionAges ages = replica.ages();
-        if (keptMillis == Retention.FOR_EVER || logging || replica.revision() == ages.prunedThrough()) {
+
+        if (keptMillis == Retention.FOR_EVER || logging || revision.getAsLong() == ages.prunedThrough()) {
             return;
         }
         long passed = Math.min(NANOSECONDS.toMillis(context.nanoTime() - sinceNanos), wallMillis - sinceWallMillis);
         if (passed >= Retention.stepMillis(keptMillis) || !ages.hasBegun()) {
             logging = true;
             sinceWallMillis = wallMillis;
-            proposals
-                    .decide()
-                    .choice(CollectionReplica.Decision.AGE)
-                    .number(passed)
-                    .number(keptMillis);
+            proposals.decide().choice(decision).number(passed).number(keptMillis);
             proposals.hold(() -> {
                 logging = false;
                 sinceNanos = context.nanoTime();

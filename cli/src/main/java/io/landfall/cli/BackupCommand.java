@@ -1,0 +1,161 @@
+package io.landfall.cli;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.landfall.backup.Backup;
+import io.landfall.backup.BackupException;
+import io.landfall.backup.BackupFolder;
+import io.landfall.backup.Chain;
+import io.landfall.local.Admins;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "backup",
+        description = {
+            "Backs a running cluster up to a folder, and verifies it.",
+            "The first backup is full. Later ones add what has happened since, with a point to restore for each second."
+        },
+        footer = "%nExample: landfall backup --to /mnt/backups/prod --follow")
+final class BackupCommand implements Callable<Integer> {
+    @Option(names = "--to", paramLabel = "D", description = "The backup's folder.")
+    @Nullable
+    Path to;
+
+    @Option(names = "--full", description = "Begins a new full backup, so that older ones can be deleted.")
+    boolean full;
+
+    @Option(
+            names = {"-f", "--follow"},
+            description = "Goes on adding each second, until Ctrl-C.")
+    boolean follow;
+
+    @Mixin
+    ClusterOption cluster = new ClusterOption();
+
+    @Option(
+            names = "--deadline",
+            paramLabel = "TIME",
+            defaultValue = "60s",
+            converter = Times.class,
+            description = "How long to keep trying for one answer (default: ${DEFAULT-VALUE}).")
+    Duration deadline = Duration.ZERO;
+
+    @Option(names = "--json", description = "Prints the result as JSON.")
+    boolean json;
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    CommandSpec command;
+
+    private static final Duration BETWEEN_LINES = Duration.ofSeconds(10);
+
+    private Instant shown = Instant.EPOCH;
+
+    @Override
+    public Integer call() throws IOException {
+        if (to == null) {
+            throw new ParameterException(command.commandLine(), "name the backup's folder with --to");
+        }
+        BackupProgress progress = new BackupProgress();
+        List<String> addresses = cluster.addresses();
+        try (RemoteCluster remote = new RemoteCluster(new Admins(), addresses, deadline, progress)) {
+            if (follow) {
+                remote.neverGiveUp();
+            }
+            var _ = Backup.run(remote, new BackupFolder(to), full, progress, chain -> {
+                progress.begin("", 0);
+                if (chain.last().time().isAfter(shown.plus(BETWEEN_LINES))) {
+                    System.out.println(
+                            json
+                                    ? asJson(chain)
+                                    : (shown.equals(Instant.EPOCH) ? "Backed up and verified to " : "Backed up to ")
+                                            + chain.last() + ": " + BackupProgress.size(chain.bytes()) + " in "
+                                            + chain.folder());
+                    shown = chain.last().time();
+                }
+                return follow;
+            });
+        }
+        return 0;
+    }
+
+    @Command(description = "Shows the points that can be restored.")
+    int list(
+            @Parameters(paramLabel = "D", description = "The backup's folder.") Path folder,
+            @Option(names = "--json", description = "Prints an object for each full backup.") boolean asJson) {
+        return forEachChain(folder, chain -> System.out.println(asJson ? asJson(chain) : inWords(chain)));
+    }
+
+    @Command(description = "Reads every file, and checks it. Fails if any is damaged, or nothing can be restored.")
+    int verify(@Parameters(paramLabel = "D", description = "The backup's folder.") Path folder) {
+        BackupProgress progress = new BackupProgress();
+        List<Chain> sound = new ArrayList<>();
+        int code = forEachChain(folder, chain -> {
+            progress.begin("Verified", chain.bytes());
+            chain.verify(progress::advance);
+            System.out.println("Verified " + inWords(chain));
+            sound.add(chain);
+        });
+        if (code == 0 && sound.stream().noneMatch(Chain::isFinished)) {
+            throw new BackupException("the backup is unfinished; `landfall backup --to " + folder + "` finishes it");
+        }
+        return code;
+    }
+
+    /// Goes on after a damaged one, and returns the exit code.
+    private static int forEachChain(Path folder, Consumer<Chain> task) {
+        int code = 0;
+        for (Supplier<Chain> chain : new BackupFolder(folder).chains()) {
+            try {
+                task.accept(chain.get());
+            } catch (BackupException damage) {
+                System.err.println("landfall: " + damage.getMessage());
+                code = 1;
+            }
+        }
+        return code;
+    }
+
+    private static String inWords(Chain chain) {
+        String points = !chain.isFinished()
+                ? "unfinished"
+                : chain.first().equals(chain.last())
+                        ? chain.last().toString()
+                        : "every cut from " + chain.first() + " to " + chain.last();
+        return chain.folder().getFileName() + ": " + points + ", " + BackupProgress.size(chain.bytes())
+                + ", ledger shards: " + chain.ledgerShards();
+    }
+
+    private static String asJson(Chain chain) {
+        ObjectNode out = JsonNodeFactory.instance
+                .objectNode()
+                .put("folder", chain.folder().toString())
+                .put("cluster", chain.cluster())
+                .put("ledgerShards", chain.ledgerShards())
+                .put("bytes", chain.bytes())
+                .put("finished", chain.isFinished());
+        if (chain.isFinished()) {
+            out.put("firstCut", chain.first().cut())
+                    .put("firstTime", chain.first().time().toString());
+            out.put("lastCut", chain.last().cut())
+                    .put("lastTime", chain.last().time().toString());
+        }
+        return out.toString();
+    }
+}

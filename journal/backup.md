@@ -1,0 +1,37 @@
+# The cut, and backups
+
+## The problem
+
+An export that was loaded into a new cluster had an order that disagreed with its invoice, and a replayed ID landed again. Two scans under light traffic gave about 30 false
+mismatches between orders and invoices. Feeding a warehouse took one stream for each collection. All three need one thing: a prefix of the serial order that can be named.
+
+## Options for the cut
+
+| Option | Bookings pay | Stored | Verdict |
+| --- | --- | --- | --- |
+| An epoch for every transaction, raised through the collections as a Lamport clock | only those that begin during the switch wait | in BEGIN, every part, receipt, change and outcome | Designed and modelled first, and right. Not built: six stored forms and four messages change, and every commit carries the bytes whether or not anybody takes cuts |
+| Pause commits and wait for all that are in flight | the slowest round in the cluster, for each cut | nothing | The cut would be one revision for each collection. But one slow collection makes every attempt time out |
+| **Pause only the decisions, for one round trip** | one round trip, for each cut | nothing | Built |
+| Close a set of transactions under their conflicts afterwards, from the histories | nothing | nothing | Wrong: checks leave no trace in a history, and real time is lost |
+
+The first option makes epochs durable so that an attempt could be computed alike by any successor. But an election spoils the attempt in that design too, so nothing needs to
+survive one. What is left is in the coordinator's memory: the transactions that it had decided at the pause.
+
+## Wrong guesses on the way
+
+- **"Decisions are always in serial order."** Not for a blind write that is staged behind a rival which was only told LAST: it can be decided first. Holding back the
+  transactions that are staged behind deadlocks, since a decided one can wait for a held one. Waiting for every LAST to run out lets one long line for a key starve all cuts.
+  So LAST is taken back, and carries an offer so that a late copy counts for nothing.
+- **"A reader can work out deltas from the sums."** A snapshot can, but a restore streams, and does not know what a key held before the first add outside the cut. The history now stores each delta.
+- **"A shard knows the highest revision of each collection."** Only for its own term. Hence `CutCalls` reads the revisions after it has seen the terms, and a node's first snapshot after an election takes two cuts.
+- **Making changes last as long as the feed** would let a reader's first call override the operator's retention. The feed is shortened instead.
+
+## The stream
+
+The first design delivered transactions as they landed, with a later mark for each epoch, and had every client buffer them. Here a page gives exactly the next cut's transactions, so any reader that commits
+at a mark has a consistent copy. That costs up to a second of delay. A collection's own stream is still immediate.
+
+## The files
+
+A file for each second would be 86,400 a day, so files are appended to, and the manifest lists their synced lengths. Each full backup has a folder that needs no other, so retention is `rm`.
+A restore locks each group by itself rather than through the catalog, since a node with a stale catalog would let a submit through.

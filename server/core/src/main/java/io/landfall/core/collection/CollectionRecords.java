@@ -1,0 +1,98 @@
+package io.landfall.core.collection;
+
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
+import io.landfall.core.model.Change;
+import io.landfall.core.model.KeyState;
+import io.landfall.core.model.Value;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.SizeLimits;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/// A collection's keys and changes in the form that backups store, and that a restore loads. It does not depend on how
+/// rows or messages are encoded, since a backup must outlast both.
+public final class CollectionRecords {
+    private CollectionRecords() {}
+
+    /// In a restore, an absent value deletes the key.
+    public static void writeKey(Bytes key, KeyState state, Encoder out) {
+        state.value().write(out.bytes(key).number(state.revision()).bytes(state.transaction()));
+    }
+
+    public static void forEachKey(Decoder in, BiConsumer<Bytes, KeyState> visitor) {
+        while (in.hasMore()) {
+            visitor.accept(in.bytes(), new KeyState(in.number(), in.bytes(), Value.read(in)));
+        }
+    }
+
+    /// Throws [Decoder.Malformed] unless a collection could load this batch.
+    public static void check(Decoder batch) {
+        while (batch.hasMore()) {
+            if (batch.skipArray() == 0) {
+                throw new Decoder.Malformed("a key is empty");
+            }
+            var _ = batch.number();
+            batch.skipArray();
+            Value.skip(batch);
+        }
+    }
+
+    public static Change readChange(Decoder in) {
+        return new Change(
+                in.number(),
+                in.bytes(),
+                in.list(each -> new Change.Write(each.bytes(), Value.read(each), each.optional(Decoder::signed))));
+    }
+
+    private static void writeChange(Change change, Encoder out) {
+        out.number(change.revision()).bytes(change.transaction()).list(change.writes(), (write, o) -> {
+            write.value().write(o.bytes(write.key()));
+            o.optional(write.delta(), (delta, to) -> to.signed(delta));
+        });
+    }
+
+    static ToGateway.Records keys(GroupRows.View rows, Bytes start, SizeLimits sizes) {
+        Encoder page = new Encoder();
+        Bytes[] next = {Bytes.EMPTY};
+        rows.scan(GroupRows.Table.KEYS, start.array(), (stored, row) -> {
+            Bytes key = new Bytes(stored);
+            if (page.size() >= sizes.fullBytes()) {
+                next[0] = key;
+                return false;
+            }
+            writeKey(key, KeyRows.state(key, row), page);
+            return true;
+        });
+        return new ToGateway.Records(page.toArray(), next[0], 0, CommitHistory.revision(rows), 0);
+    }
+
+    /// Anything but a page of changes stays as it is.
+    static Message changes(Message answer, ToGroup.CopyLog request) {
+        if (!(answer instanceof ToGateway.Changes found)) {
+            return answer;
+        }
+        List<Change> changes = request.limit() == 0 ? List.of() : found.changes();
+        Encoder page = new Encoder();
+        changes.forEach(change -> writeChange(change, page));
+        long reached = changes.isEmpty() ? request.after() : changes.getLast().revision();
+        return new ToGateway.Records(page.toArray(), Bytes.EMPTY, reached, found.revision(), 0);
+    }
+
+    /// Writes the rows of a restore's batch. They have no history.
+    static void load(Decoder batch, GroupRows.Writer rows) {
+        Encoder row = new Encoder(KeyRows.HEAD_BYTES);
+        forEachKey(batch, (key, state) -> {
+            if (state.value() instanceof Value.Absent) {
+                rows.delete(GroupRows.Table.KEYS, key.array());
+            } else {
+                KeyRows.writeRow(key, state, false, row.clear());
+                rows.put(GroupRows.Table.KEYS, key.array(), row);
+            }
+        });
+    }
+}

@@ -1,0 +1,128 @@
+package io.landfall.core.ledger;
+
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Cut;
+import io.landfall.core.model.Included;
+import io.landfall.core.model.Retention;
+import io.landfall.core.runtime.AgeClock;
+import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.LongPolls;
+import io.landfall.core.runtime.ProposalBatcher;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
+import java.util.List;
+
+/// A shard's [FeedRows] as its leader has decided them so far, and the copies that a backup asks of the shard.
+public final class Feed {
+    private final GroupContext context;
+    private final ProposalBatcher proposals;
+    private final LedgerReplica replica;
+    private final FeedRows applied;
+    private final AgeClock ageClock;
+    private final LongPolls awaitingCuts;
+    private boolean isOn;
+    private long position;
+    private long cuts;
+
+    Feed(GroupContext context, ProposalBatcher proposals, LedgerReplica replica) {
+        this.context = context;
+        this.proposals = proposals;
+        this.replica = replica;
+        applied = replica.feed();
+        ageClock = new AgeClock(context, proposals, applied.ages(), applied::position, LedgerReplica.Decision.AGE);
+        awaitingCuts = new LongPolls(context, applied::lastCutAt);
+        isOn = applied.isOn();
+        position = applied.position();
+        cuts = applied.cuts();
+    }
+
+    public boolean isOn() {
+        return isOn;
+    }
+
+    /// That of the latest entry.
+    public long position() {
+        return position;
+    }
+
+    void rowWritten() {
+        position += isOn ? 1 : 0;
+    }
+
+    void age(long keptMillis, long wallMillis) {
+        if (isOn != (keptMillis != Retention.NO_FEED)) {
+            isOn = !isOn;
+            position++;
+            proposals.decide().choice(LedgerReplica.Decision.FEED).flag(isOn);
+        } else if (isOn) {
+            ageClock.tick(keptMillis, wallMillis);
+        }
+    }
+
+    /// Returns the cut's number. The feed must be on.
+    public long keepCut(long millis, List<Included> feeds) {
+        Cut cut = new Cut(++cuts, millis, feeds);
+        proposals
+                .decide()
+                .choice(LedgerReplica.Decision.CUT)
+                .array(cut.write(new Encoder()).toArray());
+        position++;
+        return cuts;
+    }
+
+    public void backedUp(ReplyAddress from, long millis) {
+        if (isOn) {
+            proposals.decide().choice(LedgerReplica.Decision.BACKED_UP).number(millis);
+        }
+        proposals.answer(from, new ToGateway.Done());
+    }
+
+    public void copy(ReplyAddress from, ToGroup.CopyRows request) {
+        proposals.hold(
+                () -> replica.answerFromRows(from, rows -> LedgerRecords.rows(rows, request.start(), context.sizes())));
+    }
+
+    /// A request for no entries is told where the feed ends, and as `reached`, after which position it begins.
+    public void copy(ReplyAddress from, ToGroup.CopyLog request) {
+        proposals.hold(() -> {
+            if (applied.isOn() && (request.limit() == 0 || request.after() >= applied.position())) {
+                long reached = request.limit() == 0 ? applied.ages().prunedThrough() : request.after();
+                context.reply(
+                        from,
+                        new ToGateway.Records(
+                                new byte[0],
+                                Bytes.EMPTY,
+                                reached,
+                                applied.position(),
+                                replica.expired().horizonMillis()));
+            } else {
+                replica.answerFromRows(from, rows -> FeedRows.page(rows, request, false, context.sizes()));
+            }
+        });
+    }
+
+    public void nextCut(ReplyAddress from, ToLedger.NextCut request) {
+        awaitingCuts.await(
+                Math.min(request.after(), applied.lastCutAt()),
+                request.waitMillis(),
+                () -> proposals.hold(() -> answerCut(from, request.after())));
+    }
+
+    private void answerCut(ReplyAddress to, long after) {
+        if (applied.isOn()
+                && after >= Math.max(applied.lastCutAt(), applied.ages().prunedThrough())) {
+            context.reply(to, new ToGateway.Records(new byte[0], Bytes.EMPTY, after, applied.position(), 0));
+        } else {
+            replica.answerFromRows(
+                    to, rows -> FeedRows.page(rows, new ToGroup.CopyLog(after, 1), true, context.sizes()));
+        }
+    }
+
+    /// Says whether anyone still waits for a cut.
+    public boolean tick() {
+        return awaitingCuts.tick();
+    }
+}

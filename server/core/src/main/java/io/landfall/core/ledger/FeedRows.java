@@ -1,0 +1,183 @@
+package io.landfall.core.ledger;
+
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
+import io.landfall.core.model.Cut;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.PageBudget;
+import io.landfall.core.runtime.RevisionAges;
+import io.landfall.core.runtime.SizeLimits;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/// A shard's *feed*: every row that it writes while the feed is on, numbered in the order of its log. The first shard's
+/// also has the cuts. A backup copies it, and the cluster's stream joins it with the collections' changes.
+///
+/// An entry is a key and a row, as [LedgerRecords] reads them. Many share a stored row, under the last one's position.
+final class FeedRows {
+    /// The first byte of a stored row's key in [GroupRows.Table#KEYS], which no ID can have.
+    static final byte PREFIX = 4;
+
+    private static final Bytes ROW = Bytes.of("feed");
+    private static final int FULL_ROW_BYTES = 16 << 10;
+
+    private final RevisionAges ages;
+    private final int fullRowBytes;
+    private final Encoder filling = new Encoder();
+    private List<Map.Entry<Long, byte[]>> unsaved = new ArrayList<>();
+    private boolean isOn;
+    private long position;
+    private long cuts;
+    private long lastCutAt;
+    private long droppedThrough;
+
+    /// Read from other threads, for the metrics.
+    private volatile long backedUpMillis;
+
+    FeedRows(GroupRows.View saved, SizeLimits sizes) {
+        ages = new RevisionAges(saved);
+        fullRowBytes = Math.min(FULL_ROW_BYTES, sizes.fullRowBytes());
+        byte[] row = saved.get(GroupRows.Table.STATE, ROW.array());
+        if (row != null) {
+            Decoder in = new Decoder(row);
+            isOn = in.flag();
+            position = in.number();
+            cuts = in.number();
+            lastCutAt = in.number();
+            backedUpMillis = in.number();
+        }
+    }
+
+    boolean isOn() {
+        return isOn;
+    }
+
+    long position() {
+        return position;
+    }
+
+    /// The number of the last cut that was kept.
+    long cuts() {
+        return cuts;
+    }
+
+    /// The position of that cut.
+    long lastCutAt() {
+        return lastCutAt;
+    }
+
+    long backedUpMillis() {
+        return backedUpMillis;
+    }
+
+    RevisionAges ages() {
+        return ages;
+    }
+
+    /// Either way it skips a position, so that no reader can pass over the time for which it was off.
+    void turn(boolean on) {
+        finishRow();
+        isOn = on;
+        ages.skipTo(++position);
+    }
+
+    void backedUp(long millis) {
+        backedUpMillis = millis;
+    }
+
+    void cut(byte[] encoded) {
+        cuts = Cut.read(new Decoder(encoded)).number();
+        Encoder entry = new Encoder().bytes(LedgerRecords.CUT_KEY).array(encoded);
+        add(entry.buffer(), 0, entry.size());
+        lastCutAt = position;
+    }
+
+    /// Adds a copy of an entry, if the feed is on.
+    void add(byte[] bytes, int start, int end) {
+        if (isOn) {
+            position++;
+            (filling.size() == 0 ? filling.number(position) : filling).raw(bytes, start, end - start);
+            if (filling.size() >= fullRowBytes) {
+                finishRow();
+            }
+        }
+    }
+
+    private void finishRow() {
+        if (filling.size() > 0) {
+            unsaved.add(Map.entry(position, filling.toArray()));
+            filling.recycle();
+        }
+    }
+
+    Consumer<GroupRows.Writer> takeUnsaved() {
+        if (position == 0) {
+            return _ -> {};
+        }
+        finishRow();
+        List<Map.Entry<Long, byte[]>> taken = unsaved;
+        unsaved = new ArrayList<>();
+        byte[] state = new Encoder()
+                .flag(isOn)
+                .number(position)
+                .number(cuts)
+                .number(lastCutAt)
+                .number(backedUpMillis)
+                .toArray();
+        return ages.takeUnsaved().andThen(rows -> {
+            taken.forEach(row -> rows.put(GroupRows.Table.KEYS, key(row.getKey()), row.getValue()));
+            rows.put(GroupRows.Table.STATE, ROW.array(), state);
+        });
+    }
+
+    /// Call just after a save was started, which records what is pruned.
+    void prune(GroupRows rows) {
+        long through = ages.prunedThrough();
+        if (through > droppedThrough) {
+            long after = droppedThrough;
+            droppedThrough = through;
+            rows.write(writer -> writer.deleteRange(GroupRows.Table.KEYS, key(after + 1), key(through + 1)), () -> {});
+        }
+    }
+
+    static ToGateway page(GroupRows.View rows, ToGroup.CopyLog request, boolean onlyCuts, SizeLimits sizes) {
+        FeedRows feed = new FeedRows(rows, sizes);
+        if (!feed.isOn) {
+            return LedgerRecords.NO_FEED;
+        }
+        if (request.after() < feed.ages.prunedThrough()) {
+            return new ToGateway.Pruned(feed.ages.prunedThrough());
+        }
+        Encoder page = new Encoder();
+        PageBudget budget = new PageBudget(request.limit(), sizes);
+        long[] reached = {request.after()};
+        rows.scan(GroupRows.Table.KEYS, key(request.after() + 1), (key, row) -> {
+            if (key[0] != PREFIX) {
+                return false;
+            }
+            Decoder in = new Decoder(row);
+            for (long at = in.number(); in.hasMore() && !budget.isSpent(); at++) {
+                int start = in.position();
+                boolean isCut = in.skipArray() == 1 && row[in.position() - 1] == PREFIX;
+                in.skipArray();
+                if (at > request.after() && (isCut || !onlyCuts)) {
+                    page.raw(row, start, in.position() - start);
+                    budget.spend(in.position() - start);
+                    reached[0] = at;
+                }
+            }
+            return !budget.isSpent() && reached[0] < feed.position;
+        });
+        return new ToGateway.Records(
+                page.toArray(), Bytes.EMPTY, reached[0], feed.position, new ExpiredRows(rows).horizonMillis());
+    }
+
+    private static byte[] key(long position) {
+        return new Encoder().number(PREFIX).fixed(position).toArray();
+    }
+}

@@ -1,0 +1,99 @@
+package io.landfall.core.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.Closure;
+import io.landfall.core.model.Cut;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.SizeLimits;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.function.BiPredicate;
+
+/// A shard's rows and its feed in the form that backups store, and that a restore loads: each is a key and an [IdRow].
+public final class LedgerRecords {
+    /// What an entry of a feed records.
+    public sealed interface FeedEntry {}
+
+    /// A transaction committed, or was partial.
+    public record Landed(TransactionId id, TransactionOutcome outcome) implements FeedEntry {}
+
+    public record CutKept(Cut cut) implements FeedEntry {}
+
+    /// A loss, a decline, the closing of a partial, or a note in a name's row.
+    public record Other() implements FeedEntry {}
+
+    /// The key of an entry that is a [Cut].
+    static final Bytes CUT_KEY = new Bytes(new byte[] {FeedRows.PREFIX});
+
+    static final ToGateway NO_FEED = new ToGateway.Declined(ToGateway.Declined.Why.NO_FEED, "");
+
+    private LedgerRecords() {}
+
+    public static FeedEntry readEntry(Decoder in) {
+        Bytes key = in.bytes();
+        byte[] stored = in.array();
+        if (key.equals(CUT_KEY)) {
+            return new CutKept(Cut.read(new Decoder(stored)));
+        }
+        IdRow row = IdRow.of(key, stored);
+        return isLanding(row) ? new Landed(IdKeys.id(key), requireNonNull(row.outcome)) : new Other();
+    }
+
+    /// The row of an attempt that has landed is written again only to close its partial.
+    static boolean isLanding(IdRow row) {
+        return row.outcome != null
+                && row.outcome.landed()
+                && (row.closure == null || row.closure instanceof Closure.Open)
+                && !IdKeys.isLastingCopy(row.key);
+    }
+
+    /// Throws [Decoder.Malformed] unless a shard could load this batch, and then read its rows.
+    public static void check(Decoder batch) {
+        while (batch.hasMore()) {
+            Bytes key = batch.bytes();
+            byte[] row = batch.array();
+            if (key.isEmpty() || key.startsWith(CUT_KEY)) {
+                throw new Decoder.Malformed("not the key of a ledger's row");
+            } else if (PartialRows.isIndex(key.array()[0])) {
+                var _ = PartialRows.positionOf(new Decoder(key.array()));
+            } else {
+                var _ = IdRow.of(key, row);
+            }
+        }
+    }
+
+    /// Leaves out the feed, and the indexes of partials, which a restore makes again.
+    static ToGateway rows(GroupRows.View rows, Bytes start, SizeLimits sizes) {
+        FeedRows feed = new FeedRows(rows, sizes);
+        if (!feed.isOn()) {
+            return NO_FEED;
+        }
+        Encoder page = new Encoder();
+        Bytes[] next = {Bytes.EMPTY};
+        BiPredicate<byte[], byte[]> copy = (key, row) -> {
+            if (key[0] == FeedRows.PREFIX) {
+                return false;
+            } else if (page.size() >= sizes.fullBytes()) {
+                next[0] = new Bytes(key);
+                return false;
+            }
+            page.array(key).array(row);
+            return true;
+        };
+        rows.scan(
+                GroupRows.Table.KEYS,
+                (start.isEmpty() ? IdKeys.firstAt(0) : start).array(),
+                (key, row) -> (key[0] & 0xFF) < FeedRows.PREFIX && copy.test(key, row));
+        if (next[0].isEmpty()) {
+            Bytes afterFeed = new Bytes(new byte[] {FeedRows.PREFIX + 1});
+            rows.scan(GroupRows.Table.KEYS, (start.compareTo(afterFeed) > 0 ? start : afterFeed).array(), copy);
+        }
+        return new ToGateway.Records(
+                page.toArray(), next[0], 0, feed.position(), new ExpiredRows(rows).horizonMillis());
+    }
+}

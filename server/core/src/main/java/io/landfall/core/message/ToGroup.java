@@ -1,0 +1,45 @@
+package io.landfall.core.message;
+
+import io.landfall.core.model.RestoreProgress;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/// What a backup or a restore asks of the leader of a collection, or of a ledger shard.
+public sealed interface ToGroup extends Message {
+    /// Asks for a page of its rows, as [ToGateway.Records].
+    record CopyRows(Bytes start) implements ToGroup {
+        @Override
+        public void write(Encoder out) {
+            out.bytes(start);
+        }
+    }
+
+    /// Asks for a page of a collection's changes, or of a shard's feed, as [ToGateway.Records].
+    ///
+    /// @param limit the most entries. With 0 it only asks where the log ends
+    record CopyLog(long after, int limit) implements ToGroup {
+        @Override
+        public void write(Encoder out) {
+            out.number(after).number(limit);
+        }
+    }
+
+    /// Has the group take the batch that leads to `next`, if that is the one that it needs. Batch 0 is empty, and
+    /// shuts applications out. Either way the answer is [ToGateway.Loaded].
+    ///
+    /// @param next null only to ask
+    /// @param batch rows, except in the last batch, which is one number: a collection's revision or a shard's
+    ///     horizon
+    record Load(@Nullable RestoreProgress next, byte[] batch) implements ToGroup {
+        @Override
+        public void write(Encoder out) {
+            out.optional(next, RestoreProgress::write).array(batch);
+        }
+
+        static Load read(Decoder in) {
+            return new Load(in.optional(RestoreProgress::read), in.array());
+        }
+    }
+}

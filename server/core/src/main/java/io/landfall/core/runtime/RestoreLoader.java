@@ -1,0 +1,86 @@
+package io.landfall.core.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
+import io.landfall.core.model.RestoreProgress;
+import io.landfall.core.wire.Numbered;
+import org.jspecify.annotations.Nullable;
+
+/// A leader's part in a restore: it logs each batch once, and in order.
+///
+/// Invariant: from the first batch until the last is saved, the leader serves no other request of a gateway. So nobody
+/// sees half a restore, and the leader caches no row that a batch then changes.
+public final class RestoreLoader {
+    private static final ToGateway RESTORING = new ToGateway.Declined(ToGateway.Declined.Why.RESTORING, "");
+
+    private final GroupContext context;
+    private final ProposalBatcher proposals;
+    private final Replica replica;
+    private final Numbered decision;
+    private @Nullable RestoreProgress progress;
+    private boolean loading;
+
+    /// @param decision what starts the entry, which the replica applies with [RestoreRow#apply]
+    public RestoreLoader(
+            GroupContext context, ProposalBatcher proposals, Replica replica, RestoreRow applied, Numbered decision) {
+        this.context = context;
+        this.proposals = proposals;
+        this.replica = replica;
+        this.decision = decision;
+        progress = applied.progress();
+        loading = progress != null && !progress.finished();
+    }
+
+    public boolean isLoading() {
+        return loading;
+    }
+
+    /// Whether the message must go to [#receive], and not to the leader.
+    public boolean takes(ReplyAddress from, Message message) {
+        return message instanceof ToGroup.Load || (loading && from.inbox() < 0);
+    }
+
+    /// @param isUnused whether a restore may begin
+    /// @param loaded runs when the last batch is saved, before any request is served
+    public void receive(ReplyAddress from, Message message, boolean isUnused, Runnable loaded) {
+        if (!(message instanceof ToGroup.Load load)) {
+            proposals.answer(from, RESTORING);
+            return;
+        }
+        RestoreProgress next = load.next();
+        if (next != null && (progress == null ? isUnused && next.batches() == 0 : follows(next, progress))) {
+            if (proposals.isFull()) {
+                context.reply(from, ToGateway.Declined.NO_ROOM);
+                return;
+            }
+            next.write(proposals.decide().choice(decision)).array(load.batch());
+            progress = next;
+            loading = true;
+        }
+        ToGateway answer = new ToGateway.Loaded(progress);
+        if (loading && requireNonNull(progress).finished()) {
+            proposals.hold(() -> replica.save(() -> open(from, answer, loaded)));
+        } else {
+            proposals.answer(from, answer);
+        }
+    }
+
+    private void open(ReplyAddress from, ToGateway answer, Runnable loaded) {
+        if (proposals.hasEnded()) {
+            return;
+        }
+        if (loading) {
+            loading = false;
+            loaded.run();
+        }
+        context.reply(from, answer);
+    }
+
+    private static boolean follows(RestoreProgress next, RestoreProgress last) {
+        return !last.finished() && next.source().equals(last.source()) && next.batches() == last.batches() + 1;
+    }
+}

@@ -1,0 +1,253 @@
+package io.landfall.server.calls;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.landfall.api.BackupCatalog;
+import io.landfall.api.BackupRequest;
+import io.landfall.api.BackupResponse;
+import io.landfall.api.RestoreBatch;
+import io.landfall.api.RestoreStatus;
+import io.landfall.core.collection.CollectionRecords;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.ledger.LedgerRecords;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Cut;
+import io.landfall.core.model.ProvisionalRevisions;
+import io.landfall.core.model.RestoreProgress;
+import io.landfall.core.model.Retention;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.server.budget.Requester;
+import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.common.RequestLimits;
+import io.landfall.server.gateway.Gateway;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Passes the steps of a backup or a restore to their groups' leaders. The node keeps nothing between two steps.
+public final class BackupCalls {
+    private final List<Gateway> gateways;
+    private final CatalogCache catalog;
+    private final String cluster;
+
+    public BackupCalls(List<Gateway> gateways, CatalogCache catalog, String cluster) {
+        this.gateways = gateways;
+        this.catalog = catalog;
+        this.cluster = cluster;
+    }
+
+    /// Any thread may call. Fails with an [ApiException].
+    public CompletableFuture<BackupResponse> run(Requester requester, BackupRequest request, int deadlineMillis) {
+        try {
+            if (!request.getCluster().isEmpty() && !request.getCluster().equals(cluster)) {
+                throw ApiException.invalid(
+                        "this node belongs to the cluster " + cluster + ", and not to " + request.getCluster());
+            }
+            int millis = (int) RequestLimits.deadlineMillis(deadlineMillis);
+            int group = request.hasTakeCut() || request.hasBackedUp() ? Cut.DRIVER : request.getGroup();
+            Step step = new Step(requester, group, request.hasDescribe() ? null : messageFor(request, millis), millis);
+            step.gateway.loop().execute(step::start);
+            return step.done;
+        } catch (ApiException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    private Message messageFor(BackupRequest request, int deadlineMillis) {
+        if (request.getLogAfter() < 0 || request.getLogAfter() == Long.MAX_VALUE || request.getBackedUp() < 0) {
+            throw ApiException.invalid("that position or time cannot exist");
+        }
+        return switch (request.getStepCase()) {
+            case ROWS_FROM ->
+                new ToGroup.CopyRows(new Bytes(request.getRowsFrom().toByteArray()));
+            case LOG_AFTER -> new ToGroup.CopyLog(request.getLogAfter(), Integer.MAX_VALUE);
+            case TAKE_CUT -> new ToLedger.TakeCut(List.of(), true, deadlineMillis * 3 / 4);
+            case BACKED_UP -> new ToLedger.BackedUp(request.getBackedUp());
+            case LOAD -> load(request.getLoad(), catalog.get().isCollection(request.getGroup()));
+            case DESCRIBE, STEP_NOT_SET -> throw ApiException.invalid("name a step; `landfall backup` sends these");
+        };
+    }
+
+    /// Every member will apply the batch, so it must be known to decode.
+    private static Message load(RestoreBatch batch, boolean isCollection) {
+        if (!batch.hasProgress()) {
+            return new ToGroup.Load(null, new byte[0]);
+        }
+        RestoreStatus next = batch.getProgress();
+        byte[] records = batch.getRecords().toByteArray();
+        try {
+            if (next.getFinished()) {
+                long last = new Decoder(records).number();
+                if (last < 0 || last >= ProvisionalRevisions.NONE / 2) {
+                    throw new Decoder.Malformed("its number is out of range");
+                }
+            } else if (isCollection) {
+                CollectionRecords.check(new Decoder(records));
+            } else {
+                LedgerRecords.check(new Decoder(records));
+            }
+        } catch (Decoder.Malformed malformed) {
+            throw ApiException.invalid("the batch is malformed: " + malformed.getMessage());
+        }
+        RestoreProgress.Source source =
+                new RestoreProgress.Source(next.getBackup(), next.getCut(), next.getCutMillis(), next.getBytes());
+        return new ToGroup.Load(new RestoreProgress(source, next.getBatches(), next.getFinished()), records);
+    }
+
+    private BackupCatalog describe(Catalog known) {
+        BackupCatalog.Builder described = BackupCatalog.newBuilder()
+                .setCluster(cluster)
+                .setLedgerShards(known.ledgerShards())
+                .setOutcomesMillis(known.retention().outcomesMillis())
+                .setChangesMillis(known.retention().changesMillis())
+                .setFeedMillis(known.retention().feedMillis())
+                .addAllRevokedTokens(new TreeSet<>(known.revokedTokens()));
+        for (Catalog.Group group :
+                known.groups().subList(1 + known.ledgerShards(), known.groups().size())) {
+            described
+                    .addCollectionsBuilder()
+                    .setName(group.name())
+                    .setUnborn(!group.birth().recorded());
+        }
+        return described.build();
+    }
+
+    private static RestoreStatus describe(RestoreProgress progress) {
+        return RestoreStatus.newBuilder()
+                .setBackup(progress.source().backup())
+                .setCut(progress.source().cut())
+                .setCutMillis(progress.source().millis())
+                .setBytes(progress.source().bytes())
+                .setBatches(progress.batches())
+                .setFinished(progress.finished())
+                .build();
+    }
+
+    /// What a caller is told when a group keeps a cut from being taken.
+    static ApiException noCut(int group, Catalog known) {
+        return silent("no cut could be taken, since ", group, known);
+    }
+
+    private static ApiException silent(String lead, int group, Catalog known) {
+        String name = known.group(group) instanceof Catalog.Group named ? named.name() : "group/" + group;
+        return new ApiException(
+                Status.Code.UNAVAILABLE,
+                lead + "'" + name
+                        + "' did not answer in time; send the same request again, and check `landfall status`");
+    }
+
+    private final class Step {
+        final CompletableFuture<BackupResponse> done = new CompletableFuture<>();
+        final Gateway gateway;
+        private final Requester requester;
+        private final int group;
+        private final @Nullable Message message;
+        private final long deadlineNanos;
+
+        /// @param message null to describe the catalog
+        Step(Requester requester, int group, @Nullable Message message, int deadlineMillis) {
+            this.requester = requester;
+            this.group = group;
+            this.message = message;
+            gateway = gateways.get(Math.floorMod(group, gateways.size()));
+            deadlineNanos = gateway.loop().nanoTime() + MILLISECONDS.toNanos(deadlineMillis);
+        }
+
+        void start() {
+            if (message == null || catalog.get().group(group) == null || beginsAShard()) {
+                withFreshCatalog(this::proceed);
+            } else {
+                proceed(catalog.get());
+            }
+        }
+
+        private void withFreshCatalog(Consumer<Catalog> next) {
+            catalog.refresh(
+                    gateway,
+                    requester,
+                    deadlineNanos,
+                    next,
+                    () -> done.completeExceptionally(ApiException.noMajority()));
+        }
+
+        private boolean beginsAShard() {
+            return message instanceof ToGroup.Load load
+                    && load.next() != null
+                    && load.next().batches() == 0
+                    && !catalog.get().isCollection(group);
+        }
+
+        private void proceed(Catalog known) {
+            if (message == null) {
+                done.complete(
+                        BackupResponse.newBuilder().setCatalog(describe(known)).build());
+            } else if (group == Catalog.DIRECTORY || known.group(group) == null) {
+                done.completeExceptionally(ApiException.invalid("no shard or collection has the number " + group));
+            } else {
+                // A restore shuts applications out, so it must never begin in a cluster that is in use.
+                boolean isInUse = beginsAShard() && known.groups().size() > 1 + known.ledgerShards();
+                Message request = isInUse ? new ToGroup.Load(null, new byte[0]) : message;
+                gateway.ask(
+                        requester,
+                        group,
+                        request,
+                        deadlineNanos,
+                        this::answered,
+                        () -> done.completeExceptionally(silent("", group, known)));
+            }
+        }
+
+        private void answered(ToGateway answer) {
+            if ((answer instanceof ToGateway.CutTaken cut && cut.number() == 0)
+                    || (answer instanceof ToGateway.Declined declined
+                            && declined.why() == ToGateway.Declined.Why.NO_FEED)) {
+                withFreshCatalog(known -> done.completeExceptionally(noFeed(known)));
+                return;
+            }
+            try {
+                done.complete(responseTo(answer).build());
+            } catch (ApiException refusal) {
+                done.completeExceptionally(refusal);
+            }
+        }
+
+        private BackupResponse.Builder responseTo(ToGateway answer) {
+            BackupResponse.Builder response = BackupResponse.newBuilder();
+            return switch (answer) {
+                case ToGateway.Records page ->
+                    response.setRecords(UnsafeByteOperations.unsafeWrap(page.records()))
+                            .setNext(ResponseMapper.wrap(page.next()))
+                            .setReached(page.reached())
+                            .setEnd(page.end())
+                            .setHorizonMillis(page.horizonMillis());
+                case ToGateway.CutTaken cut -> response.setCut(cut.number());
+                case ToGateway.Declined declined -> throw GatewayCall.refusalOf(declined);
+                case ToGateway.Loaded loaded ->
+                    loaded.progress() == null ? response : response.setProgress(describe(loaded.progress()));
+                case ToGateway.Done _ -> response;
+                case ToGateway.NoCut(int awaited) -> throw noCut(awaited, catalog.get());
+                case ToGateway.Pruned(long through) ->
+                    throw new ApiException(
+                            Status.Code.OUT_OF_RANGE, "entries up to " + through + " are no longer kept");
+                default -> throw ApiException.noMajority();
+            };
+        }
+    }
+
+    /// A shard takes a few seconds to hear that the feed has been turned on.
+    static ApiException noFeed(Catalog known) {
+        return known.retention().feedMillis() == Retention.NO_FEED
+                ? GatewayCall.refusalOf(new ToGateway.Declined(ToGateway.Declined.Why.NO_FEED, ""))
+                : new ApiException(
+                        Status.Code.UNAVAILABLE, "the feed is only just starting; send the same request again");
+    }
+}

@@ -1,0 +1,315 @@
+package io.landfall.server.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.api.Answer;
+import io.landfall.api.ClusterChangesRequest;
+import io.landfall.api.ClusterChangesResponse;
+import io.landfall.api.ClusterEvent;
+import io.landfall.api.CollectionChange;
+import io.landfall.api.LandedTransaction;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.ledger.LedgerRecords;
+import io.landfall.core.ledger.LedgerRecords.Landed;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.Change;
+import io.landfall.core.model.Cut;
+import io.landfall.core.model.Included;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.wire.Decoder;
+import io.landfall.server.common.RequestLimits;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// One page of the cluster's stream. It takes outcomes that the next cut holds, and the last did not, from the shards'
+/// feeds, and joins them with the collections' changes by revision.
+///
+/// Each shard gives the same share of what it has left. So a page's revisions lie close together in each collection.
+final class ClusterPage {
+    /// A page that would be larger is begun again with fewer transactions, unless it has only one.
+    private static final int MOST_BYTES = 3 << 20;
+
+    private static final int AIMED_BYTES = 2 << 20;
+
+    /// About what a transaction, a part or a write takes in the answer, besides its texts.
+    private static final int ITEM_BYTES = 48;
+
+    private static final int HEAP_PER_BYTE = 4;
+
+    private record Found(int shard, long position, Landed landed) {}
+
+    private final FanOut asks;
+    private final LedgerCalls ledger;
+    private final LongPollBudget wait;
+    private final int limit;
+    private long chargedBytes;
+
+    private ClusterPage(GatewayCall exchange, LedgerCalls ledger, int waitMillis, int limit) {
+        asks = new FanOut(exchange);
+        this.ledger = ledger;
+        wait = new LongPollBudget(exchange, waitMillis);
+        this.limit = limit;
+    }
+
+    static CallRouter.Plan plan(ClusterChangesRequest request, Catalog known, CutCalls cuts, LedgerCalls ledger) {
+        int limit = RequestMapper.limit(request.getLimit(), RequestLimits.DEFAULT_PAGE, RequestLimits.PAGE);
+        int waitMillis = RequestMapper.waitMillis(request.getWait());
+        ClusterCursor cursor = request.getCursor().isEmpty()
+                ? null
+                : ClusterCursor.parse(request.getCursor(), cuts.clusterHash, known.ledgerShards());
+        return new CallRouter.Plan(Catalog.DIRECTORY, exchange -> {
+            ClusterPage page = new ClusterPage(exchange, ledger, waitMillis, limit);
+            if (cursor == null) {
+                cuts.startFeed(page.asks, () -> page.startAtOldest(cuts.clusterHash, known.ledgerShards()));
+            } else {
+                page.findNextCut(cursor);
+            }
+        });
+    }
+
+    private void startAtOldest(int clusterHash, int shards) {
+        List<Long> positions = new ArrayList<>(Collections.nCopies(shards, 0L));
+        IntStream.rangeClosed(1, shards)
+                .forEach(shard -> asks.ask(
+                        shard,
+                        new ToGroup.CopyLog(0, 0),
+                        ToGateway.Records.class,
+                        page -> positions.set(shard - 1, page.reached())));
+        asks.then(() -> findNextCut(new ClusterCursor(clusterHash, 0, 0, 0, positions)));
+    }
+
+    private void findNextCut(ClusterCursor cursor) {
+        long after = cursor.nextAt() > 0
+                ? cursor.nextAt() - 1
+                : cursor.passedAt() > 0 ? cursor.passedAt() : cursor.positions().getFirst();
+        asks.ask(
+                Cut.DRIVER,
+                new ToLedger.NextCut(after, wait.nextMillis()),
+                ToGateway.Records.class,
+                found -> asks.then(() -> {
+                    if (found.end() < after) {
+                        asks.fail(ClusterCursor.unknown());
+                    } else if (cutIn(found) instanceof Cut next) {
+                        readPassedCut(cursor, found.reached(), next);
+                    } else if (wait.nextMillis() > 0) {
+                        findNextCut(cursor);
+                    } else {
+                        answer(ClusterChangesResponse.newBuilder()
+                                .setCursor(cursor.toString())
+                                .setCaughtUp(true));
+                    }
+                }));
+    }
+
+    private void readPassedCut(ClusterCursor cursor, long nextAt, Cut next) {
+        int most = cursor.fitting() == 0 ? limit : Math.min(limit, cursor.fitting());
+        if (cursor.passedAt() == 0) {
+            new Attempt(cursor, null, nextAt, next, most).readOutcomes();
+            return;
+        }
+        asks.ask(Cut.DRIVER, new ToGroup.CopyLog(cursor.passedAt() - 1, 1), ToGateway.Records.class, found -> {
+            if (cutIn(found) instanceof Cut passed) {
+                new Attempt(cursor, passed, nextAt, next, most).readOutcomes();
+            } else {
+                asks.fail(ClusterCursor.unknown());
+            }
+        });
+    }
+
+    private static @Nullable Cut cutIn(ToGateway.Records page) {
+        return page.records().length > 0
+                        && LedgerRecords.readEntry(new Decoder(page.records()))
+                                instanceof LedgerRecords.CutKept(Cut cut)
+                ? cut
+                : null;
+    }
+
+    private void answer(ClusterChangesResponse.Builder page) {
+        asks.exchange.answer(Answer.newBuilder().setClusterChanges(page));
+    }
+
+    /// A try at the page, with so many entries of the feeds at most.
+    private final class Attempt {
+        private final ClusterCursor cursor;
+        private final @Nullable Cut passed;
+        private final long nextAt;
+        private final Cut next;
+        private final int most;
+
+        /// These three have an item for each shard.
+        private final List<Long> positions;
+
+        private final List<Long> reached;
+        private final List<Queue<Found>> outcomes = new ArrayList<>();
+
+        /// By collection and revision.
+        private final Map<Integer, NavigableMap<Long, List<Change.Write>>> writes = new TreeMap<>();
+
+        private long bytes;
+        private long entries;
+
+        Attempt(ClusterCursor cursor, @Nullable Cut passed, long nextAt, Cut next, int most) {
+            this.cursor = cursor;
+            this.passed = passed;
+            this.nextAt = nextAt;
+            this.next = next;
+            this.most = most;
+            positions = new ArrayList<>(
+                    cursor.positions().isEmpty()
+                            ? requireNonNull(passed).feeds().stream()
+                                    .map(Included::through)
+                                    .toList()
+                            : cursor.positions());
+            reached = new ArrayList<>(positions);
+        }
+
+        void readOutcomes() {
+            long left = IntStream.rangeClosed(1, positions.size())
+                    .mapToLong(this::leftIn)
+                    .sum();
+            double share = Math.min(1, (double) most / left);
+            for (int shard = 1; shard <= positions.size(); shard++) {
+                outcomes.add(new ArrayDeque<>());
+                int count = (int) Math.min(most - entries, (long) Math.ceil(share * leftIn(shard)));
+                entries += count;
+                if (count > 0) {
+                    readOutcomes(shard, count);
+                }
+            }
+            asks.then(this::readChanges);
+        }
+
+        private long leftIn(int shard) {
+            return Math.max(0, next.feedOf(shard).last() - reached.get(shard - 1));
+        }
+
+        private void readOutcomes(int shard, int count) {
+            long after = positions.get(shard - 1);
+            asks.ask(shard, new ToGroup.CopyLog(after, count), ToGateway.Records.class, page -> {
+                reached.set(shard - 1, page.reached());
+                grow(page.records().length);
+                Decoder in = new Decoder(page.records());
+                for (long position = after + 1; in.hasMore() && fits(); position++) {
+                    if (LedgerRecords.readEntry(in) instanceof Landed landed
+                            && next.feedOf(shard).has(position)
+                            && (passed == null || !passed.feedOf(shard).has(position))) {
+                        add(new Found(shard, position, landed));
+                    }
+                }
+            });
+        }
+
+        private void add(Found found) {
+            outcomes.get(found.shard - 1).add(found);
+            grow(ITEM_BYTES * (1L + found.landed.outcome().parts().size()) + 6L * positions.size());
+            for (TransactionOutcome.Share part : found.landed.outcome().parts()) {
+                if (part.partState() instanceof PartState.Committed(long revision) && revision > 0) {
+                    writes.computeIfAbsent(part.collection(), _ -> new TreeMap<>())
+                            .put(revision, List.of());
+                }
+            }
+        }
+
+        private void readChanges() {
+            writes.forEach((collection, wanted) ->
+                    asks.changes(collection, wanted.firstKey() - 1, wanted.lastKey(), this::fits, change -> {
+                        if (fits() && wanted.replace(change.revision(), change.writes()) != null) {
+                            change.writes().forEach(write -> grow(write.size()));
+                        }
+                    }));
+            asks.then(() -> {
+                if (fits()) {
+                    ledger.named(
+                            asks.exchange,
+                            outcomes.stream()
+                                    .flatMap(Queue::stream)
+                                    .map(found -> found.landed.outcome())
+                                    .toList(),
+                            0,
+                            this::describe);
+                } else {
+                    new Attempt(cursor, passed, nextAt, next, (int) Math.max(1, entries / 4)).readOutcomes();
+                }
+            });
+        }
+
+        private boolean fits() {
+            return bytes <= MOST_BYTES || entries == 1;
+        }
+
+        private void grow(long more) {
+            bytes += more;
+            if (fits() && bytes > chargedBytes) {
+                long step = Math.max(bytes - chargedBytes, chargedBytes / 4);
+                chargedBytes += step;
+                asks.keep(HEAP_PER_BYTE * step);
+            }
+        }
+
+        /// A shard's outcomes stay in its order, so that each event can have a cursor.
+        private void describe(Catalog known) {
+            int fitting = bytes < AIMED_BYTES / 16 && entries < most
+                    ? cursor.fitting()
+                    : Math.clamp(entries * AIMED_BYTES / Math.max(1, bytes), 1, RequestLimits.PAGE);
+            ClusterChangesResponse.Builder page = ClusterChangesResponse.newBuilder();
+            Queue<Queue<Found>> byTime = new PriorityQueue<>(Comparator.comparingLong(
+                    shard -> shard.element().landed.outcome().stamp().millis()));
+            outcomes.stream().filter(shard -> !shard.isEmpty()).forEach(byTime::add);
+            while (byTime.poll() instanceof Queue<Found> shard) {
+                Found found = shard.remove();
+                positions.set(found.shard - 1, found.position);
+                page.addEvents(event(found.landed, known).setCursor(cursorAt(positions, fitting)));
+                if (!shard.isEmpty()) {
+                    byTime.add(shard);
+                }
+            }
+            if (IntStream.rangeClosed(1, positions.size()).anyMatch(shard -> leftIn(shard) > 0)) {
+                answer(page.setCursor(cursorAt(reached, fitting)));
+                return;
+            }
+            String atCut =
+                    ClusterCursor.atCut(cursor.clusterHash(), nextAt, fitting).toString();
+            page.addEvents(ClusterEvent.newBuilder()
+                    .setResolved(next.number())
+                    .setTime(OutcomeMapper.time(next.millis()))
+                    .setCursor(atCut));
+            answer(page.setCursor(atCut));
+        }
+
+        private String cursorAt(List<Long> places, int fitting) {
+            return new ClusterCursor(cursor.clusterHash(), cursor.passedAt(), nextAt, fitting, places).toString();
+        }
+
+        private ClusterEvent.Builder event(Landed landed, Catalog known) {
+            LandedTransaction.Builder transaction =
+                    LandedTransaction.newBuilder().setOutcome(OutcomeMapper.of(landed.id(), landed.outcome(), known));
+            for (TransactionOutcome.Share part : landed.outcome().parts()) {
+                if (part.partState() instanceof PartState.Committed(long revision) && revision > 0) {
+                    CollectionChange.Builder change = CollectionChange.newBuilder()
+                            .setCollection(requireNonNull(known.group(part.collection()))
+                                    .name())
+                            .setRevision(revision);
+                    requireNonNull(requireNonNull(writes.get(part.collection())).get(revision))
+                            .forEach(write -> change.addWrites(ResponseMapper.inDetail(write)));
+                    transaction.addChanges(change);
+                }
+            }
+            return ClusterEvent.newBuilder()
+                    .setTransaction(transaction)
+                    .setTime(transaction.getOutcome().getTime());
+        }
+    }
+}

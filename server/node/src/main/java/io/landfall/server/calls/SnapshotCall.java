@@ -1,0 +1,193 @@
+package io.landfall.server.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Entry;
+import io.landfall.api.SnapshotEntries;
+import io.landfall.api.SnapshotRead;
+import io.landfall.api.SnapshotRequest;
+import io.landfall.api.SnapshotResponse;
+import io.landfall.api.SnapshotScan;
+import io.landfall.core.collection.CutReplay;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
+import io.landfall.core.model.KeyState;
+import io.landfall.core.model.ProvisionalRevisions;
+import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
+import io.landfall.server.common.ApiException;
+import io.landfall.server.common.RequestLimits;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/// Reads keys and ranges at one cut. It reads first and asks for the cut afterwards, so the cut holds all that it has
+/// read. The later changes that are in the cut then bring each key up to it. No replica keeps anything for it.
+final class SnapshotCall {
+    private static final int MOST_BYTES = 3 << 20;
+
+    /// What an entry takes in the answer, and on the heap, besides its key and its state.
+    private static final int ENCODED_BYTES = 16;
+
+    private static final int HEAP_BYTES = 400;
+
+    /// One read or scan.
+    private record Range(int group, Predicate<Bytes> covers, SortedMap<Bytes, KeyState> keys) {}
+
+    private final SnapshotRequest request;
+    private final FanOut asks;
+    private final List<Range> ranges = new ArrayList<>();
+
+    /// By collection, the lowest and the highest revision at which any of it was read.
+    private final Map<Integer, Long> earliest = new HashMap<>();
+
+    private final SortedMap<Integer, Long> latest = new TreeMap<>();
+    private long bytes;
+
+    private SnapshotCall(SnapshotRequest request, GatewayCall exchange) {
+        this.request = request;
+        asks = new FanOut(exchange);
+    }
+
+    static CallRouter.Plan plan(SnapshotRequest request, Catalog known, CutCalls cuts) {
+        int count = request.getReadsCount() + request.getScansCount();
+        if (count == 0 || count > CutCalls.MOST_COLLECTIONS) {
+            throw ApiException.invalid(
+                    "a snapshot needs 1 to " + CutCalls.MOST_COLLECTIONS + " reads and scans, not " + count);
+        }
+        if (request.getReadsList().stream()
+                        .mapToLong(SnapshotRead::getKeysCount)
+                        .sum()
+                > RequestLimits.KEYS) {
+            throw ApiException.invalid("a snapshot may name " + RequestLimits.KEYS + " keys at most; scan instead");
+        }
+        List<Consumer<SnapshotCall>> steps = new ArrayList<>();
+        for (SnapshotRead read : request.getReadsList()) {
+            int group = NameRules.collection(read.getCollection(), known);
+            List<Bytes> keys = read.getKeysList().stream().map(Bytes::of).toList();
+            keys.forEach(key -> NameRules.requireKeySize(key.array().length));
+            steps.add(call -> call.read(group, keys));
+        }
+        for (SnapshotScan scan : request.getScansList()) {
+            int group = NameRules.collection(scan.getCollection(), known);
+            ToCollection.Scan first = new ToCollection.Scan(
+                    NameRules.bound(scan.getPrefixBytes()),
+                    NameRules.bound(scan.getStartBytes()),
+                    NameRules.bound(scan.getEndBytes()),
+                    RequestLimits.PAGE);
+            steps.add(call -> call.scan(call.add(group, first::covers), first));
+        }
+        return new CallRouter.Plan(Catalog.DIRECTORY, exchange -> {
+            SnapshotCall call = new SnapshotCall(request, exchange);
+            long terms = cuts.seenTerms();
+            steps.forEach(step -> step.accept(call));
+            call.asks.then(() -> cuts.take(call.asks, call.latest, terms, false, call::catchUp));
+        });
+    }
+
+    private Range add(int group, Predicate<Bytes> covers) {
+        ranges.add(new Range(group, covers, new TreeMap<>()));
+        return ranges.getLast();
+    }
+
+    private void read(int group, List<Bytes> keys) {
+        Range range = add(group, new HashSet<>(keys)::contains);
+        asks.ask(group, new ToCollection.Read(keys), ToGateway.KeyStates.class, states -> take(range, keys, states));
+    }
+
+    private void scan(Range range, ToCollection.Scan scan) {
+        asks.ask(range.group, scan, ToGateway.Page.class, page -> {
+            take(range, page.keys(), page.states());
+            if (!page.next().isEmpty()) {
+                scan(range, new ToCollection.Scan(scan.prefix(), page.next(), scan.end(), scan.limit()));
+            }
+        });
+    }
+
+    private void take(Range range, List<Bytes> keys, ToGateway.KeyStates states) {
+        earliest.merge(range.group, states.revision(), Math::min);
+        latest.merge(range.group, states.revision(), Math::max);
+        for (int i = 0; i < keys.size(); i++) {
+            range.keys.put(keys.get(i), states.states().get(i));
+            grow((long) ENCODED_BYTES
+                    + keys.get(i).array().length
+                    + states.states().get(i).size());
+        }
+    }
+
+    private void grow(long more) {
+        bytes += more;
+        if (bytes > MOST_BYTES) {
+            asks.fail(ApiException.invalid("the snapshot would take more than " + (MOST_BYTES >> 20)
+                    + " MiB; ask for less, or use `landfall snapshot` or a client's snapshot, which take any size"));
+        } else if (more > 0) {
+            asks.keep(HEAP_BYTES + more);
+        }
+    }
+
+    private void catchUp(CutCalls.Taken taken) {
+        taken.revisions().forEach((group, included) -> {
+            CutReplay replay = new CutReplay(included, ProvisionalRevisions.NONE);
+            List<Range> own =
+                    ranges.stream().filter(range -> range.group == group).toList();
+            asks.changes(
+                    group,
+                    requireNonNull(earliest.get(group)),
+                    included.last(),
+                    () -> true,
+                    change -> replay.apply(change, (key, state) -> own.forEach(range -> write(range, key, state))));
+        });
+        asks.then(() -> answer(taken.cut().millis()));
+    }
+
+    private void write(Range range, Bytes key, KeyState state) {
+        if (range.covers.test(key)) {
+            KeyState old = range.keys.put(key, state);
+            grow(old == null ? (long) ENCODED_BYTES + key.array().length + state.size() : state.size() - old.size());
+        }
+    }
+
+    private void answer(long millis) {
+        SnapshotResponse.Builder response = SnapshotResponse.newBuilder().setTime(OutcomeMapper.time(millis));
+        Iterator<Range> each = ranges.iterator();
+        for (SnapshotRead read : request.getReadsList()) {
+            SnapshotEntries.Builder entries = response.addReadsBuilder().setCollection(read.getCollection());
+            Map<Bytes, KeyState> found = each.next().keys;
+            read.getKeysList().stream()
+                    .map(Bytes::of)
+                    .forEach(key -> entries.addEntries(entry(key, requireNonNull(found.get(key)))));
+        }
+        for (SnapshotScan scan : request.getScansList()) {
+            SnapshotEntries.Builder entries = response.addScansBuilder().setCollection(scan.getCollection());
+            each.next().keys.forEach((key, state) -> {
+                if (state.revision() != 0) {
+                    entries.addEntries(entry(key, state));
+                }
+            });
+        }
+        asks.exchange.answer(Answer.newBuilder().setSnapshot(response));
+    }
+
+    private static Entry entry(Bytes key, KeyState state) {
+        Entry.Builder entry = Entry.newBuilder()
+                .setKeyBytes(ResponseMapper.wrap(key))
+                .setRevision(state.revision())
+                .setTransactionBytes(ResponseMapper.wrap(state.transaction()));
+        return (switch (state.value()) {
+                    case Value.Absent _ -> entry;
+                    case Value.Int(long number) -> entry.setInt(number);
+                    case Value.Text(Bytes utf8) -> entry.setTextBytes(ResponseMapper.wrap(utf8));
+                    case Value.Binary(Bytes binary) -> entry.setBytes(ResponseMapper.wrap(binary));
+                })
+                .build();
+    }
+}

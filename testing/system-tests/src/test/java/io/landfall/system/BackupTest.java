@@ -1,0 +1,295 @@
+package io.landfall.system;
+
+import static io.landfall.system.Command.landfall;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.grpc.Status;
+import io.landfall.api.Change;
+import io.landfall.api.Reason;
+import io.landfall.api.Transaction;
+import io.landfall.client.Draft;
+import io.landfall.client.Landfall;
+import io.landfall.client.LandfallException;
+import io.landfall.client.Outcome;
+import io.landfall.client.Settings;
+import io.landfall.client.Snapshot;
+import io.landfall.local.FreePorts;
+import io.landfall.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Backups, restores, snapshots and the cluster's stream, through the commands and on real processes.
+class BackupTest {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster(5, settings -> settings.withLedgerShards(3));
+
+    @TempDir
+    @SuppressWarnings("NullAway.Init")
+    Path folder;
+
+    private final Landfall old = CLUSTER.client();
+
+    @Test
+    void aClusterIsRestoredToTheMomentBeforeABadWrite() throws Exception {
+        List<String> accounts = CLUSTER.newCollections("accounts", 2);
+        String invoices = CLUSTER.newCollection("invoices");
+        Outcome.Partial partial = Stranded.bookings(CLUSTER, invoices, CLUSTER.newCollection("capacity"), 1)
+                .getFirst();
+        List<Transaction> confirmed = new ArrayList<>(transfer(accounts, 20));
+        Path backup = folder.resolve("backup");
+        try (Command following =
+                Command.start("backup", "--to", backup, "--follow", "--cluster", CLUSTER.addresses())) {
+            Await.until(
+                    "the full backup is verified",
+                    () -> confirmed.addAll(transfer(accounts, 5))
+                            && following.outputSoFar().contains("Backed up and verified"));
+            assertThat(backUp(backup).error()).contains("another backup is writing");
+            CLUSTER.nodes().kill(CLUSTER.leaderOf("ledger/0"));
+            confirmed.addAll(transfer(accounts, 20));
+            following.process().destroyForcibly().waitFor();
+        }
+        String cursor;
+        try (Snapshot before = old.snapshotToFollow(List.of())) {
+            cursor = before.cursor();
+        }
+        Transaction bad = commit(new Draft().put(accounts.getFirst(), "balance", 1_000_000));
+        var _ = old.acknowledge(partial.id(), "closed after the cut");
+        backUp(backup).succeeded();
+        landfall("backup", "verify", backup).succeeded();
+
+        Path dir = folder.resolve("restored");
+        try {
+            assertThat(landfall(
+                                    "cluster",
+                                    "up",
+                                    "--dir",
+                                    dir,
+                                    "--base-port",
+                                    FreePorts.base(),
+                                    "--secure",
+                                    "--restore",
+                                    backup,
+                                    "--before",
+                                    bad.getId())
+                            .succeeded()
+                            .out())
+                    .contains("Restored cut", "undone: 1");
+            assertThat(Files.readAllLines(dir.resolve("undone.jsonl")))
+                    .map(line -> Http.json(line).path("id").asText())
+                    .containsExactly(bad.getId());
+            try (LocalCluster nodes = LocalCluster.open(dir);
+                    Landfall restored = Landfall.connect(
+                                    nodes.addresses(), Settings.defaults().withCredentials(nodes.credentials()))
+                            .withDeadline(Await.LIMIT)) {
+                assertThat(confirmed).allMatch(again -> restored.submit(again) instanceof Outcome.Committed);
+                assertThat(restored.submit(bad).answer().getReason()).isEqualTo(Reason.UNDONE);
+                assertThat(accounts)
+                        .map(account -> restored.read(account, "balance").getInt())
+                        .containsExactly((long) -confirmed.size(), (long) confirmed.size());
+                assertThat(restored.scan(accounts.getLast(), ""))
+                        .containsExactlyElementsOf(
+                                old.scan(accounts.getLast(), "").toList());
+                assertThat(restored.partials()).map(Outcome::id).contains(partial.id());
+                assertThat(restored.repair(partial, tx -> tx.add(invoices, partial.id(), -950)))
+                        .isInstanceOf(Outcome.Committed.class);
+                assertOutOfRange(() -> restored.followCluster(cursor));
+                assertOutOfRange(() -> restored.changes(
+                        accounts.getFirst(),
+                        old.read(accounts.getFirst(), "balance").getRevision()));
+                long revision = restored.read(invoices, partial.id()).getRevision();
+                assertOutOfRange(() -> restored.followChanges(invoices, revision, old.clusterId()));
+                assertThat(restored.followChanges(invoices, revision - 1, restored.clusterId())
+                                .findFirst())
+                        .map(Change::getRevision)
+                        .contains(revision);
+            }
+            assertThat(landfall("restore", backup, "--dir", dir).error()).contains("already been restored");
+            assertThat(landfall("backup", "--to", backup, "--dir", dir).error()).contains("another cluster");
+        } finally {
+            if (LocalCluster.exists(dir)) {
+                LocalCluster.open(dir).destroy();
+            }
+        }
+    }
+
+    @Test
+    void aBackupThatCannotBeTrustedIsRefusedInWords() throws IOException {
+        List<String> accounts = CLUSTER.newCollections("accounts", 2);
+        var _ = transfer(accounts, 3);
+        assertThat(landfall("backup", "list", folder).error()).contains("holds no backup");
+        backUp(folder).succeeded();
+        long cut = landfall("backup", "list", folder, "--json")
+                .succeeded()
+                .json()
+                .path("lastCut")
+                .asLong();
+        Await.until(
+                "a node knows the backup's age",
+                () -> CLUSTER.http(0)
+                        .get("/metrics")
+                        .body()
+                        .lines()
+                        .anyMatch(line -> line.matches("landfall_backup_age_seconds [0-9.]+")));
+
+        assertThat(restore().error()).contains("not empty");
+        assertThat(restore("--cut", cut + 1).error()).contains("has no cut " + (cut + 1));
+        assertThat(restore("--time", "2001-01-01T00:00:00Z").error()).contains("as early as");
+        assertThat(transfer(accounts, 1))
+                .as("the refused restore has shut nobody out")
+                .hasSize(1);
+
+        Path data = folder.resolve("full-000001/000001.data");
+        byte[] bytes = Files.readAllBytes(data);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(data, bytes);
+        assertThat(List.of(landfall("backup", "verify", folder), restore(), backUp(folder)))
+                .allSatisfy(result -> assertThat(result.error()).contains("damaged", "000001.data"));
+        Files.write(data, Arrays.copyOf(bytes, bytes.length / 4));
+        assertThat(landfall("backup", "verify", folder).error()).contains("cut short");
+
+        backUp(folder, "--full").succeeded();
+        landfall("backup", "verify", folder.resolve("full-000002")).succeeded();
+        Files.copy(folder.resolve("full-000002/000001.data"), data, StandardCopyOption.REPLACE_EXISTING);
+        assertThat(landfall("backup", "verify", folder).error()).contains("another backup");
+    }
+
+    @Test
+    void aSnapshotOfAnySizeAndTheStreamAfterItHoldEachTransferOnce() {
+        List<String> accounts = CLUSTER.newCollections("accounts", 2);
+        IntStream.range(0, 5)
+                .forEach(i -> commit(new Draft().put(accounts.getFirst(), "large/" + i, "x".repeat(900_000))));
+        AtomicBoolean stopped = new AtomicBoolean();
+        CompletableFuture<Integer> transfers = CompletableFuture.supplyAsync(
+                () -> {
+                    int count = 0;
+                    do {
+                        count += transfer(accounts, 8).size();
+                    } while (!stopped.get());
+                    return count;
+                },
+                Thread::startVirtualThread);
+        Command.Result listed;
+        try {
+            String reads =
+                    "{\"reads\": [{\"collection\": \"%s\", \"keys\": [\"balance\"]}], \"scans\": [{\"collection\": \"%s\", \"prefix\": \"%s\"}]}";
+            for (int i = 0; i < 5; i++) {
+                JsonNode small = CLUSTER.http(i)
+                        .post("/v1/snapshot", reads.formatted(accounts.getFirst(), accounts.getLast(), "from/"))
+                        .ok();
+                assertThat(small.at("/reads/0/entries/0/int").asInt())
+                        .isEqualTo(-small.at("/scans/0/entries").size());
+            }
+            assertThat(CLUSTER.http(0)
+                            .post("/v1/snapshot", reads.formatted(accounts.getFirst(), accounts.getFirst(), ""))
+                            .refused(400))
+                    .contains("3 MiB");
+            listed = landfall(
+                            "snapshot",
+                            accounts.getFirst(),
+                            accounts.getLast() + ":from/",
+                            "--cursor",
+                            "--json",
+                            "--deadline",
+                            "90s",
+                            "--cluster",
+                            CLUSTER.addresses())
+                    .succeeded();
+        } finally {
+            stopped.set(true);
+        }
+        int total = transfers.join() + transfer(accounts, 1).size();
+
+        List<JsonNode> entries = listed.out().lines().map(Http::json).toList();
+        long held = entries.stream()
+                .filter(entry -> entry.path("collection").asText().equals(accounts.getLast()))
+                .count();
+        assertThat(entries.stream()
+                        .mapToLong(entry -> entry.path("int").asLong())
+                        .sum())
+                .as("the debits and the notes of 1")
+                .isZero();
+        String cursor = listed.err().strip().replaceAll("(?s).* ", "");
+        List<JsonNode> later = landfall(
+                        "changes",
+                        "--all",
+                        "--cursor",
+                        cursor,
+                        "--json",
+                        "--deadline",
+                        "90s",
+                        "--cluster",
+                        CLUSTER.addresses())
+                .succeeded()
+                .out()
+                .lines()
+                .map(Http::json)
+                .filter(event -> event.has("transaction"))
+                .toList();
+        assertThat(held + later.size()).isEqualTo(total);
+        assertThat(later)
+                .allMatch(event ->
+                        event.at("/transaction/changes/0/writes/0/delta").asInt() == -1
+                                && event.at("/transaction/changes").size() == 2);
+    }
+
+    /// Each moves 1 from the first account to the second, and leaves a note of that there.
+    private List<Transaction> transfer(List<String> accounts, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(_ -> new Draft()
+                        .add(accounts.getFirst(), "balance", -1)
+                        .add(accounts.getLast(), "balance", 1)
+                        .put(accounts.getLast(), "from/" + UUID.randomUUID(), 1))
+                .map(draft -> CompletableFuture.supplyAsync(() -> commit(draft), Thread::startVirtualThread))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+    }
+
+    /// An election may lose an attempt. Returns the one that committed.
+    private Transaction commit(Draft draft) {
+        String name = UUID.randomUUID().toString();
+        for (int attempt = 1; ; attempt++) {
+            Transaction transaction = draft.build(attempt == 1 ? name : name + "~" + attempt);
+            Outcome outcome = old.submit(transaction);
+            if (outcome instanceof Outcome.Committed) {
+                return transaction;
+            }
+            assertThat(outcome.answer().getRetryable()).as("%s", outcome).isTrue();
+        }
+    }
+
+    private static Command.Result backUp(Path to, Object... options) {
+        return landfall(
+                Stream.concat(Stream.of("backup", "--to", to, "--cluster", CLUSTER.addresses()), Stream.of(options))
+                        .toArray());
+    }
+
+    private Command.Result restore(Object... options) {
+        return landfall(
+                Stream.concat(Stream.of("restore", folder, "--cluster", CLUSTER.addresses()), Stream.of(options))
+                        .toArray());
+    }
+
+    private static void assertOutOfRange(Runnable call) {
+        assertThatThrownBy(call::run)
+                .isInstanceOfSatisfying(
+                        LandfallException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(Status.Code.OUT_OF_RANGE));
+    }
+}

@@ -1,0 +1,236 @@
+package io.landfall.backup;
+
+import com.google.protobuf.ByteString;
+import io.landfall.api.BackupCatalog;
+import io.landfall.api.BackupRequest;
+import io.landfall.api.BackupResponse;
+import io.landfall.api.Retention;
+import io.landfall.core.ledger.LedgerRecords;
+import io.landfall.core.model.Cut;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.time.Duration;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// Copies a running cluster into a [Chain].
+///
+/// A full backup copies the shards' rows, then the collections', and then asks for a cut, which therefore holds all
+/// that those rows show. From then on it copies the shards' feeds, and the changes that their outcomes name. The
+/// shards go first so that every change after a collection's first page has its outcome in the copied feed.
+public final class Backup {
+    private static final Duration LEAST_CHANGES_KEPT = Duration.ofHours(1);
+    private static final Duration POLL = Duration.ofMillis(200);
+
+    /// Each takes a store's read thread, and a megabyte of a link that bookings use too.
+    private static final int PAGES_AT_ONCE = 12;
+
+    private final ClusterAccess cluster;
+    private final Manifest manifest;
+    private final ChainWriter writer;
+    private final Reporter reporter;
+
+    private Backup(ClusterAccess cluster, Chain chain, ChainWriter writer, Reporter reporter) {
+        this.cluster = cluster;
+        manifest = chain.manifest;
+        this.writer = writer;
+        this.reporter = reporter;
+    }
+
+    /// Brings the folder up to a cut that is taken now, and verifies it.
+    ///
+    /// @param full whether to begin a new chain, unless the newest is unfinished
+    /// @param goesOn is given the chain after each new cut, and says whether to wait for another
+    public static Chain run(
+            ClusterAccess cluster, BackupFolder folder, boolean full, Reporter reporter, Predicate<Chain> goesOn)
+            throws IOException {
+        BackupCatalog catalog = cluster.describe();
+        try (FileChannel _ = folder.lock()) {
+            folder.requireOnlyOf(catalog.getCluster());
+            Chain chain = toContinue(folder, full, reporter);
+            keepEnough(cluster, catalog, reporter);
+            while (true) {
+                boolean isNew = chain == null;
+                chain = chain == null ? folder.begin(catalog) : chain;
+                try (ChainWriter writer = new ChainWriter(chain)) {
+                    new Backup(cluster, chain, writer, reporter).extend(chain, goesOn);
+                    return chain;
+                } catch (BackupException.FellBehind behind) {
+                    if (isNew && !chain.isFinished()) {
+                        throw behind;
+                    }
+                    reporter.say("The cluster no longer keeps what follows " + chain.folder()
+                            + ", so a new full backup begins.");
+                    chain = null;
+                }
+            }
+        }
+    }
+
+    private static @Nullable Chain toContinue(BackupFolder folder, boolean full, Reporter reporter) {
+        try {
+            Chain chain = folder.newest();
+            if (chain == null || (full && chain.isFinished())) {
+                return null;
+            }
+            reporter.begin("Verified", chain.bytes());
+            chain.verify(reporter::advance);
+            if (!chain.isFinished()) {
+                reporter.say("Resuming the unfinished backup in " + chain.folder() + ".");
+            }
+            return chain;
+        } catch (BackupException damage) {
+            if (!full) {
+                throw damage;
+            }
+            return null;
+        }
+    }
+
+    private static void keepEnough(ClusterAccess cluster, BackupCatalog catalog, Reporter reporter) {
+        if (catalog.getChangesMillis() != 0 && catalog.getChangesMillis() < LEAST_CHANGES_KEPT.toMillis()) {
+            cluster.retain(Retention.newBuilder()
+                    .setChanges(duration(LEAST_CHANGES_KEPT.toMillis()))
+                    .build());
+            reporter.say(
+                    "A backup needs changes for longer than they were kept, so they are now kept for 1h (see `landfall retention`).");
+        }
+        if (catalog.getFeedMillis() == 0) {
+            cluster.retain(Retention.newBuilder()
+                    .setFeed(duration(io.landfall.core.model.Retention.USUAL_FEED_MILLIS))
+                    .build());
+            reporter.say("A backup needs the ledger's feed, so that is now kept for 24h (see `landfall retention`).");
+        }
+    }
+
+    static com.google.protobuf.Duration duration(long millis) {
+        return com.google.protobuf.Duration.newBuilder()
+                .setSeconds(millis / 1000)
+                .setNanos((int) (millis % 1000) * 1_000_000)
+                .build();
+    }
+
+    private void extend(Chain chain, Predicate<Chain> goesOn) {
+        reporter.begin("Copied", 0);
+        if (manifest.firstCut == 0) {
+            cluster.forEach(IntStream.rangeClosed(1, manifest.shards()), PAGES_AT_ONCE, this::copyRows);
+            manifest.catalog = cluster.describe();
+            cluster.forEach(
+                    manifest.collections()
+                            .filter(group -> !manifest.collection(group).getUnborn()),
+                    PAGES_AT_ONCE,
+                    this::copyRows);
+        }
+        long cut = cluster.step(request(0).setTakeCut(true)).getCut();
+        manifest.firstCut = manifest.firstCut == 0 ? cut : manifest.firstCut;
+        copyLog(Cut.DRIVER);
+        completeSeenCut();
+        reporter.begin("Verified", chain.bytes());
+        chain.verify(reporter::advance);
+        report();
+        while (goesOn.test(chain)) {
+            for (copyLog(Cut.DRIVER); manifest.seen.equals(manifest.last); copyLog(Cut.DRIVER)) {
+                cluster.sleep(POLL);
+            }
+            completeSeenCut();
+            report();
+        }
+    }
+
+    /// A cut is logged after all its outcomes, so the feeds as they are now have them.
+    private void completeSeenCut() {
+        cluster.forEach(IntStream.rangeClosed(Cut.DRIVER + 1, manifest.shards()), PAGES_AT_ONCE, this::copyLog);
+        manifest.catalog = cluster.step(request(0).setDescribe(true)).getCatalog();
+        cluster.forEach(
+                manifest.collections().filter(group -> manifest.group(group).named > manifest.group(group).position),
+                PAGES_AT_ONCE,
+                this::copyLog);
+        manifest.last = manifest.seen;
+        writer.save();
+    }
+
+    private void report() {
+        var _ = cluster.step(request(0).setBackedUp(manifest.last.millis()));
+    }
+
+    private void copyRows(int number) {
+        Manifest.Group group = group(number);
+        while (!group.hasAllRows) {
+            BackupResponse page = cluster.step(request(number).setRowsFrom(ByteString.copyFrom(group.nextKey.array())));
+            append(
+                    new Frame(number, false, page.getEnd(), 0, page.getRecords().size()),
+                    page.getRecords().toByteArray(),
+                    () -> {
+                        group.position = group.nextKey.isEmpty() ? page.getEnd() : group.position;
+                        group.nextKey = new Bytes(page.getNext().toByteArray());
+                        group.hasAllRows = group.nextKey.isEmpty();
+                        group.horizonMillis = page.getHorizonMillis();
+                    });
+        }
+    }
+
+    /// Copies at least as far as the log goes now.
+    private void copyLog(int number) {
+        Manifest.Group group = group(number);
+        for (long end = Long.MAX_VALUE; group.position < end; ) {
+            BackupResponse page = cluster.step(request(number).setLogAfter(group.position));
+            if (page.getEnd() < group.position) {
+                throw new BackupException(
+                        "the cluster has less than its backup, so it must have been started from old copies of its disks; back it up to a new folder");
+            }
+            end = Math.min(end, page.getEnd());
+            if (page.getReached() > group.position) {
+                byte[] records = page.getRecords().toByteArray();
+                append(new Frame(number, true, group.position, page.getReached(), records.length), records, () -> {
+                    group.position = page.getReached();
+                    group.horizonMillis = page.getHorizonMillis();
+                    if (number <= manifest.shards()) {
+                        note(new Decoder(records));
+                    }
+                });
+            }
+        }
+    }
+
+    private void note(Decoder feed) {
+        while (feed.hasMore()) {
+            switch (LedgerRecords.readEntry(feed)) {
+                case LedgerRecords.Landed landed -> landed.outcome().parts().forEach(this::note);
+                case LedgerRecords.CutKept(Cut cut) -> {
+                    manifest.seen = new RestorePoint(cut.number(), cut.millis());
+                    manifest.firstMillis = cut.number() == manifest.firstCut ? cut.millis() : manifest.firstMillis;
+                }
+                case LedgerRecords.Other _ -> {}
+            }
+        }
+    }
+
+    private void note(TransactionOutcome.Share part) {
+        if (part.partState() instanceof PartState.Committed(long revision)) {
+            Manifest.Group collection = manifest.group(part.collection());
+            collection.named = Math.max(collection.named, revision);
+        }
+    }
+
+    private void append(Frame frame, byte[] records, Runnable progress) {
+        writer.append(frame, records, progress);
+        reporter.advance((long) Frame.HEAD_BYTES + records.length);
+    }
+
+    private Manifest.Group group(int number) {
+        synchronized (writer) {
+            return manifest.group(number);
+        }
+    }
+
+    private BackupRequest.Builder request(int group) {
+        return BackupRequest.newBuilder()
+                .setCluster(manifest.catalog.getCluster())
+                .setGroup(group);
+    }
+}

@@ -1,0 +1,23 @@
+package io.landfall.backup;
+
+import java.nio.file.Path;
+
+/// A backup or a restore cannot go on. The message says why, and what to do.
+public class BackupException extends RuntimeException {
+    /// The cluster no longer keeps what follows the backup.
+    public static final class FellBehind extends BackupException {
+        public FellBehind() {
+            super(
+                    "the cluster pruned changes before the backup could copy them; keep them for longer, with `landfall retention --changes TIME --feed TIME`");
+        }
+    }
+
+    public BackupException(String message) {
+        super(message);
+    }
+
+    static BackupException damaged(Path file, String how) {
+        return new BackupException("the backup is damaged: " + file + " " + how
+                + ". Use another copy of it, or make a new one with `landfall backup --full`");
+    }
+}

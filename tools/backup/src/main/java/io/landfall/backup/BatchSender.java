@@ -1,0 +1,130 @@
+package io.landfall.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.landfall.api.BackupRequest;
+import io.landfall.api.RestoreBatch;
+import io.landfall.api.RestoreStatus;
+import io.landfall.core.wire.Encoder;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/// Gathers each group's rows into numbered batches, and sends those that the group lacks: one at a time for a group,
+/// and to many groups at once. One thread calls it.
+///
+/// Invariant: where a batch ends depends only on the rows that were added, so a second run makes the same batches.
+final class BatchSender {
+    private static final int MOST_GATHERED_BYTES = 32 << 20;
+    private static final int MOST_UNANSWERED_BYTES = 48 << 20;
+    static final int BATCHES_AT_ONCE = 16;
+
+    private static final class Group {
+        final Encoder gathered = new Encoder();
+        CompletableFuture<Void> sent = CompletableFuture.completedFuture(null);
+        long batches;
+
+        /// Where an earlier run left it.
+        RestoreStatus before = RestoreStatus.getDefaultInstance();
+    }
+
+    private final ClusterAccess cluster;
+    private final String clusterName;
+    private final RestoreStatus source;
+    private final int fullBytes;
+    private final Map<Integer, Group> groups = new ConcurrentSkipListMap<>();
+    private final Semaphore unansweredBytes = new Semaphore(MOST_UNANSWERED_BYTES);
+    private final Semaphore inFlight = new Semaphore(BATCHES_AT_ONCE, true);
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private long gatheredBytes;
+
+    BatchSender(ClusterAccess cluster, String clusterName, RestoreStatus source, int fullBytes) {
+        this.cluster = cluster;
+        this.clusterName = clusterName;
+        this.source = source;
+        this.fullBytes = fullBytes;
+    }
+
+    /// Shuts applications out of the group, unless an earlier run has. Any thread may call.
+    void begin(int number) {
+        Group group = new Group();
+        group.before = load(number, source, ByteString.EMPTY);
+        groups.put(number, group);
+    }
+
+    void add(int number, Consumer<Encoder> rows) {
+        Group group = requireNonNull(groups.get(number));
+        int before = group.gathered.size();
+        rows.accept(group.gathered);
+        gatheredBytes += group.gathered.size() - before;
+        if (group.gathered.size() >= fullBytes) {
+            send(number, group);
+        } else if (gatheredBytes >= MOST_GATHERED_BYTES) {
+            groups.forEach(this::send);
+        }
+    }
+
+    /// Returns once every group has all its rows.
+    void flush() {
+        groups.forEach(this::send);
+        groups.values().forEach(group -> ClusterAccess.await(group.sent));
+    }
+
+    /// Opens the group to applications. Any thread may call, after [#flush].
+    ///
+    /// @param last a collection's revision, or a shard's horizon
+    void finish(int number, long last) {
+        RestoreStatus next = source.toBuilder()
+                .setBatches(requireNonNull(groups.get(number)).batches + 1)
+                .setFinished(true)
+                .build();
+        var _ = load(
+                number, next, ByteString.copyFrom(new Encoder().number(last).toArray()));
+    }
+
+    private void send(int number, Group group) {
+        int bytes = group.gathered.size();
+        if (bytes > 0 && ++group.batches > group.before.getBatches()) {
+            ByteString records = ByteString.copyFrom(group.gathered.buffer(), 0, bytes);
+            RestoreStatus next = source.toBuilder().setBatches(group.batches).build();
+            unansweredBytes.acquireUninterruptibly(bytes);
+            if (failure.isDone()) {
+                ClusterAccess.await(failure);
+            }
+            group.sent = group.sent
+                    .thenRunAsync(() -> load(number, next, records), cluster.executor())
+                    .whenComplete((_, thrown) -> {
+                        if (thrown != null) {
+                            failure.completeExceptionally(thrown);
+                        }
+                        unansweredBytes.release(bytes);
+                    });
+        }
+        gatheredBytes -= bytes;
+        group.gathered.release();
+    }
+
+    /// Returns where the group is, which is at least as far.
+    private RestoreStatus load(int group, RestoreStatus next, ByteString records) {
+        inFlight.acquireUninterruptibly();
+        try {
+            RestoreStatus reached = cluster.step(BackupRequest.newBuilder()
+                            .setCluster(clusterName)
+                            .setGroup(group)
+                            .setLoad(RestoreBatch.newBuilder().setProgress(next).setRecords(records)))
+                    .getProgress();
+            if (!reached.toBuilder().clearBatches().clearFinished().build().equals(source)
+                    || reached.getBatches() < next.getBatches()
+                    || (next.getFinished() && !reached.equals(next))) {
+                throw new BackupException(
+                        "something else has used the cluster since the restore began; restore into a new one");
+            }
+            return reached;
+        } finally {
+            inFlight.release();
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.landfall.backup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/// Appends to a [Chain]. Its lock guards the chain's [Manifest].
+///
+/// Invariant: the saved manifest lists only bytes that are synced, and says how far exactly those have got. So after a
+/// crash the rest is cut off, and the backup goes on from there.
+final class ChainWriter implements AutoCloseable {
+    private static final long FULL_FILE_BYTES = 256 << 20;
+    private static final long SAVE_AFTER_BYTES = 32 << 20;
+
+    private final Chain chain;
+    private final Manifest manifest;
+
+    /// Keeps manifests in order. Pages are appended while it is held.
+    private final Object saving = new Object();
+
+    private FileChannel file;
+    private long unsavedBytes;
+
+    ChainWriter(Chain chain) throws IOException {
+        this.chain = chain;
+        manifest = chain.manifest;
+        if (manifest.files.isEmpty()) {
+            manifest.files.add(0L);
+        }
+        file = openLast();
+    }
+
+    /// @param progress notes in the manifest what the frame has added
+    void append(Frame frame, byte[] records, Runnable progress) {
+        if (appendUnsaved(frame, records, progress)) {
+            save();
+        }
+    }
+
+    /// Says whether a save is due.
+    private synchronized boolean appendUnsaved(Frame frame, byte[] records, Runnable progress) {
+        long length = (long) Frame.HEAD_BYTES + records.length;
+        try {
+            if (manifest.files.getLast() >= FULL_FILE_BYTES) {
+                file.force(true);
+                file.close();
+                manifest.files.add(0L);
+                file = openLast();
+            }
+            writeFully(file, frame.encode(manifest.id, manifest.bytes(), records), manifest.files.getLast());
+            writeFully(file, ByteBuffer.wrap(records), manifest.files.getLast() + Frame.HEAD_BYTES);
+        } catch (IOException e) {
+            throw cannotWrite(e);
+        }
+        manifest.files.add(manifest.files.removeLast() + length);
+        progress.run();
+        unsavedBytes += length;
+        boolean isDue = unsavedBytes >= SAVE_AFTER_BYTES;
+        unsavedBytes = isDue ? 0 : unsavedBytes;
+        return isDue;
+    }
+
+    void save() {
+        synchronized (saving) {
+            byte[] encoded;
+            Path last;
+            synchronized (this) {
+                encoded = manifest.encode();
+                last = chain.file(manifest.files.size() - 1);
+            }
+            try {
+                sync(last);
+                saveManifest(chain.folder(), encoded);
+            } catch (IOException e) {
+                throw cannotWrite(e);
+            }
+        }
+    }
+
+    static void saveManifest(Path folder, byte[] encoded) throws IOException {
+        Path draft = folder.resolve(Chain.MANIFEST + ".new");
+        try (FileChannel channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
+            writeFully(channel, ByteBuffer.wrap(encoded), 0);
+            channel.force(true);
+        }
+        Files.move(draft, folder.resolve(Chain.MANIFEST), StandardCopyOption.ATOMIC_MOVE);
+        sync(folder);
+    }
+
+    static void sync(Path fileOrFolder) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrFolder)) {
+            channel.force(true);
+        }
+    }
+
+    private FileChannel openLast() throws IOException {
+        FileChannel opened = FileChannel.open(chain.file(manifest.files.size() - 1), CREATE, WRITE)
+                .truncate(manifest.files.getLast());
+        sync(chain.folder());
+        return opened;
+    }
+
+    private static void writeFully(FileChannel channel, ByteBuffer bytes, long at) throws IOException {
+        while (bytes.hasRemaining()) {
+            channel.write(bytes, at + bytes.position());
+        }
+    }
+
+    private BackupException cannotWrite(IOException cause) {
+        return new BackupException("cannot write to " + chain.folder() + ": " + cause.getMessage()
+                + ". What it held is still good, and the same command goes on from there");
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        file.close();
+    }
+}

@@ -1,0 +1,140 @@
+package io.landfall.backup;
+
+import io.landfall.api.BackupCatalog;
+import io.landfall.api.BackupCollection;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+
+/// What one [Chain] holds. It is replaced last, so bytes that it does not list are no part of the backup.
+final class Manifest {
+    private static final Bytes MAGIC = Bytes.of("landfall backup");
+    private static final int FORMAT = 1;
+
+    /// How far one shard or collection has been copied.
+    static final class Group {
+        boolean hasAllRows;
+
+        /// Where the next page of rows starts. Empty before the first.
+        Bytes nextKey = Bytes.EMPTY;
+
+        /// The end of its log when the first page of rows was read, and then of what has been copied of that log.
+        long position;
+
+        /// For a collection, the highest revision that a copied outcome names.
+        long named;
+
+        /// For a shard.
+        long horizonMillis;
+
+        private void write(Encoder out) {
+            out.flag(hasAllRows).bytes(nextKey).number(position).number(named).number(horizonMillis);
+        }
+
+        private static Group read(Decoder in) {
+            Group group = new Group();
+            group.hasAllRows = in.flag();
+            group.nextKey = in.bytes();
+            group.position = in.number();
+            group.named = in.number();
+            group.horizonMillis = in.number();
+            return group;
+        }
+    }
+
+    /// Random. Every checksum covers it, so that no file of another backup passes for one of this.
+    final long id;
+
+    /// The length of each file of frames.
+    final List<Long> files = new ArrayList<>();
+
+    BackupCatalog catalog;
+
+    /// The cut that was asked for once all the rows had been copied, or 0 until then. No earlier one can be restored.
+    long firstCut;
+
+    long firstMillis;
+
+    /// The latest cut in what has been copied of the first shard's feed.
+    RestorePoint seen = RestorePoint.NONE;
+
+    /// The latest of which everything has been copied.
+    RestorePoint last = RestorePoint.NONE;
+
+    private final List<Group> groups = new ArrayList<>();
+
+    Manifest(long id, BackupCatalog catalog) {
+        this.id = id;
+        this.catalog = catalog;
+    }
+
+    /// A collection that is created after the rows were copied is copied from its first change on.
+    Group group(int number) {
+        while (groups.size() < number) {
+            groups.add(new Group());
+            groups.getLast().hasAllRows = firstCut > 0;
+        }
+        return groups.get(number - 1);
+    }
+
+    int shards() {
+        return catalog.getLedgerShards();
+    }
+
+    IntStream collections() {
+        return IntStream.rangeClosed(shards() + 1, shards() + catalog.getCollectionsCount());
+    }
+
+    BackupCollection collection(int group) {
+        return catalog.getCollections(group - shards() - 1);
+    }
+
+    long bytes() {
+        return files.stream().mapToLong(length -> length).sum();
+    }
+
+    byte[] encode() {
+        Encoder out = new Encoder().bytes(MAGIC).number(FORMAT).fixed(id).array(catalog.toByteArray());
+        out.list(files, (length, o) -> o.number(length)).list(groups, Group::write);
+        out.number(firstCut)
+                .number(firstMillis)
+                .number(seen.cut())
+                .number(seen.millis())
+                .number(last.cut())
+                .number(last.millis());
+        return out.fixedInt(checksum(out.buffer(), out.size())).toArray();
+    }
+
+    static Manifest read(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int end = bytes.length - Integer.BYTES;
+        if (end <= 0 || new Decoder(bytes, end, bytes.length).fixedInt() != checksum(bytes, end)) {
+            throw BackupException.damaged(file, "fails its checksum");
+        }
+        Decoder in = new Decoder(bytes, end);
+        if (!in.bytes().equals(MAGIC) || in.number() != FORMAT) {
+            throw new BackupException(file + " was written by a later version of Landfall; use that version");
+        }
+        Manifest manifest = new Manifest(in.fixed(), BackupCatalog.parseFrom(in.array()));
+        manifest.files.addAll(in.list(Decoder::number));
+        manifest.groups.addAll(in.list(Group::read));
+        manifest.firstCut = in.number();
+        manifest.firstMillis = in.number();
+        manifest.seen = new RestorePoint(in.number(), in.number());
+        manifest.last = new RestorePoint(in.number(), in.number());
+        return manifest;
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+}
