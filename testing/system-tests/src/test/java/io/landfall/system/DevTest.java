@@ -1,12 +1,14 @@
 package io.landfall.system;
 
 import static io.landfall.system.Command.landfall;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.api.Change;
 import io.landfall.client.Draft;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,12 +91,17 @@ class DevTest {
                     .isEqualTo(LongStream.rangeClosed(1, landed.size()).boxed().toList());
             assertThat(landfall.transact("0-0-0", tx -> tx.add("b", "count", 1)).replay())
                     .isTrue();
+            Await.until(
+                    "the log is trimmed",
+                    () -> bytesIn(temp.resolve("log").toFile()) < (long) confirmed.size() * PADDING.length());
         }
-        try (Stream<Path> files = Files.walk(temp.resolve("log"))) {
-            assertThat(files.mapToLong(file -> file.toFile().length()).sum())
-                    .as("the log is trimmed")
-                    .isLessThan((long) confirmed.size() * PADDING.length());
-        }
+    }
+
+    /// Not by `Files.walk`, which throws if a trim deletes a file meanwhile.
+    private static long bytesIn(File folder) {
+        return Stream.of(requireNonNull(folder.listFiles()))
+                .mapToLong(file -> file.isDirectory() ? bytesIn(file) : file.length())
+                .sum();
     }
 
     @Test
