@@ -18,6 +18,9 @@ import java.util.concurrent.atomic.LongAdder;
 public final class PacketBudget {
     public static final long LONGEST_GAP_NANOS = 20_000_000;
 
+    /** A small machine runs out of CPU first, and its longer turns then batch at less cost than gaps would. */
+    public static final int BASE_WRITES_PER_SECOND = 5_000;
+
     /** A timer is too coarse for a shorter wait. */
     private static final long LEAST_GAP_NANOS = 100_000;
 
@@ -29,7 +32,7 @@ public final class PacketBudget {
     /** The share of a period's excess, or of its slack, that the next period corrects. */
     private static final double GAIN = 0.25;
 
-    private static final int WRITES_PER_CORE = 1_000;
+    private static final int WRITES_PER_CORE = 500;
 
     /** A packet that stays on its machine passes no device, queue or tunnel. */
     private static final int LOOPBACK_FACTOR = 8;
@@ -52,9 +55,9 @@ public final class PacketBudget {
 
     /** The default for this process. */
     public static int usualWritesPerSecond(boolean overLoopback) {
-        return WRITES_PER_CORE
-                * (Runtime.getRuntime().availableProcessors() + 1)
-                * (overLoopback ? LOOPBACK_FACTOR : 1);
+        int writes =
+                BASE_WRITES_PER_SECOND + WRITES_PER_CORE * Runtime.getRuntime().availableProcessors();
+        return overLoopback ? LOOPBACK_FACTOR * writes : writes;
     }
 
     /** Judges HOST:PORT by its text alone, since looking a name up may block. */

@@ -143,7 +143,7 @@ public final class Settings implements Cloneable {
     /**
      * The least time between two messages on a stream, so that a busy one fills them. The node does the same with its
      * answers, up to 2 ms. By default it is a quarter of the measured trip to each node and back, and 1 ms at most.
-     * It grows, up to 20 ms, while the process would otherwise send over about 1,000 packets a second for each core.
+     * It grows, up to 20 ms, while the process would otherwise send thousands of packets a second.
      */
     public Settings withLinger(Duration linger) {
         Settings copy = clone();

@@ -78,7 +78,7 @@ public final class Node implements NodeService {
         catalog = new CatalogCache(identity, platform, settings.balancing().replaceAfter(), heap::requireRoom);
         LeaderCache leaderCache = new LeaderCache(catalog::get);
         stalls = new InjectedStalls(catalog::get);
-        Network relay = new Relay(identity.node(), platform.network(), catalog::get, settings.relayAbove());
+        Network relay = new Relay(identity.node(), platform.network(), catalog::get, settings.relaying());
         DetourRouter detours =
                 new DetourRouter(identity.node(), platform.loops().getFirst(), platform.network(), relay, catalog::get);
         List<LoopServices> loops = platform.loops().stream()

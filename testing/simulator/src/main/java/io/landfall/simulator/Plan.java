@@ -4,6 +4,7 @@ import io.landfall.core.directory.BalancingSettings;
 import io.landfall.core.runtime.ProtocolSettings;
 import io.landfall.replication.RaftSettings;
 import io.landfall.server.common.NodeSettings;
+import io.landfall.server.common.RelaySettings;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.Arrays;
@@ -94,11 +95,13 @@ record Plan(
                         ? usual.balancing()
                         : new BalancingSettings(
                                 Duration.ofSeconds(world.pick(List.of(1, 2, 4))), world.pick(List.of(1, 8)), 1),
-                usual.relayAbove());
+                usual.relaying());
     }
 
     /// The same, with messages relayed as in a large cluster.
-    Plan relayed() {
+    ///
+    /// @param aboveWrites see [RelaySettings]. A small number has nodes begin and cease to relay all through a run
+    Plan relayed(int aboveWrites) {
         return new Plan(
                 nodes,
                 ledgerShards,
@@ -110,7 +113,7 @@ record Plan(
                 faultGap,
                 length,
                 segmentBytes,
-                settings.withRelayAbove(0),
+                settings.withRelaying(new RelaySettings(0, aboveWrites)),
                 retention);
     }
 

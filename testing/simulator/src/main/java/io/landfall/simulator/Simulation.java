@@ -92,7 +92,7 @@ public final class Simulation {
         }
         hasFormerMembers = seed >= FIRST_WITH_FORMER_MEMBERS;
         Plan drawn = Plan.draw(world);
-        plan = seed < 0 ? drawn.relayed() : hasFormerMembers ? drawn.calm() : drawn;
+        plan = seed < 0 ? drawn.relayed(20 * Math.floorMod(seed, 3)) : hasFormerMembers ? drawn.calm() : drawn;
         boolean skewed = plan.faults().contains(Fault.CLOCK_SKEW);
         Conditions conditions = skewed ? Conditions.ANY_FAULTS_AND_SKEWED_CLOCKS : Conditions.ANY_FAULTS;
         diary = new Diary(world, History.builder(conditions.withRetention(plan.retention())), narration);

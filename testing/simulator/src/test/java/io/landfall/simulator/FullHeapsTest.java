@@ -85,7 +85,7 @@ class FullHeapsTest {
                 usual.maxTimeout(),
                 usual.maxHold(),
                 usual.balancing().withMostGroups(mostGroups),
-                usual.relayAbove());
+                usual.relaying());
     }
 
     private static void assertIsRefused(Answer answer) {

@@ -17,6 +17,7 @@ import io.landfall.api.Transaction;
 import io.landfall.checker.Conditions;
 import io.landfall.checker.History;
 import io.landfall.server.common.NodeSettings;
+import io.landfall.server.common.RelaySettings;
 import io.landfall.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -284,7 +285,7 @@ class LateCommitTest {
 
     private void form(int nodes, boolean relayed) {
         NodeSettings usual = NodeSettings.defaults();
-        NodeSettings settings = relayed ? usual.withRelayAbove(0) : usual;
+        NodeSettings settings = relayed ? usual.withRelaying(RelaySettings.alwaysAbove(0)) : usual;
         Plan plan = new Plan(
                 nodes, 1, COLLECTIONS, 0, 0, 0, List.of(), Duration.ZERO, Duration.ZERO, 1 << 20, settings, false);
         cluster = new SimulatedCluster(world, plan);

@@ -56,7 +56,7 @@ class ReplacedMemberTest {
                         usual.maxTimeout(),
                         usual.maxHold(),
                         balancing,
-                        usual.relayAbove()));
+                        usual.relaying()));
         scene.workload.create("orders");
         scene.world.runFor(A_WHILE);
         var _ = scene.cluster

@@ -161,7 +161,7 @@ class SickNodePlacementTest {
                 usual.maxTimeout(),
                 usual.maxHold(),
                 new BalancingSettings(replaceAfter, 8, 300),
-                usual.relayAbove());
+                usual.relaying());
         Plan plan = new Plan(
                 NODES, 2, COLLECTIONS, 0, 0, 0, List.of(), Duration.ZERO, Duration.ZERO, 1 << 20, settings, false);
         cluster = new SimulatedCluster(world, plan);

@@ -155,7 +155,7 @@ class SlowRoundsTest {
                 usual.maxTimeout(),
                 usual.maxHold(),
                 usual.balancing(),
-                usual.relayAbove());
+                usual.relaying());
         return new Plan(
                 5,
                 3,

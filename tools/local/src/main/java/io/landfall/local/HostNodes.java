@@ -1,5 +1,6 @@
 package io.landfall.local;
 
+import io.landfall.api.PacketBudget;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -12,6 +13,9 @@ import java.util.List;
 
 /// This machine's share of a cluster on many [Hosts]. Node i keeps its data, log and pid in `node-i` of one folder.
 public final class HostNodes {
+    /// Half of this goes on the probes of a node's cell, which no gap holds back.
+    private static final int LEAST_PACKET_BUDGET = 640;
+
     private static final Duration START_LIMIT = Duration.ofMinutes(2);
 
     private final Path dir;
@@ -33,6 +37,10 @@ public final class HostNodes {
         NodeJvm jvm = NodeJvm.onThisMachine(host.nodes());
         if (jvm.isCrowded() && nodeOptions.stream().noneMatch(option -> option.startsWith("--beat"))) {
             options.addAll(List.of("--beat", Integer.toString(jvm.crowdedBeatMillis())));
+        }
+        if (host.nodes() > 1 && nodeOptions.stream().noneMatch(option -> option.startsWith("--packet-budget"))) {
+            int share = PacketBudget.usualWritesPerSecond(PacketBudget.isLoopback(host.peer(0))) / host.nodes();
+            options.addAll(List.of("--packet-budget", Integer.toString(Math.max(share, LEAST_PACKET_BUDGET))));
         }
         options.addAll(nodeOptions);
         List<LocalNode> nodes = new ArrayList<>();

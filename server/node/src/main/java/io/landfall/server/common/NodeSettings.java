@@ -1,5 +1,6 @@
 package io.landfall.server.common;
 
+import io.landfall.api.PacketBudget;
 import io.landfall.core.directory.BalancingSettings;
 import io.landfall.core.runtime.ProtocolSettings;
 import io.landfall.replication.RaftSettings;
@@ -9,16 +10,13 @@ import java.time.Duration;
 ///
 /// @param maxTimeout the longest `timeout` that a transaction may ask for
 /// @param maxHold the longest `hold` that a transaction may ask for
-/// @param relayAbove in a cluster of more nodes than this, the protocol's messages go through other nodes
 public record NodeSettings(
         ProtocolSettings protocol,
         RaftSettings raft,
         Duration maxTimeout,
         Duration maxHold,
         BalancingSettings balancing,
-        int relayAbove) {
-    private static final int RELAY_ABOVE = 128;
-
+        RelaySettings relaying) {
     public static NodeSettings defaults() {
         return new NodeSettings(
                 ProtocolSettings.defaults(),
@@ -26,10 +24,10 @@ public record NodeSettings(
                 Duration.ofMinutes(1),
                 Duration.ofMinutes(1),
                 BalancingSettings.defaults(),
-                RELAY_ABOVE);
+                RelaySettings.whenNeeded(PacketBudget.BASE_WRITES_PER_SECOND));
     }
 
-    public NodeSettings withRelayAbove(int nodes) {
-        return new NodeSettings(protocol, raft, maxTimeout, maxHold, balancing, nodes);
+    public NodeSettings withRelaying(RelaySettings next) {
+        return new NodeSettings(protocol, raft, maxTimeout, maxHold, balancing, next);
     }
 }

@@ -1,10 +1,14 @@
 package io.landfall.server.messaging;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.landfall.core.directory.Catalog;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
+import io.landfall.server.common.RelaySettings;
 import io.landfall.server.messaging.RelayGrid.Stop;
 import io.netty.buffer.ByteBuf;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,8 +16,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// Carries the protocol's messages through the [RelayGrid] once a cluster is large. Every coordinator talks to every
-/// collection, so sent directly each message would have a packet, and each pair of nodes a connection, to itself.
+/// Carries the protocol's messages through the [RelayGrid] while the [RelayDemand] of either end calls for it. Every
+/// coordinator talks to every
+/// collection, so in a large and busy cluster each message would otherwise have a packet to itself.
 ///
 /// A stop that does not answer, or cannot send, is passed over, and each hop leaves a message fewer stops. So nodes
 /// need not agree on the grid, and a failure on the way only loses messages, which their senders repeat.
@@ -28,39 +33,50 @@ public final class Relay implements Network {
 
     private static final List<Channel> CARRIED = List.of(Channel.APPLICATION, Channel.DETOUR);
 
-    private record Journey(int from, int to, Channel channel) {}
+    /// Added to a message's channel.
+    private static final int SENDER_NEEDS_RELAY = 0x80;
+
+    /// A layout looks at every group, and the catalog may change for each in turn.
+    private static final long LAYOUT_LASTS_NANOS = SECONDS.toNanos(1);
+
+    private record Journey(int from, int to, Channel channel, boolean senderNeedsRelay) {}
 
     /// @param grid null in a cluster that is too small for one
-    private record Layout(Catalog of, @Nullable RelayGrid grid) {}
+    private record Layout(
+            Catalog of, long madeNanos, @Nullable RelayGrid grid) {}
 
     private final int self;
     private final Network network;
     private final Supplier<Catalog> catalog;
     private final int aboveNodes;
     private final RelayLiveness neighbours;
-    private volatile Layout layout;
+    private final RelayDemand demand;
+    private volatile @Nullable Layout layout;
     private final Map<Channel, Receiver> receivers = new ConcurrentHashMap<>();
 
     /// Passes other nodes' messages on from now, even before this node has started.
-    ///
-    /// @param aboveNodes a cluster of no more nodes than this sends directly
-    public Relay(int self, Network network, Supplier<Catalog> catalog, int aboveNodes) {
+    public Relay(int self, Network network, Supplier<Catalog> catalog, RelaySettings settings) {
         this.self = self;
         this.network = network;
         this.catalog = catalog;
-        this.aboveNodes = aboveNodes;
+        this.aboveNodes = settings.aboveNodes();
+        demand = new RelayDemand(settings.aboveWrites());
         neighbours = new RelayLiveness(network);
-        layout = layOut(catalog.get());
         network.listen(Channel.RELAYED, this::arrived);
     }
 
     @Override
     public void send(Loop loop, int toNode, Channel channel, int key, Consumer<ByteBuf> writer) {
-        if (grid() == null || toNode == self || !CARRIED.contains(channel)) {
-            network.send(loop, toNode, channel, key, writer);
-        } else {
-            var _ = passOn(loop, new Journey(self, toNode, channel), Stop.FIRST_PORTER.ordinal(), key, writer);
+        if (toNode != self && toNode >= 0 && CARRIED.contains(channel) && grid(loop) != null) {
+            long now = loop.nanoTime();
+            boolean needsRelay = demand.countAndJudge(toNode, now);
+            if (needsRelay || demand.isNeededBy(toNode, now)) {
+                var _ = passOn(
+                        loop, new Journey(self, toNode, channel, needsRelay), Stop.FIRST_PORTER.ordinal(), key, writer);
+                return;
+            }
         }
+        network.send(loop, toNode, channel, key, writer);
     }
 
     @Override
@@ -78,19 +94,23 @@ public final class Relay implements Network {
         }
         int from = message.readInt();
         int to = message.readInt();
-        int channel = message.readUnsignedByte();
+        int marked = message.readUnsignedByte();
+        int channel = marked & ~SENDER_NEEDS_RELAY;
         int nextStop = message.readUnsignedByte();
         if (from < 0 || to < 0 || channel >= CARRIED.size()) {
             return;
         }
         Receiver own = receivers.get(CARRIED.get(channel));
         if (to == self) {
+            if (marked != channel) {
+                demand.heardNeedOf(from, loop.nanoTime());
+            }
             if (own != null) {
                 own.receive(loop, from, key, message);
             }
             return;
         }
-        Journey journey = new Journey(from, to, CARRIED.get(channel));
+        Journey journey = new Journey(from, to, CARRIED.get(channel), marked != channel);
         Consumer<ByteBuf> writer = frame -> frame.writeBytes(message, message.readerIndex(), message.readableBytes());
         if (nextStop == RETURNED) {
             carry(loop, to, journey, STOPS.length, key, writer);
@@ -103,7 +123,7 @@ public final class Relay implements Network {
     private boolean passOn(Loop loop, Journey journey, int firstStop, int key, Consumer<ByteBuf> writer) {
         int from = journey.from;
         int to = journey.to;
-        RelayGrid grid = grid();
+        RelayGrid grid = grid(loop);
         for (int stop = firstStop; stop < STOPS.length; stop++) {
             int node = grid == null ? to : grid.nodeAt(STOPS[stop], from, to);
             if (node == self) {
@@ -118,7 +138,7 @@ public final class Relay implements Network {
                     && first != self
                     && from != self
                     && neighbours.passesOn(loop, first, key)) {
-                // The fault may lie only between this corner and that machine, so the first porter tries from there.
+                // The fault may lie only between this hub and that machine, so the first porter tries from there.
                 carry(loop, first, journey, Stop.DESTINATION.ordinal(), key, writer);
                 return true;
             }
@@ -135,24 +155,31 @@ public final class Relay implements Network {
                 key,
                 frame -> writer.accept(frame.writeInt(journey.from)
                         .writeInt(journey.to)
-                        .writeByte(CARRIED.indexOf(journey.channel))
+                        .writeByte(
+                                CARRIED.indexOf(journey.channel) | (journey.senderNeedsRelay ? SENDER_NEEDS_RELAY : 0))
                         .writeByte(nextStop)));
     }
 
-    private @Nullable RelayGrid grid() {
+    private @Nullable RelayGrid grid(Loop loop) {
         Layout known = layout;
         Catalog latest = catalog.get();
-        if (!known.of.equals(latest)) {
-            known = known.of.nodes().equals(latest.nodes()) ? new Layout(latest, known.grid) : layOut(latest);
+        if (known == null || (!known.of.equals(latest) && loop.nanoTime() - known.madeNanos >= LAYOUT_LASTS_NANOS)) {
+            known = new Layout(latest, loop.nanoTime(), layOut(latest));
             layout = known;
         }
         return known.grid;
     }
 
-    private Layout layOut(Catalog of) {
-        List<Catalog.Node> nodes = of.nodes();
-        return new Layout(
-                of, nodes.stream().filter(Catalog.Node::isActive).count() > aboveNodes ? new RelayGrid(nodes) : null);
+    private @Nullable RelayGrid layOut(Catalog of) {
+        if (of.nodes().stream().filter(Catalog.Node::isActive).count() <= aboveNodes) {
+            return null;
+        }
+        BitSet leaders = new BitSet();
+        of.groups().stream()
+                .mapToInt(Catalog.Group::home)
+                .filter(home -> home >= 0)
+                .forEach(leaders::set);
+        return new RelayGrid(of.nodes(), leaders);
     }
 
     @Override

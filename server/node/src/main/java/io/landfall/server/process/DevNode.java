@@ -51,7 +51,7 @@ final class DevNode implements Backend {
 
     private final DevFolder folder;
     private final String cluster;
-    private final NodeSettings settings = new SettingsOptions().toSettings();
+    private final NodeSettings settings = new SettingsOptions().toSettings(HOST + ":0");
     private final MemoryBudget budget =
             MemoryBudget.forHeap(Runtime.getRuntime().maxMemory());
     private final CompletableFuture<String> address = new CompletableFuture<>();

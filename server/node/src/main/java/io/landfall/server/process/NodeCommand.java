@@ -137,7 +137,7 @@ public class NodeCommand implements Callable<Integer> {
                 settings.writesPerSecond(peers),
                 testFaults,
                 keepHistory,
-                settings.toSettings());
+                settings.toSettings(peers));
     }
 
     private static HostAndPort address(String option, String text) {

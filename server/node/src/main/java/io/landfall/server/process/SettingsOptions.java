@@ -8,6 +8,7 @@ import io.landfall.core.runtime.ProtocolSettings;
 import io.landfall.replication.RaftSettings;
 import io.landfall.replication.loop.NettyLoops;
 import io.landfall.server.common.NodeSettings;
+import io.landfall.server.common.RelaySettings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -76,11 +77,14 @@ final class SettingsOptions {
     @Option(names = "--ignore-load", description = "Moves no leader or collection because of its load.")
     boolean ignoreLoad;
 
+    /// Saves connections and packets in a cluster whose load would not yet call for relays. Off, because each relayed
+    /// message waits for another hop. Turn it on to test relays on a few nodes. See journal/hubs.md.
     @Option(
             names = "--relay-above",
             paramLabel = "N",
-            description = "Clusters of more nodes relay their messages, so that they batch (${DEFAULT-VALUE}).")
-    int relayAbove = USUAL.relayAbove();
+            description = "Clusters of more nodes always relay their messages (only busy nodes of over 128 do).")
+    @Nullable
+    Integer relayAbove;
 
     @Option(
             names = "--beat",
@@ -93,7 +97,7 @@ final class SettingsOptions {
             names = "--packet-budget",
             paramLabel = "N",
             description = "Beyond this many socket writes a second, messages wait to share one"
-                    + " (1,000 for each core and 1,000 more; eight times that on loopback).")
+                    + " (5,000, and 500 for each core; eight times that on loopback).")
     @Nullable
     Integer packetBudget;
 
@@ -126,7 +130,7 @@ final class SettingsOptions {
                 : (int) within("--packet-budget", packetBudget, 100, 100_000_000);
     }
 
-    NodeSettings toSettings() {
+    NodeSettings toSettings(String peerAddress) {
         ProtocolSettings protocol = new ProtocolSettings(
                 (int) within("--depth", depth, 1, 512),
                 max(USUAL.protocol().turn(), beat().multipliedBy(BEATS_PER_TURN)),
@@ -159,7 +163,9 @@ final class SettingsOptions {
                                         ? Double.MAX_VALUE
                                         : USUAL.balancing().leastLoad())
                         .forHeap(Runtime.getRuntime().maxMemory()),
-                (int) within("--relay-above", relayAbove, 0, 1_000_000));
+                relayAbove == null
+                        ? RelaySettings.whenNeeded(writesPerSecond(peerAddress))
+                        : RelaySettings.alwaysAbove((int) within("--relay-above", relayAbove, 0, 1_000_000)));
     }
 
     private static long within(String option, long value, long least, long most) {

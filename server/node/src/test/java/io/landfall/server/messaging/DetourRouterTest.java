@@ -9,6 +9,7 @@ import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Ticket;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network;
+import io.landfall.server.common.RelaySettings;
 import io.landfall.server.monitoring.ManualLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -202,7 +203,7 @@ class DetourRouterTest {
 
         Peer(int self, Catalog catalog, int relayAbove) {
             this.self = self;
-            relay = new Relay(self, this, () -> catalog, relayAbove);
+            relay = new Relay(self, this, () -> catalog, RelaySettings.alwaysAbove(relayAbove));
             detours = new DetourRouter(self, loop, this, relay, () -> catalog);
             Receiver own = (_, from, key, message) -> received.add(List.of(
                     from, key, message.isReadable(Integer.BYTES) ? message.readInt() : 0, message.readableBytes()));

@@ -3,14 +3,18 @@ package io.landfall.server.messaging;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.landfall.api.PacketBudget;
 import io.landfall.core.directory.Catalog;
 import io.landfall.replication.loop.Loop;
 import io.landfall.replication.loop.NettyLoops;
 import io.landfall.replication.net.Network;
+import io.landfall.server.common.RelaySettings;
+import io.landfall.server.messaging.RelayGrid.Stop;
 import io.landfall.server.monitoring.ManualLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +37,12 @@ class RelayTest {
                     .toList(),
             1);
 
+    private static final Catalog SEPARATE_MACHINES = Catalog.founded(
+            IntStream.range(0, NODES)
+                    .mapToObj(id -> new Catalog.Node(id, "api" + id, "peer" + id, "z" + id % 3, "m" + id))
+                    .toList(),
+            40);
+
     @AutoClose
     private final NettyLoops loops = new NettyLoops(1, NettyLoops.USUAL_BEAT);
 
@@ -46,6 +56,52 @@ class RelayTest {
 
         assertThat(wires).allMatch(wire -> wire.peers.size() <= 2 * 6 + PER_MACHINE);
         assertThat(wires).filteredOn(wire -> wire.peers.size() > 1).hasSize(NODES / PER_MACHINE);
+    }
+
+    @Test
+    void betweenSeparateMachinesThereIsOneStopWhichLeadsNothingAndServesBothDirections() {
+        BitSet leaders = new BitSet();
+        SEPARATE_MACHINES.groups().forEach(group -> leaders.set(group.home()));
+        RelayGrid grid = new RelayGrid(SEPARATE_MACHINES.nodes(), leaders);
+        Set<Integer> hubs = new HashSet<>();
+        for (int from = 0; from < NODES; from++) {
+            for (int to = 0; to < from; to++) {
+                int hub = grid.nodeAt(Stop.HUB, from, to);
+                hubs.add(hub);
+                assertThat(grid.nodeAt(Stop.HUB, to, from)).isEqualTo(hub);
+                assertThat(grid.nodeAt(Stop.FIRST_PORTER, from, to)).isEqualTo(from);
+                assertThat(grid.nodeAt(Stop.LAST_PORTER, from, to)).isEqualTo(to);
+            }
+        }
+        assertThat(hubs).hasSizeGreaterThan(NODES / 3).noneMatch(leaders::get);
+    }
+
+    @Test
+    void onlyANodeWithMoreLinksThanItsBudgetServesRelaysAndIsAnsweredThatWayUntilItIsLightAgain() {
+        ManualLoop loop = new ManualLoop();
+        List<Relay> relays = relays(SEPARATE_MACHINES, RelaySettings.whenNeeded(8_000));
+        int busy = SEPARATE_MACHINES.groups().getLast().home();
+        Runnable askAllAndHear = () -> {
+            wires.forEach(wire -> wire.peers.clear());
+            for (int other = 0; other < NODES; other++) {
+                relays.get(busy).send(loop, other, Network.Channel.APPLICATION, 0, _ -> {});
+                relays.get(other).send(loop, busy, Network.Channel.APPLICATION, 0, _ -> {});
+            }
+            loop.run(PacketBudget.LONGEST_GAP_NANOS);
+        };
+        askAllAndHear.run();
+        assertThat(wires.get(busy).peers).hasSize(NODES - 1);
+
+        IntStream.range(0, 10).forEach(_ -> askAllAndHear.run());
+        assertThat(wires.get(busy).peers).hasSizeLessThanOrEqualTo(12);
+        assertThat(wires).filteredOn(wire -> wire.peers.contains(busy)).hasSizeLessThanOrEqualTo(12);
+
+        for (int second = 0; second < 5; second++) {
+            loop.run(SECONDS.toNanos(1));
+            askAllAndHear.run();
+        }
+        assertThat(wires.get(busy).peers).hasSize(NODES - 1);
+        assertThat(wires).filteredOn(wire -> wire.peers.contains(busy)).hasSize(NODES - 1);
     }
 
     @Test
@@ -140,8 +196,12 @@ class RelayTest {
     }
 
     private List<Relay> relays(int relayAbove) {
+        return relays(CATALOG, RelaySettings.alwaysAbove(relayAbove));
+    }
+
+    private List<Relay> relays(Catalog catalog, RelaySettings settings) {
         return wires.stream()
-                .map(wire -> new Relay(wire.self, wire, () -> CATALOG, relayAbove))
+                .map(wire -> new Relay(wire.self, wire, () -> catalog, settings))
                 .toList();
     }
 
