@@ -107,6 +107,11 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         this.identityResolver = identityResolver;
         this.loops = new NettyLoops(options.loops(), options.beat());
         String peer = options.self().getPeer();
+        // A cluster on one machine shares its cores and its disk, so there a beat always saves something for the
+        // others.
+        if (!PacketBudget.isLoopback(peer)) {
+            CoreShortage.watch(loops::setCoreShortage);
+        }
         KeyFolder keys = options.apiSettings().keys();
         PeerTls tls = keys == null ? null : CertificateWatcher.start(keys);
         this.network = NettyNetwork.bind(loops, peer, bindAddress(peer).toString(), tls, startup::invited);

@@ -36,6 +36,7 @@ final class LoopLoad {
     private volatile long retryAtNanos;
     private volatile double threads;
     private volatile boolean light;
+    private volatile double coreShortage = 1;
 
     LoopLoad(int loops, long nowNanos) {
         this.loops = loops;
@@ -66,6 +67,10 @@ final class LoopLoad {
         light = loops > 1 && threads < LIGHT_THREADS && nowNanos - retryAtNanos >= 0;
     }
 
+    void setCoreShortage(double shortage) {
+        coreShortage = shortage;
+    }
+
     boolean isLight() {
         return light;
     }
@@ -75,8 +80,9 @@ final class LoopLoad {
         return threads / loops;
     }
 
-    /// How much of its beat a loop should take, from 0 to 1. With little to do it gains nothing by waiting for more.
+    /// How much of its beat a loop should take, from 0 to 1. With little to do, or with cores to spare, it gains
+    /// nothing by waiting for more.
     double beatShare() {
-        return light ? 0 : Math.min(1, share() / FULL_BEAT_SHARE);
+        return light ? 0 : coreShortage * Math.min(1, share() / FULL_BEAT_SHARE);
     }
 }

@@ -52,6 +52,11 @@ public final class NettyLoops implements AutoCloseable {
         return (long) (load.beatShare() * network.beatNanos());
     }
 
+    /// From 0, at which the machine has cores to spare and no loop waits for more work, to 1, which it is until set.
+    public void setCoreShortage(double shortage) {
+        load.setCoreShortage(shortage);
+    }
+
     public NettyLoop network() {
         return network;
     }

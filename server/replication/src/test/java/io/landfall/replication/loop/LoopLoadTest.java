@@ -40,6 +40,15 @@ class LoopLoadTest {
         assertThat(work(5000, 1.6, 0.1) + work(60, 0, 0)).isZero();
     }
 
+    @Test
+    void busyLoopsTakeNoBeatWhileTheMachineHasCoresToSpare() {
+        work(1000, 1.6, 0.1);
+        load.setCoreShortage(0);
+        assertThat(load.beatShare()).isZero();
+        load.setCoreShortage(0.5);
+        assertThat(load.beatShare()).isEqualTo(0.5);
+    }
+
     /// Takes four turns in each millisecond, and returns in how many of those the load was light.
     private int work(int millis, double threads, double waitMillis) {
         int light = 0;

@@ -1,0 +1,49 @@
+package io.landfall.server.process;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleConsumer;
+
+/// Says how short of cores the machine or the container is, from 0 to 1. A beat only saves CPU, so the loops take that
+/// share of it. See `journal/beat-when-busy.md`.
+final class CoreShortage {
+    private static final Duration PERIOD = Duration.ofMillis(250);
+
+    /// Threads begin to wait for a core well before all cores are busy.
+    private static final double EASY_LOAD = 0.6;
+
+    private static final double FULL_LOAD = 0.85;
+
+    /// Reading the machine's load takes a millisecond, which would be much of what a node this idle uses.
+    private static final double IDLE_LOAD = 0.05;
+
+    private CoreShortage() {}
+
+    static void watch(DoubleConsumer listener) {
+        Thread.ofPlatform().daemon().name("core-watch").start(() -> {
+            OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+            double shortage = 1;
+            while (true) {
+                long startNanos = System.nanoTime();
+                long usedNanos = system.getProcessCpuTime();
+                LockSupport.parkNanos(PERIOD.toNanos());
+                // The process may be confined to a few cores of an idle machine.
+                double own = (double) (system.getProcessCpuTime() - usedNanos)
+                        / (System.nanoTime() - startNanos)
+                        / system.getAvailableProcessors();
+                shortage = next(shortage, own < IDLE_LOAD ? own : Math.max(own, system.getCpuLoad()));
+                listener.accept(shortage);
+            }
+        });
+    }
+
+    /// It goes halfway, since a beat lowers the load that called for it.
+    ///
+    /// @param load the share of the cores that was busy. One that makes no sense counts as full
+    static double next(double shortage, double load) {
+        double latest = load >= 0 ? Math.clamp((load - EASY_LOAD) / (FULL_LOAD - EASY_LOAD), 0, 1) : 1;
+        return (shortage + latest) / 2;
+    }
+}
