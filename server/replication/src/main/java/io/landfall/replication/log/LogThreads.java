@@ -5,12 +5,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /// The threads of a real node's log.
 final class LogThreads implements FileSharedLog.Workers {
     private final ExecutorService writer = threads("log-writer", 1);
     private final ExecutorService background = threads("log-reader", 2);
     private final ExecutorService upkeep = threads("log-upkeep", 1);
+    private final SyncPace pace = new SyncPace(System.nanoTime());
 
     @Override
     public Executor writer() {
@@ -25,6 +27,11 @@ final class LogThreads implements FileSharedLog.Workers {
     @Override
     public Executor upkeep() {
         return upkeep;
+    }
+
+    @Override
+    public void pace(int lastBatchBytes) {
+        LockSupport.parkNanos(pace.waitNanos(lastBatchBytes, System.nanoTime()));
     }
 
     @Override

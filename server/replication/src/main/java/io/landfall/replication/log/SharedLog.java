@@ -45,7 +45,8 @@ public interface SharedLog extends AutoCloseable {
     /// none. A replay stops at damage, and would lose all that follows it.
     long damageEnd();
 
-    /// From now on, tells how many nanoseconds each write and its fsync took. One thread calls at a time.
+    /// From now on, tells this listener too how many nanoseconds each write and its fsync took. One thread calls at a
+    /// time.
     void timeSyncs(LongConsumer nanos);
 
     /// The position of the oldest block that is kept.

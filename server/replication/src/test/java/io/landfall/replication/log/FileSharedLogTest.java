@@ -194,6 +194,24 @@ class FileSharedLogTest {
         }
     }
 
+    @Test
+    void onlyALogOfSmallBatchesWritesZerosAhead(@TempDir Path folder) throws IOException {
+        assertThat(writesZeros(folder.resolve("small"), 4_000)).isTrue();
+        assertThat(writesZeros(folder.resolve("large"), 40_000)).isFalse();
+    }
+
+    private static boolean writesZeros(Path folder, int batchBytes) throws IOException {
+        Disk disk = new RealDisk(folder);
+        try (SharedLog log =
+                new FileSharedLog(disk, new DurablePosition.InMemory(), new LogThreads(), new Random(), 8 << 20)) {
+            log.replay((_, _) -> {});
+            while (log.end() < 1_200_000) {
+                appendAndWait(log, new byte[batchBytes]);
+            }
+        }
+        return disk.list().stream().anyMatch(name -> name.startsWith("zeros"));
+    }
+
     private static long appendAndWait(SharedLog log, byte[] block) {
         CompletableFuture<Long> position = new CompletableFuture<>();
         log.append(Unpooled.wrappedBuffer(block), position::complete);

@@ -1,0 +1,42 @@
+package io.landfall.replication.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/// Spaces the syncs of a busy log. Each costs the same CPU and about a block of padding whatever it carries, and a
+/// quick
+/// disk would take thousands a second. A log that is not busy never waits. See `journal/slow-seconds.md`.
+final class SyncPace {
+    static final long GAP_NANOS = MILLISECONDS.toNanos(1);
+    static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
+
+    /// In a period. That is 10 MB/s, at which a round takes several gaps anyway.
+    private static final int BUSY_BYTES = 1 << 20;
+
+    /// Waiting after a larger batch would save little. Nor does it make a log busy, as it may be one caller's.
+    private static final int FULL_BATCH_BYTES = 256 << 10;
+
+    private long periodStart;
+    private long periodBytes;
+    private boolean isBusy;
+    private long batchStart;
+
+    SyncPace(long nowNanos) {
+        periodStart = nowNanos;
+    }
+
+    /// How long to wait before taking the next batch.
+    ///
+    /// @param lastBatchBytes of the batch that was taken after the last call, or 0 if there was none
+    long waitNanos(int lastBatchBytes, long nowNanos) {
+        if (nowNanos - periodStart >= PERIOD_NANOS) {
+            isBusy = periodBytes >= BUSY_BYTES && nowNanos - periodStart < 2 * PERIOD_NANOS;
+            periodStart = nowNanos;
+            periodBytes = 0;
+        }
+        boolean isSmall = lastBatchBytes > 0 && lastBatchBytes < FULL_BATCH_BYTES;
+        periodBytes += isSmall ? lastBatchBytes : 0;
+        long wait = isBusy && isSmall ? Math.max(0, batchStart + GAP_NANOS - nowNanos) : 0;
+        batchStart = nowNanos + wait;
+        return wait;
+    }
+}
