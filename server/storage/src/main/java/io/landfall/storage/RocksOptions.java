@@ -33,7 +33,7 @@ final class RocksOptions implements AutoCloseable {
 
     /// More than a usual load writes between two checkpoints of the log, each of which flushes. Every other flush would
     /// make the runs smaller, and so add to the times that compaction rewrites each row.
-    private static final long ALL_BUFFERS_BYTES = 400 * SCALED_MIB;
+    static final long ALL_BUFFERS_BYTES = 400 * SCALED_MIB;
 
     /// For the [WriteBuffers]. As [#ALL_BUFFERS_BYTES], it should last from one checkpoint to the next.
     static final long WRITE_BUFFERS_BYTES = 320 * SCALED_MIB;

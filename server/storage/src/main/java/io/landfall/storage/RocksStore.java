@@ -58,6 +58,9 @@ public final class RocksStore implements Store {
     private final StoreWorkers settingAside = new StoreWorkers("set-aside", 1);
     private final StoreWorkers upkeep = new StoreWorkers("upkeep", 4);
 
+    /// The flush that has been asked for and has not begun. Guarded by this.
+    private @Nullable CompletableFuture<Void> nextFlush;
+
     private RocksStore(Database database, Generations generations, long filterBytes, long bufferBytes) {
         this.database = database;
         this.generations = generations;
@@ -207,14 +210,23 @@ public final class RocksStore implements Store {
         return ReadSnapshot.now(database, generations, group);
     }
 
-    /// Flushes that queue up behind one another find little or nothing left to do.
+    /// All who ask before a flush has begun share it. Under load each would find new rows, and leave tiny runs to
+    /// merge.
     @Override
-    public CompletableFuture<Void> flush() {
-        return run(flushes, () -> {
-            buffers.dropIdleIndexes();
-            buffers.drainAll(_ -> true);
-            database.flush();
-        });
+    public synchronized CompletableFuture<Void> flush() {
+        if (nextFlush == null) {
+            nextFlush = run(flushes, this::flushNow);
+        }
+        return nextFlush.copy();
+    }
+
+    private void flushNow() {
+        synchronized (this) {
+            nextFlush = null;
+        }
+        buffers.dropIdleIndexes();
+        buffers.drainAll(_ -> true);
+        database.flush();
     }
 
     @Override
@@ -259,6 +271,11 @@ public final class RocksStore implements Store {
     @Override
     public long oldestFlush() {
         return StoreWorkers.oldestTask(List.of(flushes));
+    }
+
+    /// Hears how long each write to the node's log took, and gives way on the disk while those are slow.
+    public void noteLogSync(long nanos) {
+        database.backgroundRate().diskShare().noteLogSync(nanos);
     }
 
     /// Nothing is written until the task has ended, on each thread that writes. It is a fault, for tests.

@@ -67,6 +67,23 @@ class WriteBuffersTest {
     }
 
     @Test
+    void aSharedFlushKeepsTheWriteOfEachWhoAskedForIt() {
+        List<CompletableFuture<Void>> flushes = new ArrayList<>();
+        for (int group = 0; group < GROUPS; group++) {
+            store.write(group, rows -> rows.put(Table.STATE, APPLIED, bytes("1")))
+                    .join();
+            flushes.add(store.flush());
+        }
+        flushes.forEach(CompletableFuture::join);
+        close();
+        open();
+        for (int group = 0; group < GROUPS; group++) {
+            assertThat(store.<String>readNow(group, rows -> "" + text(rows.get(Table.STATE, APPLIED))))
+                    .isEqualTo("1");
+        }
+    }
+
+    @Test
     void readsSeeEveryWriteAndACrashLeavesEachGroupAsOneOfItsWritesDid() {
         for (int group = 0; group < GROUPS; group++) {
             moments.add(new ArrayList<>(List.of(new TreeMap<>())));

@@ -211,6 +211,9 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
 
     @Override
     public Node startNode(NodeIdentity identity, SharedLog log, Store store) {
+        if (store instanceof RocksStore rocks) {
+            log.timeSyncs(rocks::noteLogSync);
+        }
         if (options.keepHistory()) {
             CatalogCache.keepHistory(store).join();
         }

@@ -1,0 +1,54 @@
+package io.landfall.storage;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+/// How much of their usual rate flushes and compactions may use. It falls while the log's syncs are unusually slow.
+///
+/// A disk that is at its limit delays every write alike, but callers wait only for the log's. The store can hold some
+/// seconds of rows in memory, and write them once the disk has recovered. See `journal/slow-seconds.md`.
+final class DiskShare {
+    static final int STEPS_PER_SECOND = 10;
+    static final double LEAST = 1 / 8.0;
+
+    /// Flushes keep up at this share, which is the least that they get in the long run.
+    static final double ENOUGH = 0.6;
+
+    /// How far they may fall behind that, in steps at the whole rate.
+    private static final double MOST_DEBT = 5.0 * STEPS_PER_SECOND;
+
+    private static final long TOLERATED_NANOS = MICROSECONDS.toNanos(1_500);
+
+    /// A disk that stays slow for about a minute is taken to be so by nature.
+    private static final double SLOWER_WEIGHT = 1 / (60.0 * STEPS_PER_SECOND);
+
+    private static final double QUICKER_WEIGHT = 1 / 8.0;
+    private static final double FALL = 0.7;
+    private static final double RISE = 0.05;
+
+    private long syncs;
+    private long syncNanos;
+    private double usualNanos;
+    private double share = 1;
+    private double debt;
+
+    synchronized void noteLogSync(long nanos) {
+        syncs++;
+        syncNanos += nanos;
+    }
+
+    /// The share for the next step.
+    synchronized double step() {
+        boolean isLogSlow = false;
+        if (syncs > 0) {
+            double mean = (double) syncNanos / syncs;
+            double weight = usualNanos == 0 ? 1 : mean < usualNanos ? QUICKER_WEIGHT : SLOWER_WEIGHT;
+            usualNanos += (mean - usualNanos) * weight;
+            isLogSlow = mean > 2 * usualNanos + TOLERATED_NANOS;
+        }
+        syncs = 0;
+        syncNanos = 0;
+        share = Math.clamp(isLogSlow ? share * FALL : share + RISE, debt < MOST_DEBT ? LEAST : ENOUGH, 1);
+        debt = Math.max(0, debt + (ENOUGH - share));
+        return share;
+    }
+}
