@@ -10,6 +10,15 @@ public interface Leadership {
     /// nothing but empty entries between it and the one appended before it.
     void append(byte[] entry, Runnable committed);
 
+    /// As [#append], but may call back up to a tick before the entry is applied here. Many cost far less to apply
+    /// together than one by one. No other call calls back before all entries ahead of it are applied.
+    default void appendToApplyLater(byte[] entry, Runnable committed) {
+        append(entry, committed);
+    }
+
+    /// Applies what [#appendToApplyLater] has left, within this call. Do not call while applying.
+    default void applyCommitted() {}
+
     /// Calls back once a majority has confirmed, after this call, that this member still leads.
     void confirm(Runnable confirmed);
 

@@ -6,6 +6,7 @@ import io.landfall.core.model.KeyState;
 import io.landfall.core.model.ProvisionalRevisions;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.Metric;
+import io.landfall.core.runtime.ProposalBatcher;
 import org.jspecify.annotations.Nullable;
 
 /// What a tentative read sees: the newest value that the leader knows of, whether or not it has committed.
@@ -17,13 +18,15 @@ final class TentativeValues {
     private final GroupContext context;
     private final CollectionReplica replica;
     private final ProvisionalRevisions revisions;
+    private final ProposalBatcher proposals;
     private final int term;
     private long pass;
 
-    TentativeValues(GroupContext context, CollectionReplica replica, int term) {
+    TentativeValues(GroupContext context, CollectionReplica replica, ProposalBatcher proposals) {
         this.context = context;
         this.replica = replica;
-        this.term = term;
+        this.proposals = proposals;
+        term = proposals.term();
         revisions = new ProvisionalRevisions(term);
     }
 
@@ -38,6 +41,9 @@ final class TentativeValues {
     }
 
     private boolean hasCommitted(long revision) {
+        if (revision > replica.revision()) {
+            proposals.applyCommitted();
+        }
         return revision <= replica.revision() && replica.appliedTerm() <= term;
     }
 

@@ -8,6 +8,15 @@ public interface LeaderLog {
     /// Calls back when the entry is committed and applied here. It can commit only in this term.
     void append(byte[] entry, Runnable committed);
 
+    /// As [#append], but may call back some tens of milliseconds before the entry is applied here. No other call calls
+    /// back before all entries ahead of it are applied.
+    default void appendToApplyLater(byte[] entry, Runnable committed) {
+        append(entry, committed);
+    }
+
+    /// Applies what [#appendToApplyLater] has left, within this call.
+    default void applyCommitted() {}
+
     /// Calls back when a majority has confirmed that this member still leads.
     void confirm(Runnable confirmed);
 }

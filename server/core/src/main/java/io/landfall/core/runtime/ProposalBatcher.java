@@ -67,6 +67,7 @@ public final class ProposalBatcher {
     private final class Round implements Runnable {
         final byte[] entry;
         final @Nullable Held held;
+        final boolean hasTask = holdsTask;
         long startNanos;
 
         Round(byte[] entry, @Nullable Held held) {
@@ -93,6 +94,8 @@ public final class ProposalBatcher {
     private @Nullable Held firstHeld;
     private @Nullable Held lastHeld;
     private int held;
+    private boolean holdsTask;
+    private boolean appliesLater;
     private final Runnable startIfDue = this::startIfDue;
     private Runnable beforeEach = () -> {};
     private final List<Runnable> atEnd = new ArrayList<>(1);
@@ -115,6 +118,18 @@ public final class ProposalBatcher {
 
     public int term() {
         return log.term();
+    }
+
+    /// From now on an answer may leave before the replica has applied its round. A held task still finds all before it
+    /// applied. Whatever else needs the replica to be as new as the answers must call [#applyCommitted] first.
+    public void applyLaterFromNowOn() {
+        appliesLater = true;
+    }
+
+    public void applyCommitted() {
+        if (!ended) {
+            log.applyCommitted();
+        }
     }
 
     /// Where to write a decision. All that is written before the next call commits together or not at all, so
@@ -142,6 +157,7 @@ public final class ProposalBatcher {
     /// As [#hold], but the caller must [#request] a round before long.
     public void holdQuietly(Runnable task) {
         add(new HeldTask(task));
+        holdsTask = true;
     }
 
     public void answer(ReplyAddress to, Message message) {
@@ -258,10 +274,12 @@ public final class ProposalBatcher {
         }
         context.mark(Metric.ROUND);
         bytesInFlight += round.entry.length;
-        if (round.entry.length > 0) {
-            log.append(round.entry, round);
-        } else {
+        if (round.entry.length == 0) {
             log.confirm(round);
+        } else if (appliesLater && !round.hasTask) {
+            log.appendToApplyLater(round.entry, round);
+        } else {
+            log.append(round.entry, round);
         }
     }
 
@@ -289,6 +307,7 @@ public final class ProposalBatcher {
         firstHeld = null;
         lastHeld = null;
         held = 0;
+        holdsTask = false;
         return round;
     }
 

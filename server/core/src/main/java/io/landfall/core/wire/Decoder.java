@@ -62,6 +62,22 @@ public final class Decoder {
     }
 
     private long longNumber() {
+        int at = position;
+        long word = buffer.length - at < Long.BYTES ? -1 : (long) Encoder.LOW_FIRST.get(buffer, at);
+        long lastBits = ~word & Encoder.MORE_BITS;
+        int length = Long.numberOfTrailingZeros(lastBits) / Byte.SIZE + 1;
+        if (lastBits == 0 || length > end - at) {
+            return numberByBytes();
+        }
+        position = at + length;
+        // Closes the gaps between the groups of seven bits, with no branch that depends on the length.
+        word &= lastBits ^ (lastBits - 1);
+        word = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
+        word = (word & 0x00003FFF00003FFFL) | (word & 0x3FFF00003FFF0000L) >>> 2;
+        return (word & 0x000000000FFFFFFFL) | (word & 0x0FFFFFFF00000000L) >>> 4;
+    }
+
+    private long numberByBytes() {
         byte[] bytes = buffer;
         int at = position;
         long value = 0;
@@ -122,8 +138,8 @@ public final class Decoder {
     }
 
     public void skipNumbers(int count) {
-        for (int left = count; left > 0; ) {
-            left -= buffer[take(1)] >= 0 ? 1 : 0;
+        for (int left = count; left > 0; left--) {
+            var _ = number();
         }
     }
 

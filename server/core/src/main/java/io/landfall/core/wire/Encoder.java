@@ -15,6 +15,11 @@ public final class Encoder {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+    static final VarHandle LOW_FIRST = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /// In each byte of a number, the bit which says that another follows.
+    static final long MORE_BITS = 0x8080808080808080L;
+
     private static final int MAX_NUMBER_BYTES = 10;
     private static final int FIRST_BUFFER_BYTES = 64;
     private static final int KEPT_BUFFER_BYTES = 64 << 10;
@@ -45,15 +50,21 @@ public final class Encoder {
 
     private void longNumber(long value) {
         reserve(MAX_NUMBER_BYTES);
-        byte[] bytes = buffer;
-        int at = size;
-        long rest = value;
-        while ((rest & ~0x7FL) != 0) {
-            bytes[at++] = (byte) (rest | 0x80);
-            rest >>>= 7;
+        // Spreads the lowest 56 bits over eight bytes, with no branch that depends on how many are needed.
+        long word = (value & 0x000000000FFFFFFFL) | (value & 0x00FFFFFFF0000000L) << 4;
+        word = (word & 0x00003FFF00003FFFL) | (word & 0x0FFFC0000FFFC000L) << 2;
+        word = (word & 0x007F007F007F007FL) | (word & 0x3F803F803F803F80L) << 1;
+        int followed = Math.min(Long.BYTES, (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7);
+        if (followed < Long.BYTES) {
+            LOW_FIRST.set(buffer, size, word | (MORE_BITS & ((1L << (Byte.SIZE * followed)) - 1)));
+            size += followed + 1;
+            return;
         }
-        bytes[at] = (byte) rest;
-        size = at + 1;
+        LOW_FIRST.set(buffer, size, word | MORE_BITS);
+        // The highest bit serves as its own sign that a tenth byte follows.
+        buffer[size + Long.BYTES] = (byte) (value >>> 56);
+        buffer[size + Long.BYTES + 1] = 1;
+        size += value < 0 ? MAX_NUMBER_BYTES : MAX_NUMBER_BYTES - 1;
     }
 
     /// Short when near zero.

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// One member's term, and the log as it sees it.
 final class Leadership implements LeaderLog {
     /// @param entry null if it only confirms the leader
-    private record Round(byte @Nullable [] entry, Runnable done, long beganNanos) {}
+    private record Round(byte @Nullable [] entry, Runnable done, long beganNanos, boolean appliesLater) {}
 
     final Member member;
     final LeaderRunner running;
@@ -32,6 +32,7 @@ final class Leadership implements LeaderLog {
     private final int term;
     private final Deque<Round> rounds = new ArrayDeque<>();
     private long lastRoundEndsNanos;
+    private boolean hasUnapplied;
     private boolean hasEnded;
 
     Leadership(Scene scene, Group group, Member member, int term) {
@@ -50,12 +51,25 @@ final class Leadership implements LeaderLog {
 
     @Override
     public void append(byte[] entry, Runnable committed) {
-        begin(new Round(entry, committed, scene.nowNanos()));
+        begin(new Round(entry, committed, scene.nowNanos(), false));
+    }
+
+    @Override
+    public void appendToApplyLater(byte[] entry, Runnable committed) {
+        begin(new Round(entry, committed, scene.nowNanos(), true));
+    }
+
+    @Override
+    public void applyCommitted() {
+        if (hasUnapplied) {
+            hasUnapplied = false;
+            member.catchUp();
+        }
     }
 
     @Override
     public void confirm(Runnable confirmed) {
-        begin(new Round(null, confirmed, scene.nowNanos()));
+        begin(new Round(null, confirmed, scene.nowNanos(), false));
     }
 
     private void begin(Round round) {
@@ -73,13 +87,20 @@ final class Leadership implements LeaderLog {
         Round round = rounds.remove();
         if (round.entry != null) {
             group.commit(term, round.entry, round.beganNanos);
-            member.catchUp();
+            if (!hasUnapplied && round.appliesLater) {
+                scene.after(50 * MILLI, this::applyCommitted);
+            }
+            hasUnapplied = true;
+        }
+        if (!round.appliesLater) {
+            applyCommitted();
         }
         round.done.run();
     }
 
     /// Some of its entries that were in flight survive the election, and it never learns which.
     void depose() {
+        applyCommitted();
         for (int surviving = scene.dice.below(rounds.size() + 1); surviving > 0; surviving--) {
             Round round = rounds.remove();
             if (round.entry != null) {
@@ -94,6 +115,7 @@ final class Leadership implements LeaderLog {
             return;
         }
         hasEnded = true;
+        hasUnapplied = false;
         running.end();
         group.lingering.remove(this);
         member.leadership = null;

@@ -6,6 +6,7 @@ import io.landfall.core.collection.CollectionReplica;
 import io.landfall.core.ledger.LedgerReplica;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Retention;
 import io.landfall.core.runtime.LeaderLog;
@@ -82,6 +83,9 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
 
     @Override
     public boolean handle(MessageBus.Letter letter) {
+        if (!isFrequent(letter.message()) && log != null) {
+            log.applyCommitted();
+        }
         if (!closed && replica.answerLocally(letter.from(), letter.message())) {
             return true;
         }
@@ -96,6 +100,17 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
             keepIfThereIsRoom(letter);
         }
         return false;
+    }
+
+    /// Any other message finds the replica as new as all that this leader has answered.
+    private static boolean isFrequent(Message message) {
+        return message instanceof ToLedger.PartReply
+                || message instanceof ToCollection.Pend
+                || message instanceof ToCollection.Step
+                || message instanceof ToCollection.TakeTurn
+                || message instanceof ToCollection.Read
+                || message instanceof ToLedger.Submit
+                || message instanceof ToCollection.Forget;
     }
 
     @Override
@@ -271,6 +286,20 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
             } else if (isCurrent()) {
                 leadership.append(entry, committed);
             }
+        }
+
+        @Override
+        public void appendToApplyLater(byte[] entry, Runnable committed) {
+            if (stalled.isEmpty() && !stalls.holdsEntriesOf(group) && isCurrent()) {
+                leadership.appendToApplyLater(entry, committed);
+            } else {
+                append(entry, committed);
+            }
+        }
+
+        @Override
+        public void applyCommitted() {
+            leadership.applyCommitted();
         }
 
         @Override

@@ -20,6 +20,7 @@ import io.landfall.replication.loop.Loop;
 import io.landfall.server.messaging.LoopServices;
 import io.landfall.server.messaging.MessageBus;
 import io.landfall.storage.Store;
+import io.netty.util.collection.IntObjectHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +47,9 @@ public final class LocalGroups implements StateMachine.Factory {
 
     private final Map<Integer, GroupStateMachine> byGroup = new ConcurrentHashMap<>();
 
+    /// The same for each loop, and used only on it. The shared map would cost each message two more cache misses.
+    private final List<IntObjectHashMap<GroupStateMachine>> byLoop;
+
     public LocalGroups(
             List<LoopServices> loops,
             Store store,
@@ -55,6 +59,9 @@ public final class LocalGroups implements StateMachine.Factory {
             LongSupplier wallMicros) {
         this.wallMicros = wallMicros;
         this.loops = loops;
+        byLoop = loops.stream()
+                .map(_ -> new IntObjectHashMap<GroupStateMachine>())
+                .toList();
         this.lookups = loops.stream()
                 .map(services -> new KeyLookups(services.loop(), store, services.metrics()))
                 .toList();
@@ -89,7 +96,11 @@ public final class LocalGroups implements StateMachine.Factory {
                 wallMicros);
         Replica replica = store.readNow(group, view -> load(host, StoredRows.view(view)));
         // A member that has left its group would otherwise keep its open parts for ever, and uncharged.
-        GroupStateMachine member = new GroupStateMachine(group, services, host, replica, () -> byGroup.remove(group));
+        GroupStateMachine member = new GroupStateMachine(group, services, host, replica, () -> {
+            byGroup.remove(group);
+            byLoop.get(loop).remove(group);
+        });
+        byLoop.get(loop).put(group, member);
         byGroup.put(group, member);
         return member;
     }
@@ -106,7 +117,7 @@ public final class LocalGroups implements StateMachine.Factory {
 
     /// Call on the group's loop.
     public void receive(MessageBus bus, int group, MessageBus.Letter letter) {
-        GroupStateMachine member = byGroup.get(group);
+        GroupStateMachine member = byLoop.get(bus.loop().index()).get(group);
         if (member != null) {
             member.receive(letter);
         } else if (group >= 0) {

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,9 +29,6 @@ final class AppendBatcher {
     private static final int BATCH = 0;
     static final int ACKNOWLEDGEMENT = 1;
 
-    /// A batch's buffer shrinks to this once it is sent.
-    private static final int USUAL_BYTES = 256 << 10;
-
     /// A loop that is this far behind with the batches that other loops have passed to it loses further ones.
     private static final long MAX_PASSED_BYTES = 8 << 20;
 
@@ -46,30 +44,33 @@ final class AppendBatcher {
         int length;
 
         /// The batch, and where in it the entry is.
-        private ByteBuf source = Unpooled.EMPTY_BUFFER;
+        private final RowBuffer source = new RowBuffer();
 
         private int offset;
 
-        /// Starts on a batch, which must stay valid while its rows are in use.
+        /// Starts on a copy of the batch. Another core wrote that, and a copy fetches its cache lines side by side.
         Append in(ByteBuf rows) {
-            source = rows;
+            source.clear().write(rows);
             return this;
+        }
+
+        boolean hasNext() {
+            return source.isReadable();
         }
 
         /// Moves to the next row, or returns false if that is malformed.
         boolean read() {
-            ByteBuf in = source;
+            RowBuffer in = source;
             try {
-                group = ValueCodec.readInt(in);
-                term = ValueCodec.readInt(in);
-                previous = ValueCodec.readLong(in);
-                committed = previous - ValueCodec.readLong(in);
-                length = Math.toIntExact(ValueCodec.readLong(in)) - 1;
-                check = isHeartbeat() ? ValueCodec.readLong(in) : 0;
-                offset = in.readerIndex();
-                in.skipBytes(Math.max(0, length));
+                group = in.readInt();
+                term = in.readInt();
+                previous = in.readLong();
+                committed = previous - in.readLong();
+                length = Math.toIntExact(in.readLong()) - 1;
+                check = isHeartbeat() ? in.readLong() : 0;
+                offset = in.skip(Math.max(0, length));
                 return committed >= 0;
-            } catch (IllegalArgumentException | ArithmeticException | IndexOutOfBoundsException malformed) {
+            } catch (IllegalArgumentException | ArithmeticException malformed) {
                 return false;
             }
         }
@@ -84,23 +85,35 @@ final class AppendBatcher {
         }
 
         void copyEntry(byte[] into, int at) {
-            source.getBytes(offset, into, at, length);
+            System.arraycopy(source.array(), offset, into, at, length);
         }
 
         /// A copy, or null in a heartbeat.
         byte @Nullable [] entry() {
-            return isHeartbeat() ? null : ByteBufUtil.getBytes(source, offset, length);
+            return isHeartbeat() ? null : Arrays.copyOfRange(source.array(), offset, offset + length);
         }
     }
 
     /// The batch that is being filled for one peer.
     private static final class Link {
         final int node;
-        final ByteBuf rows = Unpooled.buffer();
-        long run;
+
+        /// Where in the turn's rows each stretch of its own starts and ends. In a cell of five there is only one.
+        int[] stretches = new int[2];
+
+        int used;
 
         Link(int node) {
             this.node = node;
+        }
+
+        void add(int start, int end) {
+            if (used == 0 || stretches[used - 1] != start) {
+                stretches = used < stretches.length ? stretches : Arrays.copyOf(stretches, 2 * used);
+                stretches[used] = start;
+                used += 2;
+            }
+            stretches[used - 1] = end;
         }
     }
 
@@ -109,32 +122,40 @@ final class AppendBatcher {
     private final List<Link> filling = new ArrayList<>();
     private final Runnable sendAll = this::sendAll;
     private final Append received = new Append();
-    private final ByteBuf acknowledgements = Unpooled.buffer();
+    private final RowBuffer acknowledgements = new RowBuffer();
     private final AtomicLong passedBytes = new AtomicLong();
 
-    // The row that a leader is about to add for each of its followers.
-    private final ByteBuf preparedHead = Unpooled.buffer();
-    private byte[] preparedEntry = ValueCodec.EMPTY;
+    /// The rows that have yet to be sent, each once for all its followers. All were made in one run.
+    private final RowBuffer outgoing = new RowBuffer();
+
+    private long outgoingRun;
+    private int preparedAt;
+    private int fullBytes;
 
     AppendBatcher(RaftWorker worker) {
         this.worker = worker;
     }
 
     void prepareEntry(int group, int term, long previous, long committed, byte[] entry) {
-        prepare(group, term, previous, committed, entry);
-        ValueCodec.writeInt(preparedHead, entry.length + 1);
+        prepare(group, term, previous, committed).write(entry.length + 1).write(entry, 0, entry.length);
     }
 
     void prepareHeartbeat(int group, int term, long last, long committed, long check) {
-        prepare(group, term, last, committed, ValueCodec.EMPTY);
-        ValueCodec.writeLong(preparedHead.writeByte(0), check);
+        prepare(group, term, last, committed).write(0).write(check);
     }
 
-    private void prepare(int group, int term, long previous, long committed, byte[] entry) {
-        preparedEntry = entry;
-        ValueCodec.writeInt(preparedHead.clear(), group);
-        ValueCodec.writeEnd(preparedHead, term, previous);
-        ValueCodec.writeLong(preparedHead, previous - committed);
+    private RowBuffer prepare(int group, int term, long previous, long committed) {
+        // A row must go out under the run that made it, and a large batch does not wait for the end of the turn.
+        if (outgoingRun != worker.run() || outgoing.size() >= fullBytes) {
+            sendAll();
+        }
+        if (outgoing.size() == 0) {
+            outgoingRun = worker.run();
+            fullBytes = worker.fullMessageBytes() / 4;
+            worker.loop().beforeSending(sendAll);
+        }
+        preparedAt = outgoing.size();
+        return outgoing.write(group).write(term).write(previous).write(previous - committed);
     }
 
     /// Adds the row that was last prepared to the node's batch.
@@ -144,44 +165,27 @@ final class AppendBatcher {
             link = new Link(node);
             links.put(node, link);
         }
-        // A row must go out under the run that made it.
-        if (link.run != worker.run()) {
-            send(link);
-        }
-        if (!link.rows.isReadable()) {
-            link.run = worker.run();
-            if (filling.isEmpty()) {
-                worker.loop().beforeSending(sendAll);
-            }
+        if (link.used == 0) {
             filling.add(link);
         }
-        link.rows
-                .writeBytes(preparedHead.array(), 0, preparedHead.writerIndex())
-                .writeBytes(preparedEntry);
-        // A large batch does not wait for the end of the turn.
-        if (link.rows.writerIndex() >= worker.fullMessageBytes() / 4) {
-            send(link);
-        }
+        link.add(preparedAt, outgoing.size());
     }
 
     private void sendAll() {
         filling.forEach(this::send);
         filling.clear();
-        preparedEntry = ValueCodec.EMPTY;
+        outgoing.clear();
     }
 
     private void send(Link link) {
-        if (link.rows.isReadable()) {
-            // One loop of the peer gets all of this loop's batches, so they stay in order if it has to pass them on.
-            worker.send(
-                    link.node,
-                    Network.Channel.RAFT_BATCH,
-                    worker.loop().index(),
-                    out -> out.writeByte(BATCH).writeLong(link.run).writeBytes(link.rows));
-            if (link.rows.clear().capacity() > USUAL_BYTES) {
-                link.rows.capacity(USUAL_BYTES);
+        // One loop of the peer gets all of this loop's batches, so they stay in order if it has to pass them on.
+        worker.send(link.node, Network.Channel.RAFT_BATCH, worker.loop().index(), out -> {
+            out.writeByte(BATCH).writeLong(outgoingRun);
+            for (int i = 0; i < link.used; i += 2) {
+                out.writeBytes(outgoing.array(), link.stretches[i], link.stretches[i + 1] - link.stretches[i]);
             }
-        }
+        });
+        link.used = 0;
     }
 
     /// @param workers all of this node's, by loop
@@ -193,12 +197,11 @@ final class AppendBatcher {
         int kind = message.readByte();
         Fencing.Header header = Fencing.Header.read(message);
         if (kind == ACKNOWLEDGEMENT) {
-            takeAcknowledgement(from, header, message);
+            takeAcknowledgement(from, header, acknowledgements.clear().write(message));
         } else if (kind == BATCH) {
-            ByteBuf rows = message.slice();
             BitSet otherLoops = takeBatch(from, header, message, workers.size());
             for (int loop = otherLoops.nextSetBit(0); loop >= 0; loop = otherLoops.nextSetBit(loop + 1)) {
-                workers.get(loop).batches().pass(from, header, ByteBufUtil.getBytes(rows), workers.size());
+                workers.get(loop).batches().pass(from, header, ByteBufUtil.getBytes(message), workers.size());
             }
         } else {
             worker.count(RaftEvent.MALFORMED_MESSAGES);
@@ -219,11 +222,10 @@ final class AppendBatcher {
     /// Takes the rows of this loop's groups, and returns the loops that the other rows are for.
     private BitSet takeBatch(int from, Fencing.Header header, ByteBuf rows, int loops) {
         BitSet otherLoops = new BitSet(0);
-        Append row = received.in(rows);
         int acknowledgedGroup = 0;
         boolean isDurable = true;
         acknowledgements.clear();
-        while (rows.isReadable()) {
+        for (Append row = received.in(rows); row.hasNext(); ) {
             if (!row.read()) {
                 worker.count(RaftEvent.MALFORMED_MESSAGES);
                 break;
@@ -242,13 +244,11 @@ final class AppendBatcher {
                 continue;
             }
             acknowledgedGroup = row.group;
-            ValueCodec.writeInt(acknowledgements, row.group);
-            ValueCodec.writeEnd(acknowledgements, row.term, row.last());
-            ValueCodec.writeLong(acknowledgements, row.check);
+            acknowledgements.write(row.group).write(row.term).write(row.last()).write(row.check);
         }
-        var _ = row.in(Unpooled.EMPTY_BUFFER);
+        received.source.clear();
         if (acknowledgements.isReadable()) {
-            Runnable acknowledge = acknowledgement(from, acknowledgedGroup, ByteBufUtil.getBytes(acknowledgements));
+            Runnable acknowledge = acknowledgement(from, acknowledgedGroup, acknowledgements.toArray());
             // Answers about logs that are already durable do not wait, or they would pile up behind a disk that hangs.
             if (isDurable) {
                 acknowledge.run();
@@ -273,17 +273,17 @@ final class AppendBatcher {
         };
     }
 
-    private void takeAcknowledgement(int from, Fencing.Header header, ByteBuf rows) {
+    private void takeAcknowledgement(int from, Fencing.Header header, RowBuffer rows) {
         while (rows.isReadable()) {
             RaftMember member;
             int term;
             long index;
             long check;
             try {
-                member = worker.member(ValueCodec.readInt(rows));
-                term = ValueCodec.readInt(rows);
-                index = ValueCodec.readLong(rows);
-                check = ValueCodec.readLong(rows);
+                member = worker.member(rows.readInt());
+                term = rows.readInt();
+                index = rows.readLong();
+                check = rows.readLong();
             } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
                 worker.count(RaftEvent.MALFORMED_MESSAGES);
                 return;

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 /// The log, the commit index and the match indexes are MicroRaft's own, and this class updates them as MicroRaft's
 /// handlers would. So either path may take the next step at any moment, and no state is handed over. What is kept here
 /// decides only who sends. `testing/models/fast-path.pml` checks that.
+///
+/// The exception is an entry that need not be applied as soon as it commits. It goes into the [LogTail], and so does
+/// news
+/// of commits until MicroRaft has been given that tail, which happens before it next runs.
 final class AppendPipeline {
     /// A streaming voter that has entries to acknowledge, and acknowledges none for this long, may have missed some.
     private static final int STALL_TICKS = 3;
@@ -36,6 +40,7 @@ final class AppendPipeline {
     /// Another voter, in one configuration.
     private static final class Voter {
         final Peer peer;
+        final int node;
         final FollowerState state;
 
         /// Whether it has accepted a request since it was last handed back.
@@ -50,6 +55,7 @@ final class AppendPipeline {
 
         Voter(Peer peer, FollowerState state) {
             this.peer = peer;
+            node = peer.node();
             this.state = state;
         }
     }
@@ -57,6 +63,7 @@ final class AppendPipeline {
     private final int group;
     private final RaftWorker worker;
     private final MemberLog log;
+    private final LogTail tail;
     private final RaftNodeImpl node;
     private final RaftState state;
     private final LeaderState leaderState;
@@ -83,6 +90,7 @@ final class AppendPipeline {
         group = member.group();
         worker = member.worker();
         log = member.log();
+        tail = log.tail();
         node = consensus.node();
         clock = consensus.clock();
         state = node.state();
@@ -109,16 +117,46 @@ final class AppendPipeline {
     void append(byte[] entry) {
         long previous = last();
         state.log().appendEntry(ValueCodec.entry(previous + 1, term, entry));
-        AppendBatcher batches = worker.batches();
-        batches.prepareEntry(group, term, previous, state.commitIndex(), entry);
+        stream(previous, entry);
         for (Voter voter : voters) {
-            if (voter.sentThrough == previous) {
-                voter.sentThrough++;
-                batches.addPrepared(voter.peer.node());
-            } else {
+            if (voter.sentThrough <= previous) {
                 node.sendAppendEntriesRequest(voter.peer);
             }
         }
+    }
+
+    /// Appends an entry without MicroRaft, unless that would refuse it or have something to send. Says whether it did.
+    boolean appendToTail(byte[] entry) {
+        long previous = last();
+        if (!isSteady()
+                || !learners.isEmpty()
+                || previous - state.commitIndex() >= MicroRaftAdapter.MAX_ENTRIES_PER_MESSAGE / 2
+                || entry.length > worker.tailBytes() - tail.sizeBytes()) {
+            return false;
+        }
+        for (Voter voter : voters) {
+            if (voter.sentThrough != previous && !voter.state.isRequestBackoffSet()) {
+                return false;
+            }
+        }
+        stream(previous, entry);
+        tail.append(term, previous, committed(), entry);
+        return true;
+    }
+
+    private void stream(long previous, byte[] entry) {
+        AppendBatcher batches = worker.batches();
+        batches.prepareEntry(group, term, previous, committed(), entry);
+        for (Voter voter : voters) {
+            if (voter.sentThrough == previous) {
+                voter.sentThrough++;
+                batches.addPrepared(voter.node);
+            }
+        }
+    }
+
+    long committed() {
+        return Math.max(state.commitIndex(), tail.committed());
     }
 
     /// Asks the streaming voters whether this member still leads. Returns the number of that check, or 0 if too few are
@@ -157,7 +195,7 @@ final class AppendPipeline {
         if (index > voter.state.matchIndex()) {
             voter.state.matchIndex(index);
             voter.state.nextIndex(index + 1);
-            if (index > state.commitIndex()) {
+            if (index > committed()) {
                 advanceCommit();
             }
         }
@@ -167,11 +205,15 @@ final class AppendPipeline {
     /// Counts the durable part of this member's log towards a majority. Within one term of leading, no entry is
     /// replaced.
     void countOwnLog() {
-        long durable = log.index().lastDurable(leaderState.flushedLogIndex());
+        countOwnLogThrough(log.index().lastDurable(0));
+    }
+
+    void countOwnLogThrough(long index) {
+        long durable = Math.max(index, leaderState.flushedLogIndex());
         leaderState.flushedLogIndex(durable);
         if (!isSteady()) {
             node.tryAdvanceCommitIndex();
-        } else if (durable > state.commitIndex()) {
+        } else if (durable > committed()) {
             advanceCommit();
         }
     }
@@ -183,6 +225,14 @@ final class AppendPipeline {
         }
         long index = reachedByMajority(leaderState.flushedLogIndex());
         if (index > state.commitIndex() && index >= firstIndex) {
+            commit(index);
+        }
+    }
+
+    private void commit(long index) {
+        if (tail.count() > 0) {
+            tail.commit(index);
+        } else {
             state.commitIndex(index);
             node.applyLogEntries();
             for (RaftEndpoint learner : learners) {
@@ -269,7 +319,7 @@ final class AppendPipeline {
 
     private void streamHeartbeat(long check) {
         long last = last();
-        worker.batches().prepareHeartbeat(group, term, last, state.commitIndex(), check);
+        worker.batches().prepareHeartbeat(group, term, last, committed(), check);
         for (Voter voter : voters) {
             if (voter.sentThrough == last) {
                 worker.batches().addPrepared(voter.peer.node());
@@ -317,7 +367,7 @@ final class AppendPipeline {
     private @Nullable Voter voter(int follower) {
         if (isSteady()) {
             for (Voter voter : voters) {
-                if (voter.peer.node() == follower) {
+                if (voter.node == follower) {
                     return voter;
                 }
             }
@@ -326,6 +376,6 @@ final class AppendPipeline {
     }
 
     private long last() {
-        return log.index().last();
+        return log.last();
     }
 }

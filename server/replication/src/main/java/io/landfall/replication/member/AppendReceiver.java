@@ -19,9 +19,14 @@ final class AppendReceiver {
     private final RaftNodeImpl node;
     private final RaftState state;
     private final RaftStorage storage;
+    private final RaftClock clock;
     private final LogTail.EntryVisitor apply;
 
-    AppendReceiver(RaftMember member, RaftNodeImpl node, RaftStorage storage) {
+    /// The tick in which MicroRaft takes the fast path to have last heard from the leader.
+    private long heardAt = Long.MAX_VALUE;
+
+    AppendReceiver(RaftMember member, RaftNodeImpl node, RaftStorage storage, RaftClock clock) {
+        this.clock = clock;
         this.node = node;
         this.storage = storage;
         worker = member.worker();
@@ -44,6 +49,7 @@ final class AppendReceiver {
             return false;
         }
         node.leaderHeartbeatReceived();
+        heardAt = worker.now();
         tail.follow(request, log.committed());
         if (!request.isHeartbeat()) {
             tail.open(from, run, worker.now(), state.log().availableCapacity(), worker.tailBytes());
@@ -77,7 +83,7 @@ final class AppendReceiver {
         if (committed > inMicroRaft) {
             SnapshotMetadata point = log.index().pointAt(committed);
             tail.removeThrough(committed, apply);
-            state.log().setSnapshot(point.asSnapshot());
+            point.becomeStartOf(state.log());
             state.commitIndex(committed);
             state.lastApplied(committed);
         }
@@ -88,6 +94,10 @@ final class AppendReceiver {
     /// Moves the tail into MicroRaft's log. If this member is about to lead, it then has the last entries at hand.
     void handBack() {
         tail.close();
+        if (tail.lastRowTick() > heardAt) {
+            heardAt = tail.lastRowTick();
+            clock.asOf(heardAt, node::leaderHeartbeatReceived);
+        }
         if (tail.count() > 0) {
             log.indexTail();
             storage.withoutWriting(() -> tail.removeThrough(

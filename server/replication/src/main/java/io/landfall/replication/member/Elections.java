@@ -74,7 +74,7 @@ final class Elections {
     }
 
     long silentTicks() {
-        return worker.now() - heardAt;
+        return worker.now() - Math.max(heardAt, member.log().tail().lastRowTick());
     }
 
     long leaderlessTicks() {

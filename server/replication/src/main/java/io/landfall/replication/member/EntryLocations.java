@@ -42,8 +42,13 @@ final class EntryLocations {
         if ((skipped + entry) / CHUNK_ENTRIES == chunks.size()) {
             chunks.add(new long[2 * CHUNK_ENTRIES]);
         }
-        chunkOf(entry)[indexOf(entry) + 1] = (long) offset << Integer.SIZE | size;
-        unsettled.addLast(block);
+        long[] chunk = chunkOf(entry);
+        chunk[indexOf(entry) + 1] = (long) offset << Integer.SIZE | size;
+        if (unsettled.isEmpty() && block.isDurable()) {
+            chunk[indexOf(entry)] = block.position();
+        } else {
+            unsettled.addLast(block);
+        }
         count++;
     }
 

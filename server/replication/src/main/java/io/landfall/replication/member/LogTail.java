@@ -1,21 +1,23 @@
 package io.landfall.replication.member;
 
-import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/// The entries at the end of a follower's log that MicroRaft has not been told of. All are of one term.
+/// The entries at the end of a member's log that MicroRaft has not been told of. All are of one term.
 ///
 /// A node follows hundreds of groups, so whatever it touches for one row of a batch is seldom in the processor's cache.
 /// A row that is added here touches this object and the end of its array, and stores no reference. It is written to the
 /// shared log at once. The [MemberLog] indexes it when it is next asked anything, and the [AppendReceiver] applies it
 /// together with many others.
 ///
-/// The tail is *open* to one run of one leader, for the rest of a tick, once the receiver has checked a row of theirs
-/// in
-/// full. Invariant: whatever could change the result of that check closes the tail first.
+/// A leader adds its own entries here in the same way, and so applies a tick's worth of them at a time.
+///
+/// A follower's tail is *open* to one run of one leader once the receiver has checked a row of theirs in full. While
+/// each tick
+/// brings another such row, and nothing else happens to the member, it stays open and the member needs no tick.
+/// Invariant: whatever could change the result of that check closes the tail first.
 final class LogTail {
     /// Where in the shared log an entry is.
     interface LocationVisitor {
@@ -40,10 +42,18 @@ final class LogTail {
 
     private static final long CLOSED = -1;
 
+    /// A member has a tick, and its leader is checked in full, at least this often.
+    static final int MOST_OPEN_TICKS = 3 * TimeoutTicks.HEARTBEAT;
+
     private final int group;
     private final LogWriter writer;
 
     private long openInTick = CLOSED;
+    private long lastRowTick;
+
+    /// The first tick that the member must not skip.
+    private long tickDueAt;
+
     private int leader;
     private long leaderRun;
     private int mostEntries;
@@ -76,12 +86,41 @@ final class LogTail {
         leader = node;
         leaderRun = run;
         openInTick = tick;
+        lastRowTick = tick;
         mostEntries = entries;
         mostBytes = sizeBytes;
     }
 
     void close() {
         openInTick = CLOSED;
+        tickDueAt = 0;
+    }
+
+    boolean isOpen() {
+        return openInTick != CLOSED;
+    }
+
+    /// Keeps the tail open into this tick if the member may skip it, and says whether it did.
+    boolean staysOpen(long tick) {
+        boolean stays = openInTick == tick - 1 && lastRowTick == tick - 1 && tick < tickDueAt;
+        openInTick = stays ? tick : CLOSED;
+        return stays;
+    }
+
+    /// Call before each tick that the member does not skip.
+    void closeForTick(long tick) {
+        openInTick = CLOSED;
+        // By the group's number, so that groups which got busy together do not keep ticking together.
+        tickDueAt = tick + MOST_OPEN_TICKS - group % TimeoutTicks.HEARTBEAT;
+    }
+
+    int leader() {
+        return leader;
+    }
+
+    /// The last tick in which it took a row while it was open.
+    long lastRowTick() {
+        return lastRowTick;
     }
 
     /// Adds the row's entry if the tail is open to it, and says whether it did.
@@ -91,6 +130,7 @@ final class LogTail {
         if (!isAdmitted || !continuesTheLog || row.isHeartbeat() || !hasRoomFor(row)) {
             return false;
         }
+        lastRowTick = tick;
         take(row);
         return true;
     }
@@ -104,29 +144,56 @@ final class LogTail {
         if (row.isHeartbeat()) {
             return;
         }
+        int at = makeRoom(row.length);
+        row.copyEntry(bytes, at + HEAD_BYTES);
+        log(at, row.length);
+    }
+
+    /// Adds an entry of this member's own term as leader.
+    void append(int ownTerm, long previous, long knownCommitted, byte[] entry) {
+        term = ownTerm;
+        last = previous;
+        commit(knownCommitted);
+        int at = makeRoom(entry.length);
+        System.arraycopy(entry, 0, bytes, at + HEAD_BYTES, entry.length);
+        log(at, entry.length);
+    }
+
+    void commit(long index) {
+        committed = Math.max(committed, index);
+    }
+
+    private int makeRoom(int length) {
         int at = end;
-        end += HEAD_BYTES + row.length;
+        end += HEAD_BYTES + length;
         if (end > bytes.length) {
             bytes = Arrays.copyOf(bytes, end + Math.min(end, USUAL_BYTES / 4));
         }
-        row.copyEntry(bytes, at + HEAD_BYTES);
+        return at;
+    }
+
+    private void log(int at, int length) {
         last++;
         count++;
         unindexed++;
 
         int block = writer.beginNumbered();
-        ByteBuf out = RecordKind.beginEntry(writer.bytes(), group, last, committed);
-        int offset = out.writerIndex();
-        ValueCodec.writeEntry(out, term, bytes, at + HEAD_BYTES, row.length);
+        RowBuffer out = RecordKind.beginEntry(writer.rows(), group, last, committed);
+        int offset = out.size();
+        ValueCodec.writeEntry(out, term, bytes, at + HEAD_BYTES, length);
         INTS.set(bytes, at + BLOCK, block);
         INTS.set(bytes, at + OFFSET, offset);
-        INTS.set(bytes, at + SIZE, out.writerIndex() - offset);
-        INTS.set(bytes, at + LENGTH, row.length);
+        INTS.set(bytes, at + SIZE, out.size() - offset);
+        INTS.set(bytes, at + LENGTH, length);
     }
 
     /// The leader has said that this member's log is committed up to here, so those entries are never replaced.
     long committed() {
         return committed;
+    }
+
+    long last() {
+        return last;
     }
 
     int count() {

@@ -1,7 +1,6 @@
 package io.landfall.replication.member;
 
 import io.microraft.model.log.LogEntry;
-import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -58,6 +57,11 @@ final class MemberLog {
         return index;
     }
 
+    /// The same as the index's, but leaves the tail unindexed.
+    long last() {
+        return tail.hasUnindexed() ? tail.last() : index.last();
+    }
+
     LogTail tail() {
         return tail;
     }
@@ -73,7 +77,9 @@ final class MemberLog {
 
     private void indexEntry(long entry, int term, LogBlock block, int offset, int size) {
         index.add(entry, term, block, offset, size);
-        lastWrite = block;
+        if (entry == tail.last()) {
+            lastWrite = block;
+        }
     }
 
     SnapshotMetadata base() {
@@ -174,10 +180,14 @@ final class MemberLog {
         boolean wasBelowFloor = isBelowFloor();
         Configuration before = latestMembers();
         for (LogEntry entry : entries) {
-            ByteBuf out = RecordKind.beginEntry(writer.bytes(), group, entry.getIndex(), knownCommitted);
-            int offset = out.writerIndex();
-            ValueCodec.writeEntry(out, entry);
-            index.add(entry, lastWrite, offset, out.writerIndex() - offset);
+            RowBuffer out = RecordKind.beginEntry(writer.rows(), group, entry.getIndex(), knownCommitted);
+            int offset = out.size();
+            if (entry.getOperation() instanceof byte[] bytes) {
+                ValueCodec.writeEntry(out, entry.getTerm(), bytes, 0, bytes.length);
+            } else {
+                ValueCodec.writeEntry(writer.bytes(), entry);
+            }
+            index.add(entry, lastWrite, offset, writer.rows().size() - offset);
         }
         if (!latestMembers().equals(before)) {
             writer.noteChangeOfMembers();

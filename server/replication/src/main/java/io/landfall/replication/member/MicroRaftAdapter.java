@@ -98,7 +98,7 @@ final class MicroRaftAdapter
                 .build();
         state = node.state();
         elections = new Elections(member, node, clock);
-        receiver = new AppendReceiver(member, node, storage);
+        receiver = new AppendReceiver(member, node, storage, clock);
     }
 
     void start() {
@@ -168,10 +168,28 @@ final class MicroRaftAdapter
         }
     }
 
+    /// Says that this leader's log is durable up to the index.
+    void countOwnLogThrough(long index) {
+        busy = true;
+        requireNonNull(leader).pipeline().countOwnLogThrough(index);
+        drain();
+        settle();
+    }
+
+    boolean isBusy() {
+        return busy;
+    }
+
     /// Applies the committed entries that the fast path has left for later.
     void applyCommitted() {
-        if (receiver.hasUnapplied()) {
+        if (!receiver.hasUnapplied()) {
+            return;
+        }
+        if (leader == null) {
             runBesideTheTail(receiver::applyCommitted);
+        } else {
+            // MicroRaft keeps a leader's entries, for a follower that misses some.
+            runForMachine(receiver::applyCommitted);
         }
     }
 
@@ -284,7 +302,7 @@ final class MicroRaftAdapter
     void compact(long index) {
         long through = Math.max(index, log.index().origin());
         if (through > state.log().snapshotIndex() && through <= state.lastApplied()) {
-            state.log().setSnapshot(log.index().pointAt(through).asSnapshot());
+            log.index().pointAt(through).becomeStartOf(state.log());
         }
     }
 
@@ -300,7 +318,7 @@ final class MicroRaftAdapter
 
     /// Runs a task that calls MicroRaft, and then tells the state machine what came of it.
     void run(Runnable task) {
-        if (!stopped && leader == null) {
+        if (!stopped) {
             catchUpWithTheTail();
         }
         runBesideTheTail(task);
@@ -316,8 +334,9 @@ final class MicroRaftAdapter
         }
     }
 
-    /// Like [#run], but never calls back into the state machine, which is the caller.
+    /// Like [#run], but applies nothing first and tells the state machine nothing, since that is the caller.
     void runForMachine(Runnable task) {
+        receiver.handBack();
         tasks.add(task);
         if (!busy) {
             drain();

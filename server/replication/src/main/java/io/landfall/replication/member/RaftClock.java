@@ -22,6 +22,14 @@ final class RaftClock extends Clock {
         skippedTicks += ticks;
     }
 
+    /// Runs the task with the clock at an earlier tick of the loop.
+    void asOf(long tick, Runnable task) {
+        long back = worker.now() - tick;
+        skippedTicks -= back;
+        task.run();
+        skippedTicks += back;
+    }
+
     long ticksSince(long millis) {
         return (millis() - millis) / MILLIS_PER_TICK;
     }

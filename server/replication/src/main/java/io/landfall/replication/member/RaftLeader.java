@@ -25,11 +25,14 @@ final class RaftLeader implements Leadership {
     private static final class Call {
         final byte[] entry;
         final Runnable callback;
-        /// It is done once this index is applied.
+        /// It is done once this index is committed.
         long doneAt = Long.MAX_VALUE;
 
         /// Or once this check of the leadership has been confirmed.
         long check = Long.MAX_VALUE;
+
+        /// Whether all that is committed must be applied before it calls back.
+        boolean awaitsApplying = true;
 
         Call(byte[] entry, Runnable callback) {
             this.entry = entry;
@@ -106,6 +109,44 @@ final class RaftLeader implements Leadership {
         calls.add(call);
         waiting.add(call);
         consensus.runForMachine(appendWaiting);
+    }
+
+    @Override
+    public void appendToApplyLater(byte[] entry, Runnable committed) {
+        if (!mayBypassMicroRaft() || !pipeline.appendToTail(entry)) {
+            append(entry, committed);
+            return;
+        }
+        long index = lastIndex();
+        Call call = new Call(ValueCodec.EMPTY, committed);
+        call.doneAt = index;
+        call.awaitsApplying = false;
+        calls.add(call);
+        worker.catchUpThrottle().written(entry.length + ENTRY_OVERHEAD_BYTES);
+        worker.writer().whenDurable(() -> {
+            if (!ended) {
+                consensus.countOwnLogThrough(index);
+            }
+        });
+    }
+
+    /// A handover or a rejoining begins in a task of the consensus, which is first given the tail.
+    private boolean mayBypassMicroRaft() {
+        return isCurrent()
+                && !consensus.isBusy()
+                && waiting.isEmpty()
+                && rejoiners.isEmpty()
+                && !transfer.isUnderWay()
+                && !isPaused()
+                && !worker.writer().isBacklogged()
+                && !worker.forcesHandBack();
+    }
+
+    @Override
+    public void applyCommitted() {
+        if (!ended) {
+            consensus.applyCommitted();
+        }
     }
 
     /// The commit of any later entry proves as much as a check does, so whichever comes first ends the call.
@@ -198,14 +239,17 @@ final class RaftLeader implements Leadership {
             announced = true;
             member.machine().lead(this);
         }
-        while (!calls.isEmpty() && isDone(calls.element(), applied)) {
+        while (!calls.isEmpty() && isDone(calls.element())) {
+            if (calls.element().awaitsApplying) {
+                applyCommitted();
+            }
             calls.remove().callback.run();
         }
         transfer.proceed();
     }
 
-    private boolean isDone(Call call, long applied) {
-        return call.doneAt <= applied || call.check <= pipeline.confirmedCheck();
+    private boolean isDone(Call call) {
+        return call.doneAt <= pipeline.committed() || call.check <= pipeline.confirmedCheck();
     }
 
     private void confirmRejoiners(long applied) {
@@ -346,6 +390,6 @@ final class RaftLeader implements Leadership {
     }
 
     private long lastIndex() {
-        return state.log().lastLogOrSnapshotIndex();
+        return member.log().last();
     }
 }

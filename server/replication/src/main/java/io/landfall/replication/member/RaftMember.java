@@ -157,6 +157,9 @@ final class RaftMember {
         recovery.tick(consensus == null ? 0 : consensus.elections().leaderlessTicks());
         sender.tick();
         receiver.tick();
+        if (sender.isActive() || receiver.isActive()) {
+            log.tail().close(); // A copy needs every tick.
+        }
         if (arrivedInRun != NodeIncarnation.NONE && !isCatchingUp()) {
             arrivedInRun = NodeIncarnation.NONE;
         }

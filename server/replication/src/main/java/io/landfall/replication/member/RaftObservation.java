@@ -92,7 +92,7 @@ public sealed interface RaftObservation {
         boolean isAcknowledgement = in.readByte() == AppendBatcher.ACKNOWLEDGEMENT;
         long run = Fencing.Header.read(in).run();
         AppendBatcher.Append row = new AppendBatcher.Append().in(in);
-        while (in.isReadable()) {
+        while (isAcknowledgement ? in.isReadable() : row.hasNext()) {
             if (isAcknowledgement) {
                 observer.accept(new Acknowledgement(
                         ValueCodec.readInt(in), run, ValueCodec.readInt(in), ValueCodec.readLong(in)));

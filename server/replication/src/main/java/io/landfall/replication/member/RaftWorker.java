@@ -49,6 +49,7 @@ public final class RaftWorker {
     private final IntObjectMap<RaftMember> byGroup = new IntObjectHashMap<>();
     private final IntObjectMap<LogTail> tails = new IntObjectHashMap<>();
     private final List<RaftMember> members = new ArrayList<>();
+    private final List<LogTail> membersTails = new ArrayList<>();
 
     /// The newest of every group, also of one that has no member here: a peer's question may yet start one.
     private final IntObjectMap<Groups.Placement> placements = new IntObjectHashMap<>();
@@ -65,10 +66,12 @@ public final class RaftWorker {
     /// This loop's view of the [NodeIncarnation]. It changes only between tasks, so one task never acts under two
     /// runs.
     private long run;
+    private long runAtLastTick;
     private long now;
     private long bytesSinceHeapMark;
     private long trafficNotedAt;
     private int handovers;
+    private int tailBytes;
     private volatile long indexableLogBytes = Long.MAX_VALUE;
 
     public RaftWorker(Loop loop, int loopCount, RaftServices services, RandomGenerator random) {
@@ -188,6 +191,8 @@ public final class RaftWorker {
         byGroup.put(group, member);
         tails.put(group, log.tail());
         members.add(member);
+        membersTails.add(log.tail());
+        tailBytes = Math.clamp(bytesPerHeapMark / members.size(), LEAST_TAIL_BYTES, MOST_TAIL_BYTES);
         return member;
     }
 
@@ -296,11 +301,8 @@ public final class RaftWorker {
         }
         run = incarnation().current();
         handovers = Math.min(handovers + 2, MAX_HANDOVERS_AT_ONCE);
-        for (RaftMember member : members) {
-            member.log().indexTail();
-            member.tick();
-        }
-        writer.forgetNumbers();
+        tickMembers();
+        writer.forgetOldNumbers();
         if (now % TimeoutTicks.HEARTBEAT == 0) {
             catchUpThrottle.review(heartbeatNanos());
             writer.review();
@@ -313,6 +315,29 @@ public final class RaftWorker {
             watchPeers();
         }
         loop.schedule(tickNanos(), this::tick);
+    }
+
+    /// A busy follower's tick finds nothing to do, and costs as much as ten rows, since its objects are not cached.
+    private void tickMembers() {
+        boolean isCalm = run == runAtLastTick
+                && !isStalled()
+                && !writer.isSlow()
+                && !writer.isBacklogged()
+                && ticksOfPauseLeft() <= 0;
+        runAtLastTick = run;
+        Map<Integer, ?> silent = health().silentTo();
+        for (int i = 0; i < members.size(); i++) {
+            LogTail tail = membersTails.get(i);
+            RaftMember member = members.get(i);
+            if (!isCalm
+                    || !tail.staysOpen(now)
+                    || silent.containsKey(tail.leader())
+                    || member.machine().isBacklogged()) {
+                tail.closeForTick(now);
+                member.log().indexTail();
+                member.tick();
+            }
+        }
     }
 
     private void watchPeers() {
@@ -347,7 +372,12 @@ public final class RaftWorker {
         long marks = Math.clamp(bytesSinceHeapMark / Math.max(1, bytesPerHeapMark), 1, HEAP_MARKS);
         bytesSinceHeapMark = 0;
         for (; marks > 0; marks--) {
-            members.forEach(member -> member.markHeap(HEAP_MARKS));
+            for (int i = 0; i < members.size(); i++) {
+                // While its tail is open, a member adds nothing to MicroRaft's log.
+                if (!membersTails.get(i).isOpen()) {
+                    members.get(i).markHeap(HEAP_MARKS);
+                }
+            }
         }
     }
 
@@ -477,9 +507,9 @@ public final class RaftWorker {
         return tails.get(group);
     }
 
-    /// How large a follower's [LogTail] grows before it is applied.
+    /// How large a [LogTail] grows before it is applied.
     int tailBytes() {
-        return Math.clamp(bytesPerHeapMark / members.size(), LEAST_TAIL_BYTES, MOST_TAIL_BYTES);
+        return tailBytes;
     }
 
     AppendBatcher batches() {

@@ -60,6 +60,10 @@ final class SnapshotSender {
         }
     }
 
+    boolean isActive() {
+        return !copies.isEmpty();
+    }
+
     /// The position from which the shared log must be kept.
     long pin() {
         return copies.values().stream().mapToLong(Copy::pin).min().orElse(Long.MAX_VALUE);

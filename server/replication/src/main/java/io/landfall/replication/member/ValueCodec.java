@@ -127,23 +127,19 @@ final class ValueCodec {
 
     /// Leaves out the index, which the reader knows from where the entry is.
     static void writeEntry(ByteBuf out, LogEntry entry) {
-        if (entry.getOperation() instanceof byte[] bytes) {
-            writeEntry(out, entry.getTerm(), bytes, 0, bytes.length);
-            return;
-        }
         writeInt(out, entry.getTerm());
-        if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
+        if (entry.getOperation() instanceof byte[] bytes) {
+            writeBytes(out.writeByte(0), bytes);
+        } else if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
             writeMembers(out.writeByte(1), Configuration.of(entry.getIndex(), change));
         } else {
             ((Fences) entry.getOperation()).write(out.writeByte(2));
         }
     }
 
-    /// An entry of the state machine.
-    static void writeEntry(ByteBuf out, int term, byte[] bytes, int offset, int length) {
-        writeInt(out, term);
-        writeInt(out.writeByte(0), length);
-        out.writeBytes(bytes, offset, length);
+    /// The same, for an entry of the state machine.
+    static void writeEntry(RowBuffer out, int term, byte[] bytes, int offset, int length) {
+        out.write(term).write(0).write(length).write(bytes, offset, length);
     }
 
     static LogEntry readEntry(ByteBuf in, long index) {

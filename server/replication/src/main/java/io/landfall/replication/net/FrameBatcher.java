@@ -2,8 +2,8 @@ package io.landfall.replication.net;
 
 import io.landfall.replication.loop.NettyLoop;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +13,8 @@ final class FrameBatcher {
 
     /// About what an entry and its acknowledgement take of Raft's batches, for each of the two.
     private static final int BYTES_PER_ROW = 128;
+
+    private static final int KEPT_BYTES = 32 << 10;
 
     interface Route {
         boolean hasRoom();
@@ -29,10 +31,12 @@ final class FrameBatcher {
     private final Route route;
     private final TrafficCounters.Messages counts;
     private final Runnable flush = this::flush;
-    private @Nullable ByteBuf frame;
+
+    /// It stays in the cache, and the direct buffer that it is copied to never has to grow. Empty between frames.
+    private final ByteBuf frame = Unpooled.buffer();
+
     private int messages;
     private boolean isUrgent;
-    private int expectedBytes = 1024;
 
     FrameBatcher(NettyLoop loop, Route route, TrafficCounters.Messages counts) {
         this.counts = counts;
@@ -45,11 +49,11 @@ final class FrameBatcher {
     }
 
     void add(Network.Channel channel, int key, Consumer<ByteBuf> writer) {
-        if (frame == null) {
+        if (!frame.isReadable()) {
             if (!route.hasRoom()) {
                 return;
             }
-            frame = Frames.begin(PeerBuffers.ALLOCATOR.directBuffer(expectedBytes));
+            var _ = Frames.begin(frame);
             messages = 0;
             isUrgent = false;
             loop.atTurnEnd(flush);
@@ -68,10 +72,12 @@ final class FrameBatcher {
     }
 
     private void flush() {
-        ByteBuf full = frame;
-        if (full != null) {
-            frame = null;
-            expectedBytes = Math.clamp(2L * full.writerIndex(), 1024, 64 << 10);
+        if (frame.isReadable()) {
+            ByteBuf full =
+                    PeerBuffers.ALLOCATOR.directBuffer(frame.readableBytes()).writeBytes(frame);
+            if (frame.clear().capacity() > KEPT_BYTES) {
+                frame.capacity(KEPT_BYTES);
+            }
             route.carry(new OutgoingFrame(full, messages, isUrgent));
         }
     }

@@ -5,16 +5,45 @@ import io.landfall.replication.loop.Loop;
 import io.landfall.replication.net.Network.Channel;
 import io.landfall.replication.net.Network.Receiver;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/// Hands the messages of a frame to their receivers. Loops share the frame, and each picks out its own.
+/// Hands the messages of a frame to their receivers. Loops share the frame, and each picks out its own from a list
+/// of its contents. Going from header to header would make each wait for all the frame's cache lines in turn.
 final class FrameDispatcher {
     /// A loop this far behind loses further messages.
     private static final long MAX_WAITING_BYTES =
             Math.clamp(Runtime.getRuntime().maxMemory() / 32, 8 << 20, 128 << 20);
+
+    /// The messages of one frame.
+    private final class Contents implements Frames.MessageVisitor {
+        // Each message has these numbers.
+        static final int LOOP = 0;
+        static final int CHANNEL = 1;
+        static final int KEY = 2;
+        static final int OFFSET = 3;
+        static final int LENGTH = 4;
+        static final int WIDTH = 5;
+
+        final boolean[] addressed = new boolean[loops.size()];
+        int[] numbers = new int[8 * WIDTH];
+        int end;
+
+        @Override
+        public void visit(Channel channel, int key, int offset, int length) {
+            numbers = end < numbers.length ? numbers : Arrays.copyOf(numbers, 2 * end);
+            numbers[end + LOOP] = Math.floorMod(key, addressed.length);
+            numbers[end + CHANNEL] = channel.ordinal();
+            numbers[end + KEY] = key;
+            numbers[end + OFFSET] = offset;
+            numbers[end + LENGTH] = length;
+            addressed[numbers[end + LOOP]] = true;
+            end += WIDTH;
+        }
+    }
 
     private final List<Loop> loops;
     private final AtomicLongArray waitingBytes;
@@ -33,15 +62,16 @@ final class FrameDispatcher {
     /// Call on `here`, which need not be one of the loops. Throws, having delivered nothing, if the body is
     /// malformed. The caller still owns the body.
     void dispatch(Loop here, int fromNode, ByteBuf body) {
-        boolean[] addressed = new boolean[loops.size()];
-        Frames.forEachMessage(body, (_, key, _, _) -> addressed[Math.floorMod(key, addressed.length)] = true);
+        Contents contents = new Contents();
+        Frames.forEachMessage(body, contents);
+        boolean[] addressed = contents.addressed;
         for (Loop loop : loops) {
             if (addressed[loop.index()] && loop.index() != here.index()) {
-                handOver(loop, fromNode, body);
+                handOver(loop, fromNode, body, contents);
             }
         }
         if (loops.contains(here) && addressed[here.index()]) {
-            deliver(here, fromNode, body);
+            deliver(here, fromNode, body, contents);
         }
     }
 
@@ -63,28 +93,30 @@ final class FrameDispatcher {
         }
     }
 
-    private void handOver(Loop loop, int fromNode, ByteBuf body) {
+    private void handOver(Loop loop, int fromNode, ByteBuf body, Contents contents) {
         if (waitingBytes.get(loop.index()) > MAX_WAITING_BYTES) {
             return;
         }
         int size = body.readableBytes();
         waitingBytes.addAndGet(loop.index(), size);
-        ByteBuf shared = body.retainedSlice();
+        ByteBuf shared = body.retain();
         loop.execute(() -> {
-            deliver(loop, fromNode, shared);
+            deliver(loop, fromNode, shared, contents);
             shared.release();
             waitingBytes.addAndGet(loop.index(), -size);
         });
     }
 
-    private void deliver(Loop loop, int fromNode, ByteBuf body) {
+    private void deliver(Loop loop, int fromNode, ByteBuf body, Contents contents) {
         try {
-            Frames.forEachMessage(body, (channel, key, offset, length) -> {
-                Receiver receiver = receivers.get(channel.ordinal());
-                if (receiver != null && Math.floorMod(key, loops.size()) == loop.index()) {
-                    receiver.receive(loop, fromNode, key, body.slice(offset, length));
+            int[] numbers = contents.numbers;
+            for (int at = 0; at < contents.end; at += Contents.WIDTH) {
+                if (numbers[at + Contents.LOOP] == loop.index()
+                        && receivers.get(numbers[at + Contents.CHANNEL]) instanceof Receiver receiver) {
+                    ByteBuf message = body.slice(numbers[at + Contents.OFFSET], numbers[at + Contents.LENGTH]);
+                    receiver.receive(loop, fromNode, numbers[at + Contents.KEY], message);
                 }
-            });
+            }
         } catch (Throwable failure) {
             // Netty would only close the connection, and leave the receiver's work half done.
             throw Halt.because(

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.landfall.replication.member.ScriptedGroup.Acknowledgement;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.lang.annotation.Retention;
@@ -224,6 +225,32 @@ class FastPathFollowerTest {
         append(2);
         append(4);
         assertThat(acknowledgedIndexes()).containsExactly(2L);
+    }
+
+    /// Its tail has stayed open for up to a dozen ticks, in which MicroRaft has heard nothing.
+    @ParameterizedTest
+    @ValueSource(ints = {80, 100, 120})
+    void aBusyFollowerStaysLoyalForAsLongAfterItsLastRowAsAnyOther(int rows) {
+        for (long index = 2; index <= rows; index++) {
+            append(index);
+        }
+        group.runFor(Duration.ofMillis(900));
+        assertThat(askForPreVote(rows)).isFalse();
+        assertThat(group.count(RaftEvent.LEADERS_TIMED_OUT)).isZero();
+
+        group.runFor(Duration.ofMillis(500));
+        assertThat(askForPreVote(rows)).isTrue();
+        assertThat(group.count(RaftEvent.LEADERS_TIMED_OUT)).isOne();
+    }
+
+    private boolean askForPreVote(long last) {
+        var request = RaftMessageCodec.MODELS
+                .createPreVoteRequestBuilder()
+                .setGroupId(GROUP)
+                .setSender(new Peer(2));
+        request.setTerm(FOLLOWED_TERM + 1).setLastLogTerm(FOLLOWED_TERM).setLastLogIndex(last);
+        group.tell(2, request.build(), 0);
+        return group.lastSent(PreVoteResponse.class).isGranted();
     }
 
     @Test

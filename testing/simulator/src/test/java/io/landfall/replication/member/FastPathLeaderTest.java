@@ -15,13 +15,32 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// What a leader streams, and which acknowledgements it counts. Entry 1 is committed, and all four followers stream.
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class FastPathLeaderTest {
     private static final long LATER_RUN = OTHERS_RUN + (1L << 50);
 
     private final ScriptedGroup group = FastPathScripts.leading();
     private final List<String> done = new ArrayList<>();
+
+    @Parameter
+    boolean appliesLater;
+
+    @Test
+    void whatHasCommittedIsAppliedWithinATick() {
+        write("a");
+        write("b");
+        acknowledge(1, 2, 0);
+        acknowledge(2, 2, 0);
+        group.runFor(Duration.ofMillis(60));
+
+        assertThat(group.status().appliedIndex()).isEqualTo(2);
+    }
 
     @Test
     void entriesStreamAheadOfTheirAcknowledgementsAndCommitInOrderWithAMajority() {
@@ -200,7 +219,13 @@ class FastPathLeaderTest {
     }
 
     private void write(String name) {
-        group.lead(leadership -> leadership.append(new byte[] {42}, () -> done.add(name)));
+        group.lead(leadership -> {
+            if (appliesLater) {
+                leadership.appendToApplyLater(new byte[] {42}, () -> done.add(name));
+            } else {
+                leadership.append(new byte[] {42}, () -> done.add(name));
+            }
+        });
     }
 
     /// Returns the number of the check that it sends.
