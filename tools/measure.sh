@@ -7,6 +7,7 @@
 # into the load, and starts it again DOWN_FOR seconds later (default 20).
 # RETENTION holds arguments for `landfall retention`. RUNS=N repeats the benchmark on the same cluster, to see it age.
 # SECURE=1 turns on TLS everywhere, and tokens.
+# ROUND_TRIP_MS=2 delays the links between nodes by half of that each way, in whole milliseconds.
 set -euo pipefail
 landfall=$(dirname "$0")/../landfall
 port=${BASE_PORT:-7400}
@@ -17,13 +18,21 @@ pids() { python3 -c 'import json, sys; print(*(n["pid"] for n in json.load(sys.s
 
 get() {
   if [[ -z ${SECURE:-} ]]; then
-    curl -s "http://127.0.0.1:$port$1"
+    curl -s "http://127.0.0.1:$port$1" "${@:2}"
   else
-    curl -s --cacert "$LANDFALL_CA" -H @<(echo "Authorization: Bearer $(<"$LANDFALL_TOKEN_FILE")") "https://127.0.0.1:$port$1"
+    curl -s --cacert "$LANDFALL_CA" -H @<(echo "Authorization: Bearer $(<"$LANDFALL_TOKEN_FILE")") "https://127.0.0.1:$port$1" "${@:2}"
   fi
 }
 
 status() { get "/v1/status$1" | python3 -c "import json, sys; s = json.load(sys.stdin); print($2)"; }
+
+delay_links() {
+  local first=$port node links
+  for node in 0 1 2 3 4; do
+    links=$(seq 0 4 | sed "/$node/d; s|.*|{\"node\": &, \"delayMillis\": $((ROUND_TRIP_MS / 2))}|" | paste -sd,)
+    port=$((first + node)) get /v1/admin/faults --fail -d "{\"links\": [$links]}" >/dev/null
+  done
+}
 
 clean_up() {
   "$landfall" cluster down --dir "$dir" >/dev/null
@@ -45,8 +54,9 @@ kill_hottest_leader() {
 unset LANDFALL_CA LANDFALL_TOKEN LANDFALL_TOKEN_FILE
 if [[ -n ${SECURE:-} ]]; then export LANDFALL_CA=$dir/authority/ca.crt LANDFALL_TOKEN_FILE=$dir/authority/admin.token; fi
 trap clean_up EXIT
-"$landfall" cluster up --dir "$dir" --base-port "$port" ${SECURE:+--secure} ${NODE_FLAGS:+-- $NODE_FLAGS} >/dev/null
+"$landfall" cluster up --dir "$dir" --base-port "$port" ${SECURE:+--secure} ${ROUND_TRIP_MS:+--test-faults} ${NODE_FLAGS:+-- $NODE_FLAGS} >/dev/null
 cluster=$(status '' 's["cluster"]')
+if [[ -n ${ROUND_TRIP_MS:-} ]]; then delay_links; fi
 if [[ -n ${RETENTION:-} ]]; then "$landfall" retention --cluster "$nodes" $RETENTION >&2; fi
 if [[ -n ${KILL_AT:-} ]]; then kill_hottest_leader & fi
 for _ in $(seq "${RUNS:-1}"); do
