@@ -44,6 +44,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Parts stay staged. Their coordinators may be cut off.
+      - alert: LandfallKeysLocked
+        expr: landfall_oldest_atomic_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: An atomic transaction keeps keys locked. `landfall status` names it, and the group that it waits for.
       - alert: LandfallLeadersUnstable
         expr: rate(landfall_leader_losses_total[2m]) > 0
         for: 10m

@@ -20,6 +20,7 @@ export type {
   Outcome,
   PartOutcome,
   ReadResponse,
+  LockedKey,
   SaturatedKey,
   Transaction,
   Write,

@@ -106,6 +106,8 @@ async function run(tx: Tx, steps: string[], partial?: Outcome): Promise<void> {
         return tx.giveUp("sold out");
       }
       tx.put(collection, key, left);
+    } else if (verb === "atomic") {
+      tx.atomic();
     } else if (verb === "redo") {
       partial!.parts.filter((part) => part.state !== State.LANDED).forEach((part) => tx.redo(part));
     } else {

@@ -65,6 +65,8 @@ def function(steps, partial=None):
                         tx.give_up("sold out")
                         return
                     tx.put(collection, key, left)
+                case ["atomic"]:
+                    tx.atomic()
                 case ["redo"]:
                     for part in partial.missing:
                         tx.redo(part)

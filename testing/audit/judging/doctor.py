@@ -1,5 +1,6 @@
 """One lie for each promise. Each is told in a copy of a real record, and that promise's check must catch it."""
 
+from judging.atomic import KnownWrites, atomic_transactions
 from judging.partials import undisturbed
 from judging.record import end_of, fate_in, hold_of, is_up_to_date_read, name_of, revision_of
 from judging.recovery import calls_without_majority, is_new_work
@@ -50,6 +51,20 @@ def true_outcomes(record):
     """A partial is always called lost."""
     tx = record.ended("PARTIAL")[0]
     rewrite(tx, outcome="LOST", parts=[{**part, "state": "NOT_LANDED", "revision": "0"} for _, part in tx.parts()])
+
+
+@lie
+def atomic_whole(record):
+    """An atomic commit is called partial."""
+    rewrite(atomic_transactions(record, "COMMITTED")[0], outcome="PARTIAL")
+
+
+@lie
+def atomic_seen(record):
+    """A read is answered from just before an atomic commit that had been reported."""
+    known = KnownWrites(record)
+    line = next(line for line in nonempty_reads(record) if known.floor_of_read(line))
+    line["answer"]["revision"] = str(known.floor_of_read(line) - 1)
 
 
 @lie

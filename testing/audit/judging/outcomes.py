@@ -12,7 +12,7 @@ ABOUT_DATA = {"STALE", "EXISTS", "OUT_OF_BOUNDS", "NOT_AN_INTEGER", "OVERFLOW"}
 
 def lasting(outcome):
     return {field: value for field, value in outcome.items()
-            if field not in ("closure", "message", "retryable", "replay", "fate")}
+            if field not in ("closure", "message", "retryable", "replay", "fate", "locked")}
 
 
 def landings(record):
@@ -29,8 +29,14 @@ def one_outcome(record):
     """Every call that shows an ID's final outcome shows the same one, with the same time."""
     for tx in record.ended():
         for line, outcome in tx.finals:
-            yield expect("time" in outcome and lasting(outcome) == lasting(tx.outcome), f"{tx.id} has two outcomes",
+            due = without_revisions(tx.outcome) if outcome.get("withoutRevisions") else tx.outcome
+            yield expect("time" in outcome and lasting(outcome) == lasting(due), f"{tx.id} has two outcomes",
                          tx.finals[0][0], line)
+
+
+def without_revisions(outcome):
+    parts = [{field: part[field] for field in part if field != "revision"} for part in outcome.get("parts", [])]
+    return {**outcome, "parts": parts, "withoutRevisions": True}
 
 
 @promise

@@ -90,7 +90,9 @@ class Transaction:
     def conclude(self):
         self.finals = sorted(((line, outcome) for line, outcome in self.shown if outcome["outcome"] in FINAL),
                              key=lambda shown: end_of(shown[0]))
-        self.outcome = self.finals[0][1] if self.finals else {}
+        # An atomic commit's first answer lacks the revisions that a later one has.
+        self.outcome = min((outcome for _, outcome in self.finals), key=lambda outcome: "withoutRevisions" in outcome,
+                           default={})
         self.kind = self.outcome.get("outcome")
         self.sent = min((line["start"] for line in self.submits), default=math.inf)
         self.known = end_of(self.finals[0][0]) if self.finals else math.inf

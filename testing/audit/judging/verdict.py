@@ -6,6 +6,7 @@ from collections import Counter
 
 # Importing these registers their promises.
 from judging import outcomes, names, partials, reads, recovery, retention, serial, times, tokens, transacts  # noqa: F401
+from judging import atomic  # noqa: F401
 from judging.doctor import LIES
 from judging.promise import PROMISES
 from judging.record import FINAL, Record, load, load_notes

@@ -31,9 +31,10 @@ def add(key, delta, **bounds):
     return {"add": {"key": key, "delta": str(delta), **{name: str(bound) for name, bound in bounds.items()}}}
 
 
-def transaction(id, parts):
+def transaction(id, parts, atomic_share=0.25):
     times = {"hold": random.choice(HOLDS), "timeout": random.choice([None, None, None, "0.3s", "1s"])}
-    return {"id": id, "parts": parts, **{name: value for name, value in times.items() if value}}
+    terms = {**times, "atomic": chance(atomic_share)}
+    return {"id": id, "parts": parts, **{name: value for name, value in terms.items() if value}}
 
 
 def new_call():
@@ -122,7 +123,7 @@ class Load:
         self.outcomes_seen.add(reply.outcome)
         if reply.outcome == "PARTIAL" and chance(0.6) and not self.stopping:
             self.spawn(self.close_partial(reply.body))
-        if reply.final and chance(0.25):
+        if reply.final and chance(1 if reply.body.get("withoutRevisions") else 0.25):
             self.spawn(self.confirm_by_reading(tx))
         return reply
 

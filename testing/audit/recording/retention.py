@@ -48,7 +48,7 @@ class AgeingLoad(Load):
         parts = [{"collection": collection, "actions": [add(f"runs/{name_of(id)}", 1)]}
                  for collection in self.some_collections(random.randint(2, 3))]
         parts[-1]["actions"].append(add(LANES[0], random.choice([-2, 2]), min=0, max=4))
-        return transaction(id, parts)
+        return transaction(id, parts, atomic_share=0)  # An atomic one could expire before it showed its revisions.
 
     async def submit(self, tx, after=0.0):
         reply = await super().submit(tx, after)

@@ -59,7 +59,7 @@ class Attempts(Generic[TxT]):
                 run = Run(self._read_in_turn)
                 outcome = await self._attempt(run, new_tx(run), function)
             if outcome is None:
-                late = walk.loss(pb.TIMED_OUT, "Rivals or faults kept it from committing before the deadline.")
+                late = walk.timed_out("Rivals or faults kept it from committing before the deadline.")
                 outcome = await walk.settle(late)
         except LandfallError as error:
             # The ledger is asked again, since the error may be the function's own.
@@ -89,12 +89,14 @@ class Attempts(Generic[TxT]):
             if not isinstance(error, Exception):
                 raise  # It was cancelled or interrupted, and must not wait for anything more.
             if is_unanswered(error):
-                return await self._walk.settle(self._walk.loss(pb.TIMED_OUT, f"A read failed. {error}"))
+                if isinstance(error, LandfallError) and error.locked:
+                    self._walk.locked = error.proto.locked
+                return await self._walk.settle(self._walk.timed_out(f"A read failed. {error}"))
             return await self._walk.fail_unless_decided(error)
 
     async def _submit(self, run: Run, tx: TxT) -> pb.Outcome | None:
         call = await self._dated_submit(self._walk.id)
-        self._settings.time(call.submit)
+        self._settings.apply(call.submit)
         encode(tx, call.submit)
         try:
             outcome = await self._ledger.submit(call, self._deadline)
@@ -110,6 +112,7 @@ class Attempts(Generic[TxT]):
         return await self._on_loss(run, tx, outcome) if outcome.outcome == pb.Outcome.LOST else outcome
 
     async def _on_loss(self, run: Run, tx: TxT, loss: pb.Outcome) -> pb.Outcome | None:
+        self._walk.locked = loss.locked if loss.HasField("locked") else None
         # A failed add is never final after a read of a staged value, and a hot key would show one every time.
         # Nor may staged values be followed for ever: their writers may be giving way to this call's own turns.
         if run.read_provisional_value and (self._losses or any(part.reason in _FAILED_ADDS for part in loss.parts)):

@@ -52,6 +52,7 @@ class BaseClient:
         patience: float = 2,
         hold: float | None = None,
         timeout: float | None = None,
+        atomic: bool = False,
     ) -> None:
         """Connects when it is first used. Times are in seconds.
 
@@ -64,8 +65,9 @@ class BaseClient:
             patience: The longest line for a key that `transact` joins. A longer one fails it with a `saturated_key`.
             hold: How long a staged part is safe from rivals. By default the cluster decides.
             timeout: How long one attempt may take to stage its parts. By default the cluster decides.
+            atomic: Makes every transaction atomic. `Draft.atomic` says why that is not the default.
         """
-        self._settings = Settings(deadline, patience, hold, timeout)
+        self._settings = Settings(deadline, patience, hold, timeout, atomic)
         self._nodes = Nodes(nodes, Credentials(ca_file, token), self._mailboxes())
         self._clock = ClusterClock(self._nodes)
         # The sessions' threads would otherwise outlive a client that is dropped unclosed.
@@ -122,6 +124,7 @@ class BaseClient:
         call.changes.collection = require_text("The collection", collection)
         call.changes.after = require_revision(after)
         call.changes.wait.seconds = _FOLLOW_WAIT_SECONDS if follow else 0
+        call.changes.following = follow
         while True:
             page = (await self._call(call)).changes
             if page.changes:
@@ -165,7 +168,7 @@ class BaseClient:
             raise TypeError(f"submit takes a Draft, not {type(draft).__name__}.")
         call = pb.Call()
         call.submit.id = require_text("The ID", id)
-        self._settings.time(call.submit)
+        self._settings.apply(call.submit)
         encode(draft, call.submit)
         ledger = Ledger.for_new_call(self._nodes, require_text("The fingerprint", fingerprint))
         return outcome_of(await self._admit(lambda deadline: ledger.submit(call, deadline)))

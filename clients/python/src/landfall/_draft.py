@@ -21,6 +21,16 @@ class Writes:
 
     def __init__(self) -> None:
         self._parts: dict[str, PartDraft] = {}
+        self._atomic = False
+
+    def atomic(self) -> None:
+        """It is then never partial, and is answered after one round instead of two, without revisions.
+
+        That is not the default, because its keys stay locked, to readers too, while a group that it needs has no
+        majority. Choose it if a partial could not be repaired, or if rounds are slow. See docs/concepts/atomic.md and
+        journal/atomic.md.
+        """
+        self._atomic = True
 
     def put(self, collection: str, key: str, value: Value) -> None:
         action = Put(require_text("The key", key), require_value(value))
@@ -102,6 +112,7 @@ class Draft(Writes):
 
 def encode(writes: Writes, transaction: pb.Transaction) -> None:
     """Fills the message in place: building its pieces apart would copy each of them once for every level."""
+    transaction.atomic |= writes._atomic
     for collection, draft in writes._parts.items():
         part = transaction.parts.add(collection=collection, revision=draft.revision)
         for key, revision in (draft.inserts | draft.checks).items():

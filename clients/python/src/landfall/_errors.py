@@ -2,7 +2,7 @@
 
 from enum import IntEnum
 
-from landfall._outcomes import Fate, Outcome, fate_of, outcome_of
+from landfall._outcomes import Fate, LockedKey, Outcome, fate_of, locked_key_of, outcome_of
 from landfall.v1 import landfall_pb2 as pb
 
 
@@ -62,6 +62,11 @@ class LandfallError(Exception):
         """For RESOURCE_EXHAUSTED: the collection and the key that more transactions want than it can serve."""
         key = self.proto.saturated_key
         return (key.collection, key.key) if self.proto.HasField("saturated_key") else None
+
+    @property
+    def locked(self) -> LockedKey | None:
+        """For DEADLINE_EXCEEDED: the key that an atomic transaction kept the call from, and what that waits for."""
+        return locked_key_of(self.proto)
 
     @property
     def pruned_through(self) -> int | None:

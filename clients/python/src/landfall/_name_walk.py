@@ -32,6 +32,8 @@ class NameWalk:
         self._name = name
         self._deadline = deadline
         self.number = 1
+        self.locked: pb.LockedKey | None = None
+        """What kept its latest attempt or read from a key, in case time runs out."""
 
     @property
     def id(self) -> str:
@@ -135,6 +137,15 @@ class NameWalk:
 
     def loss(self, reason: pb.Reason, message: str) -> pb.Outcome:
         return pb.Outcome(id=self.id, outcome=_LOST, reason=reason, retryable=reason == pb.TIMED_OUT, message=message)
+
+    def timed_out(self, why: str) -> pb.Outcome:
+        loss = self.loss(pb.TIMED_OUT, why)
+        if (lock := self.locked) is not None:
+            loss.locked.CopyFrom(lock)
+            holder = f"the atomic transaction '{lock.transaction}'"
+            awaited = f", which waits for '{lock.group}'" if lock.group else ""
+            loss.message = f"Key '{lock.key}' of '{lock.collection}' stayed locked by {holder}{awaited}."
+        return loss
 
     async def _when_final(self, so_far: pb.Outcome) -> pb.Outcome:
         """The final outcome, or a pending one if the deadline comes first."""

@@ -98,7 +98,18 @@ class Nodes:
 class _Exchange:
     """One call and its copies. A silent node may only be far away, so its copy stays open while the next is asked."""
 
-    __slots__ = ("_broken", "_call", "_deadline", "_final", "_mailbox", "_nodes", "_pending", "_problem", "open")
+    __slots__ = (
+        "_broken",
+        "_call",
+        "_deadline",
+        "_final",
+        "_locked",
+        "_mailbox",
+        "_nodes",
+        "_pending",
+        "_problem",
+        "open",
+    )
 
     def __init__(self, nodes: Nodes, call: pb.Call, deadline: float, final: bool) -> None:
         self._nodes = nodes
@@ -109,6 +120,8 @@ class _Exchange:
         self.open: dict[int, _Try] = {}
         self._pending: pb.Answer | None = None
         self._problem = "no node answered"
+        # It explains more than a later try does, which may be too short to be told.
+        self._locked: pb.Failure | None = None
         self._broken: dict[Node, LandfallError] = {}
 
     async def run(self) -> pb.Answer:
@@ -128,7 +141,8 @@ class _Exchange:
             return self._pending
         if nodes.closed:
             raise LandfallError(Code.CANCELLED, "The client was closed.")
-        raise LandfallError(Code.DEADLINE_EXCEEDED, f"No answer in time ({self._problem}).")
+        problem = self._problem if self._locked is None else self._locked.message
+        raise LandfallError(Code.DEADLINE_EXCEEDED, f"No answer in time ({problem}).", self._locked)
 
     async def _try(self, node: Node, now: float, number: int) -> pb.Answer | None:
         """None if another node is to be asked."""
@@ -198,7 +212,9 @@ class _Exchange:
         failure = answer.failure
         if failure.code == Code.INVALID_ARGUMENT and self._call.WhichOneof("request") is None:
             return answer  # That is how a ping is answered.
-        if failure.code in _UNSERVED:
+        if failure.HasField("locked"):
+            self._locked = failure
+        elif failure.code in _UNSERVED:
             copy.node.could_not_serve()
         elif failure.code == Code.RESOURCE_EXHAUSTED and not failure.HasField("saturated_key"):
             if not copy.large:

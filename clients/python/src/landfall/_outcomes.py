@@ -104,6 +104,21 @@ class PartOutcome(NamedTuple):
         return "what it checked has changed" if self.reason in (Reason.STALE, Reason.EXISTS) else None
 
 
+class LockedKey(NamedTuple):
+    """A key that an atomic transaction has held for longer than usual."""
+
+    collection: str
+    key: str
+    transaction: str
+    group: str
+    """What that transaction waits for: another of its collections, or its ledger shard."""
+
+
+def locked_key_of(holder: pb.Outcome | pb.Failure) -> LockedKey | None:
+    lock = holder.locked
+    return LockedKey(lock.collection, lock.key, lock.transaction, lock.group) if holder.HasField("locked") else None
+
+
 class _Outcome:
     __slots__ = ("proto",)
 
@@ -143,6 +158,11 @@ class _Outcome:
         """What has become of its name. None where the outcome is itself the whole answer."""
         return fate_of(self.proto.fate) if self.proto.HasField("fate") else None
 
+    @property
+    def locked(self) -> LockedKey | None:
+        """For a loss or a pending outcome: the key that an atomic transaction kept it from."""
+        return locked_key_of(self.proto)
+
     def __repr__(self) -> str:
         reason = f", reason={self.reason!r}" if isinstance(self, Lost) else ""
         return f"{type(self).__name__}(id={self.id!r}{reason}, replay={self.replay}, message={self.message!r})"
@@ -152,6 +172,11 @@ class Committed(_Outcome):
     """Every part landed."""
 
     __slots__ = ()
+
+    @property
+    def has_revisions(self) -> bool:
+        """False if it is atomic, and its parts had yet to get their revisions. A lookup has them."""
+        return not self.proto.without_revisions
 
 
 class Lost(_Outcome):

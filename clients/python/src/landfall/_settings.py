@@ -1,4 +1,4 @@
-"""A client's times, in seconds."""
+"""A client's settings. Times are in seconds."""
 
 from dataclasses import dataclass, fields
 
@@ -14,18 +14,22 @@ class Settings:
     patience: float
     hold: float | None
     timeout: float | None
+    atomic: bool = False
 
     def __post_init__(self) -> None:
+        if not isinstance(self.atomic, bool):
+            raise TypeError(f"atomic must be True or False, not {type(self.atomic).__name__}.")
         for field in fields(self):
             seconds = getattr(self, field.name)
-            if seconds is None and field.name in ("hold", "timeout"):
+            if field.name == "atomic" or (seconds is None and field.name in ("hold", "timeout")):
                 continue
             if isinstance(seconds, bool) or not isinstance(seconds, (int, float)):
                 raise TypeError(f"{field.name} must be a number of seconds, not {type(seconds).__name__}.")
             if not 0 <= seconds <= _MOST_SECONDS:
                 raise ValueError(f"{field.name} must be from 0 to {_MOST_SECONDS:,} seconds.")
 
-    def time(self, transaction: pb.Transaction) -> None:
+    def apply(self, transaction: pb.Transaction) -> None:
+        transaction.atomic = self.atomic
         if self.hold is not None:
             transaction.hold.FromMicroseconds(round(self.hold * 1e6))
         if self.timeout is not None:

@@ -20,8 +20,8 @@ export function partials({loaded, failure, partials = [], nextPageToken}, isLate
 }
 
 export function longPending({longPending = [], longPendingTotal = 0}) {
-  const rows = longPending.map(({id, openMillis, coordinator = 0, waitingFor = []}) => [
-    transactionLink(id),
+  const rows = longPending.map(({id, atomic, openMillis, coordinator = 0, waitingFor = []}) => [
+    [transactionLink(id), atomic && [' ', h('span.chip.partial', 'atomic: its keys are locked')]],
     millis(Number(openMillis)),
     `node ${coordinator}`,
     waitingFor.length > 0 ? chips(waitingFor, 'pending') : 'the ledger']);

@@ -133,7 +133,7 @@ function attempts({attempts = [], unlisted = 0} = {}) {
 
 const timeOf = time => new Date(time).toISOString().replace('T', ' ').replace('Z', ' UTC');
 
-function partCard({outcome, parts}, {part, writes, entry}) {
+function partCard({outcome, parts, withoutRevisions}, {part, writes, entry}) {
   const [tone, state] = STATES[part.state];
   const missing = part.state === 'NOT_LANDED';
   const key = part.key ? h('code', part.key) : 'The collection';
@@ -143,7 +143,8 @@ function partCard({outcome, parts}, {part, writes, entry}) {
   return h(`section.part.${missing && outcome === 'PARTIAL' ? 'partial' : tone}`,
     h('h2.id', part.collection),
     h('p.state', state, part.revision && ` at revision ${part.revision}`),
-    part.state === 'LANDED' && !part.revision && h('p', REASONS.NO_ACTIONS()),
+    part.state === 'LANDED' && !part.revision && h('p', withoutRevisions
+      ? 'It is atomic, and has yet to get its revisions. Reads of its keys wait for that.' : REASONS.NO_ACTIONS()),
     part.state === 'STAGED' && h('p', 'Its keys are reserved, and reads do not see it.'),
     missing && h('p', REASONS[part.reason]?.(key) ?? h('span.quiet', unexplained)),
     entry && h('p', 'That key is now ', h('code', valueOf(entry) ?? 'absent'),

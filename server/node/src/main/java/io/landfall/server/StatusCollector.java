@@ -1,11 +1,15 @@
 package io.landfall.server;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.grpc.Status;
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.runtime.OldestLock;
 import io.landfall.replication.Groups;
+import io.landfall.server.calls.LockAdvice;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.ClusterIdentity;
@@ -56,6 +60,10 @@ final class StatusCollector {
                     groups.shunnedFor()
                             .ifPresent(symptom ->
                                     status.setShunned(symptom.label()).setShunnedBecause(symptom.meaning()));
+                    if (open.oldestLock() instanceof OldestLock oldest) {
+                        status.setOldestLock(LockAdvice.describe(oldest.lock(), known))
+                                .setOldestLockMillis(NANOSECONDS.toMillis(oldest.heldNanos()));
+                    }
                     describeGroups(status, known, held, knewItsGroups);
                     if (withGroups) {
                         held.forEach(group -> status.addGroups(describe(group, known)));

@@ -1,5 +1,6 @@
 package io.landfall.system;
 
+import static io.landfall.api.Faults.Stall.Step.COMMIT;
 import static io.landfall.api.Faults.Stall.Step.OUTCOME_REPLY;
 import static io.landfall.system.DrivenClient.brief;
 import static io.landfall.system.DrivenClient.texts;
@@ -114,6 +115,32 @@ class ConformanceTest {
         assertThat(cluster.client().scan(orders, "").map(entry -> entry.getKey()))
                 .containsExactlyInAnyOrderElementsOf(sold);
         assertThat(cluster.client().read(capacity, "lane").getInt()).isZero();
+    }
+
+    @Test
+    void anAtomicCommitNeedsNoSecondRoundAndWhoeverMeetsItsKeyIsToldOfIt() {
+        cluster.setFaults(stall(capacity, COMMIT));
+        play(clients, client -> {
+            String name = capacity + "-" + client.language();
+            String put = "put " + capacity + " " + name + " int:1";
+            assertThat(client.transact(name, "atomic", put, "put " + orders + " " + name + " int:1"))
+                    .startsWith("COMMITTED");
+
+            DrivenClient hasty = client.with(settings.withDeadlineMillis(2_000));
+            String told = "atomic transaction '" + name;
+            Await.until(
+                    "a reader is told",
+                    () -> hasty.error("read", capacity, name).contains(told));
+            Await.until(
+                    "a writer is told",
+                    () -> hasty.call(
+                                    "transact", unique("rival"), "", put, "put " + orders + " rival-" + name + " int:1")
+                            .path("message")
+                            .asText()
+                            .contains(told));
+        });
+        cluster.heal();
+        play(clients, client -> assertThat(client.list("scan", capacity, "")).hasSameSizeAs(clients));
     }
 
     @Test

@@ -111,6 +111,7 @@ final class JavaDriver implements ClientDriver {
                 case "put", "insert" -> write(tx, words[0].equals("insert"), words[1], words[2], words[3]);
                 case "delete" -> tx.delete(words[1], words[2]);
                 case "add" -> tx.add(words[1], words[2], Long.parseLong(words[3]), Long.parseLong(words[4]));
+                case "atomic" -> tx.atomic();
                 case "take" -> {
                     long left = tx.readInt(words[1], words[2]) - Long.parseLong(words[3]);
                     if (left < 0) {

@@ -75,6 +75,7 @@ final class Booker {
             transaction.setHold(
                     duration(Duration.ofMillis(List.of(0, 0, 2, 50, 500).get(random.nextInt(5)))));
         }
+        transaction.setAtomic(percent(25));
         if (percent(10)) {
             transaction.setTimeout(
                     duration(Duration.ofMillis(List.of(2, 20, 500).get(random.nextInt(3)))));

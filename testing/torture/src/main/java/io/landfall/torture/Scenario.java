@@ -34,6 +34,8 @@ public enum Scenario {
     COORDINATOR_CRASH,
     SUCCESSOR_DIES,
     COORDINATOR_PAUSED,
+    /// Thousands of atomic commits cannot reach their collections for longer than any default hold.
+    ATOMIC_OUTAGE,
     DISGUISED_SUCCESSES;
 
     /// As the command line has it.
@@ -53,7 +55,7 @@ public enum Scenario {
     /// 0 for the default.
     int ledgerShards() {
         return switch (this) {
-            case COORDINATOR_CRASH, SUCCESSOR_DIES, COORDINATOR_PAUSED -> CoordinatorCrash.LEDGER_SHARDS;
+            case COORDINATOR_CRASH, SUCCESSOR_DIES, COORDINATOR_PAUSED, ATOMIC_OUTAGE -> CoordinatorCrash.LEDGER_SHARDS;
             default -> 0;
         };
     }
@@ -88,6 +90,7 @@ public enum Scenario {
             case COORDINATOR_CRASH -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.KILLED).play();
             case SUCCESSOR_DIES -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.SUCCESSOR_DIES).play();
             case COORDINATOR_PAUSED -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.PAUSED).play();
+            case ATOMIC_OUTAGE -> new AtomicOutage(run, nodes).play();
             case DISGUISED_SUCCESSES -> new DisguisedSuccesses(run, nodes).play();
         }
     }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.LockedKey;
 import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.runtime.OldestLock;
 import io.landfall.core.wire.Bytes;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class AtomicParts {
     static final class Staging {
         private final LivePart part;
         private final long number;
+        private final long sinceNanos;
         private @Nullable Staging earlier;
         private @Nullable Staging later;
 
@@ -42,7 +44,8 @@ final class AtomicParts {
             this.part = part;
             this.number = number;
             awaitedGroup = part.ticket.shard();
-            askedNanos = part.holdStartNanos;
+            sinceNanos = part.holdStartNanos;
+            askedNanos = sinceNanos;
         }
 
         void awaits(int group) {
@@ -164,7 +167,7 @@ final class AtomicParts {
     LockedKey explain(LockRequest holder) {
         LivePart part = holder.part;
         long now = context.nanoTime();
-        if (!(part.staging instanceof Staging staging) || now - part.holdStartNanos < EXPLAIN_NANOS) {
+        if (!(part.staging instanceof Staging staging) || now - staging.sinceNanos < EXPLAIN_NANOS) {
             return null;
         }
         if (now - staging.askedNanos >= EXPLAIN_NANOS) {
@@ -173,6 +176,18 @@ final class AtomicParts {
         boolean isSilent = staging.unanswered && now - staging.unansweredSinceNanos >= SILENT_NANOS;
         int group = isSilent ? part.ticket.shard() : staging.awaitedGroup;
         return new LockedKey(context.group(), holder.lock.key, part.header.id(), group);
+    }
+
+    /// Null unless one has been staged for long.
+    @Nullable
+    OldestLock oldest() {
+        Staging oldest = null;
+        for (Staging staging = latest; staging != null; staging = staging.earlier) {
+            oldest = staging.part.lockRequests.length > 0 ? staging : oldest;
+        }
+        return oldest != null && explain(oldest.part.lockRequests[0]) instanceof LockedKey lock
+                ? new OldestLock(lock, context.nanoTime() - oldest.sinceNanos)
+                : null;
     }
 
     /// Asks the ledger about a part of either kind.

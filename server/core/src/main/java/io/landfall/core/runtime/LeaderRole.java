@@ -4,6 +4,7 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.model.Retention;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// A member while it leads one term.
 ///
@@ -40,6 +41,11 @@ public interface LeaderRole {
     /// Transactions or parts that have yet to finish.
     default int open() {
         return 0;
+    }
+
+    /// Null unless an atomic part has been staged for longer than usual.
+    default @Nullable OldestLock oldestLock() {
+        return null;
     }
 
     /// Shows each transaction that has been open for longer than this, oldest first.

@@ -7,6 +7,7 @@ import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.model.Cut;
 import io.landfall.core.model.Retention;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// Runs a [LeaderRole] for one term: starts it, ticks it while it has work, and silences it at the end.
 public final class LeaderRunner {
@@ -70,6 +71,10 @@ public final class LeaderRunner {
 
     public void forEachOpenLongerThan(long nanos, Consumer<OpenTransaction> viewer) {
         leader.forEachOpenLongerThan(nanos, viewer);
+    }
+
+    public @Nullable OldestLock oldestLock() {
+        return leader.oldestLock();
     }
 
     public boolean isStaging() {

@@ -71,6 +71,10 @@ final class PrometheusMetrics {
         addThrottles();
         gauge("open_transactions", "Transactions that this node coordinates.", status.getOpenTransactions());
         gauge("staged_parts", "Staged or revoked parts in the collections that it leads.", status.getOpenParts());
+        fractionalGauge(
+                "oldest_atomic_seconds",
+                "How long the oldest atomic part has been staged in the collections that it leads, if over 0.1.",
+                status.getOldestLockMillis() / 1e3);
         HistogramSnapshot.Builder waits = histogram("wait_seconds", "How long each phase took.");
         for (LatencyPhase phase : LatencyPhase.values()) {
             if (phase != LatencyPhase.FSYNC) {
@@ -214,10 +218,14 @@ final class PrometheusMetrics {
     }
 
     private void gauge(String name, String help, long value) {
+        fractionalGauge(name, help, (double) value);
+    }
+
+    private void fractionalGauge(String name, String help, double value) {
         all.metricSnapshot(GaugeSnapshot.builder()
                 .name("landfall_" + name)
                 .help(help)
-                .dataPoint(new GaugeDataPointSnapshot((double) value, Labels.EMPTY, null))
+                .dataPoint(new GaugeDataPointSnapshot(value, Labels.EMPTY, null))
                 .build());
     }
 

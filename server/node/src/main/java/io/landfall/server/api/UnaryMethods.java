@@ -149,9 +149,9 @@ final class UnaryMethods {
         return backend.status(request.getGroups()).thenApply(found -> {
             NodeStatus.Builder shown = found.toBuilder();
             if (!caller.isKnownCurrent()) {
-                shown.clearGroups().clearCounters().clearThrottles();
+                shown.clearGroups().clearCounters().clearThrottles().clearOldestLock();
             } else if (!caller.may(Grant.Level.READ, Token.EVERYWHERE)) {
-                shown.clearThrottles();
+                shown.clearThrottles().clearOldestLock();
             }
             return (request.getWithoutNodes() ? shown.clearNodes() : shown).build();
         });

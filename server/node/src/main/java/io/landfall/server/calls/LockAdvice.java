@@ -13,7 +13,7 @@ public final class LockAdvice {
 
     private LockAdvice() {}
 
-    static LockedKey describe(io.landfall.core.model.LockedKey lock, Catalog catalog) {
+    public static LockedKey describe(io.landfall.core.model.LockedKey lock, Catalog catalog) {
         return LockedKey.newBuilder()
                 .setCollection(nameOf(lock.collection(), catalog))
                 .setKeyBytes(ResponseMapper.wrap(lock.key()))

@@ -11,6 +11,7 @@ import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Retention;
 import io.landfall.core.runtime.LeaderLog;
 import io.landfall.core.runtime.LeaderRunner;
+import io.landfall.core.runtime.OldestLock;
 import io.landfall.core.runtime.OpenTransaction;
 import io.landfall.core.runtime.Replica;
 import io.landfall.replication.Leadership;
@@ -174,6 +175,11 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
 
     int open() {
         return runner == null ? 0 : runner.open();
+    }
+
+    @Nullable
+    OldestLock oldestLock() {
+        return runner == null ? null : runner.oldestLock();
     }
 
     /// What has happened since the last look, or null unless this member leads.

@@ -11,6 +11,7 @@ import io.landfall.core.model.Cut;
 import io.landfall.core.model.Retention;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.OldestLock;
 import io.landfall.core.runtime.ProtocolSettings;
 import io.landfall.core.runtime.RecentRows;
 import io.landfall.core.runtime.Replica;
@@ -27,11 +28,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /// This node's members of groups.
 public final class LocalGroups implements StateMachine.Factory {
     /// Work that has yet to finish, in the groups that this node leads.
-    public record Open(long transactions, long parts) {}
+    public record Open(
+            long transactions, long parts, @Nullable OldestLock oldestLock) {}
 
     private final List<LoopServices> loops;
     private final List<KeyLookups> lookups;
@@ -158,11 +161,14 @@ public final class LocalGroups implements StateMachine.Factory {
     }
 
     public CompletableFuture<Open> open() {
-        CompletableFuture<Open> total = CompletableFuture.completedFuture(new Open(0, 0));
+        CompletableFuture<Open> total = CompletableFuture.completedFuture(new Open(0, 0, null));
         for (LoopServices services : loops) {
             total = total.thenCombine(
                     CompletableFuture.supplyAsync(() -> openOn(services.loop()), services.loop()),
-                    (a, b) -> new Open(a.transactions + b.transactions, a.parts + b.parts));
+                    (a, b) -> new Open(
+                            a.transactions + b.transactions,
+                            a.parts + b.parts,
+                            OldestLock.older(a.oldestLock, b.oldestLock)));
         }
         return total;
     }
@@ -179,16 +185,18 @@ public final class LocalGroups implements StateMachine.Factory {
     private Open openOn(Loop loop) {
         long transactions = 0;
         long parts = 0;
+        OldestLock oldestLock = null;
         for (Map.Entry<Integer, GroupStateMachine> member : byGroup.entrySet()) {
             if (member.getKey() % loops.size() != loop.index()) {
                 continue;
             }
             if (founded.isCollection(member.getKey())) {
                 parts += member.getValue().open();
+                oldestLock = OldestLock.older(oldestLock, member.getValue().oldestLock());
             } else {
                 transactions += member.getValue().open();
             }
         }
-        return new Open(transactions, parts);
+        return new Open(transactions, parts, oldestLock);
     }
 }

@@ -169,6 +169,7 @@ public final class NodeSampler {
                 .setId(open.id().toString())
                 .setOpenMillis(NANOSECONDS.toMillis(open.openNanos()))
                 .setCoordinator(self)
+                .setAtomic(open.atomic())
                 .addAllCollections(names(open.collections()))
                 .addAllWaitingFor(names(open.waitingFor()))
                 .build();
