@@ -21,6 +21,23 @@ An ordinary transaction cannot have one round. A collection that may free itself
 | A refusal beside an atomic writer | Waits, as a read does | The existing "doubtful", which makes the loss `BUSY`: a caller that credits and then debits would be turned away by its own commit |
 | Naming the holder | A notice beside the open request, kept by the gateway or the coordinator | Answering after a while, for the gateway to ask again: each new request waits for newer writers too. Storing it in the outcome: bytes in the ledger for a guess |
 
+## Results
+
+Five nodes and the benchmark on one 32-core machine, links 2 ms apart, 30,000 bookings a second: `ROUND_TRIP_MS=2 tools/measure.sh --rate 30000 --ramp 8 --warmup 16 --seconds 28`.
+The three took turns, each on a new cluster. Every answer was checked, and nothing was shed. Steal was 0.01 to 0.02 cores, and 0.08, 0.09 and 0.40 in the first row.
+
+| | p50, ms | p99, ms | CPU for a booking, ms |
+| --- | --- | --- | --- |
+| `90057463` | 33.3, 32.4, 33.3 | 91, 50, 49 | 0.512, 0.451, 0.461 |
+| With this change and others of the same day, by default | 31.2, 30.7, 30.2 | 48, 94, 48 | 0.464, 0.452, 0.445 |
+| The same, atomic | **18.3, 17.3, 18.2** | 33, 30, 37 | 0.463, 0.418, 0.456 |
+
+So the median is 0.56 to 0.60 of the default's, for the same CPU: both rounds still run, and only one is waited for. What this change alone costs the default was not timed.
+
+In the torture `atomic-outage`, on three shared cores, 5,791 answered commits were kept staged for 35 s among rivals. All had landed 649 ms after their coordinator was killed. That was one run.
+
+`atomic.pml` holds in 95,695 states and `atomic-rivals.pml` in 745,407, and they catch 15 planted mistakes. `AtomicTest` catches the 14 that are planted in the code.
+
 ## What one round cannot have
 
 A part gets its revision when its COMMIT arrives, after the answer. A transaction that begins after that answer, and shares no key with it, can be numbered first.

@@ -26,6 +26,7 @@ class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     NO_ACTIONS: _ClassVar[Reason]
     PARTIAL_CLOSED: _ClassVar[Reason]
     DECLINED: _ClassVar[Reason]
+    UNDONE: _ClassVar[Reason]
 REASON_UNSPECIFIED: Reason
 STALE: Reason
 EXISTS: Reason
@@ -41,6 +42,7 @@ OTHER_ATTEMPT: Reason
 NO_ACTIONS: Reason
 PARTIAL_CLOSED: Reason
 DECLINED: Reason
+UNDONE: Reason
 HTTP_FIELD_NUMBER: _ClassVar[int]
 http: _descriptor.FieldDescriptor
 
@@ -63,10 +65,12 @@ class ListCollectionsRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ListCollectionsResponse(_message.Message):
-    __slots__ = ("collections",)
+    __slots__ = ("collections", "cluster")
     COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
     collections: _containers.RepeatedCompositeFieldContainer[Collection]
-    def __init__(self, collections: _Optional[_Iterable[_Union[Collection, _Mapping]]] = ...) -> None: ...
+    cluster: str
+    def __init__(self, collections: _Optional[_Iterable[_Union[Collection, _Mapping]]] = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
     __slots__ = ("collection", "keys", "turn", "tentative")
@@ -159,28 +163,34 @@ class ScanResponse(_message.Message):
     def __init__(self, revision: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
 class ChangesRequest(_message.Message):
-    __slots__ = ("collection", "after", "limit", "local", "wait", "following")
+    __slots__ = ("collection", "after", "limit", "local", "wait", "following", "cluster", "detail")
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     LOCAL_FIELD_NUMBER: _ClassVar[int]
     WAIT_FIELD_NUMBER: _ClassVar[int]
     FOLLOWING_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    DETAIL_FIELD_NUMBER: _ClassVar[int]
     collection: str
     after: int
     limit: int
     local: bool
     wait: _duration_pb2.Duration
     following: bool
-    def __init__(self, collection: _Optional[str] = ..., after: _Optional[int] = ..., limit: _Optional[int] = ..., local: bool = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., following: bool = ...) -> None: ...
+    cluster: str
+    detail: bool
+    def __init__(self, collection: _Optional[str] = ..., after: _Optional[int] = ..., limit: _Optional[int] = ..., local: bool = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., following: bool = ..., cluster: _Optional[str] = ..., detail: bool = ...) -> None: ...
 
 class ChangesResponse(_message.Message):
-    __slots__ = ("revision", "changes")
+    __slots__ = ("revision", "changes", "cluster")
     REVISION_FIELD_NUMBER: _ClassVar[int]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
     revision: int
     changes: _containers.RepeatedCompositeFieldContainer[Change]
-    def __init__(self, revision: _Optional[int] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ...) -> None: ...
+    cluster: str
+    def __init__(self, revision: _Optional[int] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class Change(_message.Message):
     __slots__ = ("revision", "transaction", "writes")
@@ -193,18 +203,144 @@ class Change(_message.Message):
     def __init__(self, revision: _Optional[int] = ..., transaction: _Optional[str] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ...) -> None: ...
 
 class Write(_message.Message):
-    __slots__ = ("key", "text", "bytes", "int", "deleted")
+    __slots__ = ("key", "text", "bytes", "int", "deleted", "delta")
     KEY_FIELD_NUMBER: _ClassVar[int]
     TEXT_FIELD_NUMBER: _ClassVar[int]
     BYTES_FIELD_NUMBER: _ClassVar[int]
     INT_FIELD_NUMBER: _ClassVar[int]
     DELETED_FIELD_NUMBER: _ClassVar[int]
+    DELTA_FIELD_NUMBER: _ClassVar[int]
     key: str
     text: str
     bytes: bytes
     int: int
     deleted: bool
-    def __init__(self, key: _Optional[str] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., deleted: bool = ...) -> None: ...
+    delta: int
+    def __init__(self, key: _Optional[str] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., deleted: bool = ..., delta: _Optional[int] = ...) -> None: ...
+
+class SnapshotRequest(_message.Message):
+    __slots__ = ("reads", "scans")
+    READS_FIELD_NUMBER: _ClassVar[int]
+    SCANS_FIELD_NUMBER: _ClassVar[int]
+    reads: _containers.RepeatedCompositeFieldContainer[SnapshotRead]
+    scans: _containers.RepeatedCompositeFieldContainer[SnapshotScan]
+    def __init__(self, reads: _Optional[_Iterable[_Union[SnapshotRead, _Mapping]]] = ..., scans: _Optional[_Iterable[_Union[SnapshotScan, _Mapping]]] = ...) -> None: ...
+
+class SnapshotRead(_message.Message):
+    __slots__ = ("collection", "keys")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    keys: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, collection: _Optional[str] = ..., keys: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class SnapshotScan(_message.Message):
+    __slots__ = ("collection", "prefix", "start", "end")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    prefix: str
+    start: str
+    end: str
+    def __init__(self, collection: _Optional[str] = ..., prefix: _Optional[str] = ..., start: _Optional[str] = ..., end: _Optional[str] = ...) -> None: ...
+
+class SnapshotResponse(_message.Message):
+    __slots__ = ("reads", "scans", "time")
+    READS_FIELD_NUMBER: _ClassVar[int]
+    SCANS_FIELD_NUMBER: _ClassVar[int]
+    TIME_FIELD_NUMBER: _ClassVar[int]
+    reads: _containers.RepeatedCompositeFieldContainer[SnapshotEntries]
+    scans: _containers.RepeatedCompositeFieldContainer[SnapshotEntries]
+    time: _timestamp_pb2.Timestamp
+    def __init__(self, reads: _Optional[_Iterable[_Union[SnapshotEntries, _Mapping]]] = ..., scans: _Optional[_Iterable[_Union[SnapshotEntries, _Mapping]]] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ...) -> None: ...
+
+class SnapshotEntries(_message.Message):
+    __slots__ = ("collection", "entries")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    entries: _containers.RepeatedCompositeFieldContainer[Entry]
+    def __init__(self, collection: _Optional[str] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ...) -> None: ...
+
+class CutRequest(_message.Message):
+    __slots__ = ("collections", "follow")
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    FOLLOW_FIELD_NUMBER: _ClassVar[int]
+    collections: _containers.RepeatedScalarFieldContainer[str]
+    follow: bool
+    def __init__(self, collections: _Optional[_Iterable[str]] = ..., follow: bool = ...) -> None: ...
+
+class CutResponse(_message.Message):
+    __slots__ = ("collections", "time", "cursor")
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    TIME_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    collections: _containers.RepeatedCompositeFieldContainer[CollectionCut]
+    time: _timestamp_pb2.Timestamp
+    cursor: str
+    def __init__(self, collections: _Optional[_Iterable[_Union[CollectionCut, _Mapping]]] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., cursor: _Optional[str] = ...) -> None: ...
+
+class CollectionCut(_message.Message):
+    __slots__ = ("collection", "through", "also")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    THROUGH_FIELD_NUMBER: _ClassVar[int]
+    ALSO_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    through: int
+    also: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, collection: _Optional[str] = ..., through: _Optional[int] = ..., also: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class ClusterChangesRequest(_message.Message):
+    __slots__ = ("cursor", "limit", "wait")
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    WAIT_FIELD_NUMBER: _ClassVar[int]
+    cursor: str
+    limit: int
+    wait: _duration_pb2.Duration
+    def __init__(self, cursor: _Optional[str] = ..., limit: _Optional[int] = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class ClusterChangesResponse(_message.Message):
+    __slots__ = ("events", "cursor", "caught_up")
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[ClusterEvent]
+    cursor: str
+    caught_up: bool
+    def __init__(self, events: _Optional[_Iterable[_Union[ClusterEvent, _Mapping]]] = ..., cursor: _Optional[str] = ..., caught_up: bool = ...) -> None: ...
+
+class ClusterEvent(_message.Message):
+    __slots__ = ("transaction", "resolved", "time", "cursor")
+    TRANSACTION_FIELD_NUMBER: _ClassVar[int]
+    RESOLVED_FIELD_NUMBER: _ClassVar[int]
+    TIME_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    transaction: LandedTransaction
+    resolved: int
+    time: _timestamp_pb2.Timestamp
+    cursor: str
+    def __init__(self, transaction: _Optional[_Union[LandedTransaction, _Mapping]] = ..., resolved: _Optional[int] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., cursor: _Optional[str] = ...) -> None: ...
+
+class LandedTransaction(_message.Message):
+    __slots__ = ("outcome", "changes")
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    outcome: Outcome
+    changes: _containers.RepeatedCompositeFieldContainer[CollectionChange]
+    def __init__(self, outcome: _Optional[_Union[Outcome, _Mapping]] = ..., changes: _Optional[_Iterable[_Union[CollectionChange, _Mapping]]] = ...) -> None: ...
+
+class CollectionChange(_message.Message):
+    __slots__ = ("collection", "revision", "writes")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    WRITES_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    revision: int
+    writes: _containers.RepeatedCompositeFieldContainer[Write]
+    def __init__(self, collection: _Optional[str] = ..., revision: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ...) -> None: ...
 
 class Transaction(_message.Message):
     __slots__ = ("id", "timeout", "hold", "parts", "since_micros", "dated_by_ping", "urgent", "call_id", "fingerprint", "atomic")
@@ -519,7 +655,7 @@ class Calls(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., linger_micros: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("tag", "deadline_millis", "create_collection", "list_collections", "read", "scan", "changes", "submit", "lookup", "resolve", "partials", "partial_feed", "acknowledge", "decline", "begun")
+    __slots__ = ("tag", "deadline_millis", "create_collection", "list_collections", "read", "scan", "changes", "submit", "lookup", "resolve", "partials", "partial_feed", "acknowledge", "decline", "snapshot", "cut", "cluster_changes", "begun")
     TAG_FIELD_NUMBER: _ClassVar[int]
     DEADLINE_MILLIS_FIELD_NUMBER: _ClassVar[int]
     CREATE_COLLECTION_FIELD_NUMBER: _ClassVar[int]
@@ -534,6 +670,9 @@ class Call(_message.Message):
     PARTIAL_FEED_FIELD_NUMBER: _ClassVar[int]
     ACKNOWLEDGE_FIELD_NUMBER: _ClassVar[int]
     DECLINE_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    CUT_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_CHANGES_FIELD_NUMBER: _ClassVar[int]
     BEGUN_FIELD_NUMBER: _ClassVar[int]
     tag: int
     deadline_millis: int
@@ -549,8 +688,11 @@ class Call(_message.Message):
     partial_feed: PartialFeedRequest
     acknowledge: AcknowledgeRequest
     decline: DeclineRequest
+    snapshot: SnapshotRequest
+    cut: CutRequest
+    cluster_changes: ClusterChangesRequest
     begun: bool
-    def __init__(self, tag: _Optional[int] = ..., deadline_millis: _Optional[int] = ..., create_collection: _Optional[_Union[CreateCollectionRequest, _Mapping]] = ..., list_collections: _Optional[_Union[ListCollectionsRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., changes: _Optional[_Union[ChangesRequest, _Mapping]] = ..., submit: _Optional[_Union[Transaction, _Mapping]] = ..., lookup: _Optional[_Union[OutcomeRequest, _Mapping]] = ..., resolve: _Optional[_Union[OutcomeRequest, _Mapping]] = ..., partials: _Optional[_Union[PartialsRequest, _Mapping]] = ..., partial_feed: _Optional[_Union[PartialFeedRequest, _Mapping]] = ..., acknowledge: _Optional[_Union[AcknowledgeRequest, _Mapping]] = ..., decline: _Optional[_Union[DeclineRequest, _Mapping]] = ..., begun: bool = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., deadline_millis: _Optional[int] = ..., create_collection: _Optional[_Union[CreateCollectionRequest, _Mapping]] = ..., list_collections: _Optional[_Union[ListCollectionsRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., changes: _Optional[_Union[ChangesRequest, _Mapping]] = ..., submit: _Optional[_Union[Transaction, _Mapping]] = ..., lookup: _Optional[_Union[OutcomeRequest, _Mapping]] = ..., resolve: _Optional[_Union[OutcomeRequest, _Mapping]] = ..., partials: _Optional[_Union[PartialsRequest, _Mapping]] = ..., partial_feed: _Optional[_Union[PartialFeedRequest, _Mapping]] = ..., acknowledge: _Optional[_Union[AcknowledgeRequest, _Mapping]] = ..., decline: _Optional[_Union[DeclineRequest, _Mapping]] = ..., snapshot: _Optional[_Union[SnapshotRequest, _Mapping]] = ..., cut: _Optional[_Union[CutRequest, _Mapping]] = ..., cluster_changes: _Optional[_Union[ClusterChangesRequest, _Mapping]] = ..., begun: bool = ...) -> None: ...
 
 class Answers(_message.Message):
     __slots__ = ("answers",)
@@ -559,7 +701,7 @@ class Answers(_message.Message):
     def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("tag", "failure", "collection", "collections", "read", "scan", "changes", "outcome", "partials", "partial_feed", "route", "other_attempt", "timing")
+    __slots__ = ("tag", "failure", "collection", "collections", "read", "scan", "changes", "outcome", "partials", "partial_feed", "snapshot", "cut", "cluster_changes", "route", "other_attempt", "timing")
     TAG_FIELD_NUMBER: _ClassVar[int]
     FAILURE_FIELD_NUMBER: _ClassVar[int]
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
@@ -570,6 +712,9 @@ class Answer(_message.Message):
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     PARTIALS_FIELD_NUMBER: _ClassVar[int]
     PARTIAL_FEED_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    CUT_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_CHANGES_FIELD_NUMBER: _ClassVar[int]
     ROUTE_FIELD_NUMBER: _ClassVar[int]
     OTHER_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     TIMING_FIELD_NUMBER: _ClassVar[int]
@@ -583,10 +728,13 @@ class Answer(_message.Message):
     outcome: Outcome
     partials: PartialsResponse
     partial_feed: PartialFeedResponse
+    snapshot: SnapshotResponse
+    cut: CutResponse
+    cluster_changes: ClusterChangesResponse
     route: Route
     other_attempt: str
     timing: Timing
-    def __init__(self, tag: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., collection: _Optional[_Union[Collection, _Mapping]] = ..., collections: _Optional[_Union[ListCollectionsResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanResponse, _Mapping]] = ..., changes: _Optional[_Union[ChangesResponse, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., partials: _Optional[_Union[PartialsResponse, _Mapping]] = ..., partial_feed: _Optional[_Union[PartialFeedResponse, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., other_attempt: _Optional[str] = ..., timing: _Optional[_Union[Timing, _Mapping]] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., collection: _Optional[_Union[Collection, _Mapping]] = ..., collections: _Optional[_Union[ListCollectionsResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanResponse, _Mapping]] = ..., changes: _Optional[_Union[ChangesResponse, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., partials: _Optional[_Union[PartialsResponse, _Mapping]] = ..., partial_feed: _Optional[_Union[PartialFeedResponse, _Mapping]] = ..., snapshot: _Optional[_Union[SnapshotResponse, _Mapping]] = ..., cut: _Optional[_Union[CutResponse, _Mapping]] = ..., cluster_changes: _Optional[_Union[ClusterChangesResponse, _Mapping]] = ..., route: _Optional[_Union[Route, _Mapping]] = ..., other_attempt: _Optional[str] = ..., timing: _Optional[_Union[Timing, _Mapping]] = ...) -> None: ...
 
 class Timing(_message.Message):
     __slots__ = ("node_micros", "delay_micros", "allowance")

@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 /// Judges each answer as it arrives, and keeps those that can be judged only at the end.
 final class Answers {
     final Map<TransactionId, TransactionOutcome> outcomes = new HashMap<>();
-    final Set<TransactionId> committedEarly = new HashSet<>();
+    /// Each with its call, since a deposed coordinator may have staged other content under the same ID.
+    final Map<TransactionId, Integer> committedEarly = new HashMap<>();
+
     final Map<Bytes, Closure> closures = new HashMap<>();
     final Set<Bytes> declined = new HashSet<>();
     final Set<TransactionId> expired = new HashSet<>();
@@ -68,7 +70,7 @@ final class Answers {
             return;
         }
         if (outcome.lacksRevisions()) {
-            committedEarly.add(id);
+            committedEarly.put(id, outcome.stamp().call());
             return;
         }
         TransactionOutcome first = outcomes.computeIfAbsent(id, _ -> outcome);
@@ -88,17 +90,23 @@ final class Answers {
     List<CommittedLogs.Share> promisedIn(int collection) {
         return logs.shares.values().stream()
                 .map(shares -> shares.get(collection))
-                .filter(share -> share != null && share.isOpen && committedEarly.contains(share.header.id()))
+                .filter(share -> share != null
+                        && share.isOpen
+                        && committedEarly.getOrDefault(share.header.id(), 0) == share.header.fingerprint())
                 .toList();
     }
 
-    /// A part that was dropped had another ticket of the same ID.
-    static void requireSeen(List<CommittedLogs.Share> promised, Predicate<Bytes> isRead, long revision) {
+    /// It goes by the ID, since a part may also have been staged under a ticket that never began.
+    void requireSeen(int collection, List<CommittedLogs.Share> promised, Predicate<Bytes> isRead, long revision) {
         for (CommittedLogs.Share share : promised) {
             boolean isWritten =
                     share.part.touches().stream().anyMatch(touch -> touch.writes() && isRead.test(touch.key()));
             require(
-                    !isWritten || (!share.isOpen && share.revision <= revision),
+                    !isWritten
+                            || logs.changes(collection).stream()
+                                    .limit(revision)
+                                    .anyMatch(change -> change.transaction()
+                                            .equals(share.header.id().bytes())),
                     "an atomic commit is missed",
                     share.header.id());
         }

@@ -144,15 +144,16 @@ final class Clients {
             switch (answer) {
                 case ToGateway.KeyStates states -> {
                     answers.judgeConfirmedRead(collection, keys, states, before);
-                    Answers.requireSeen(promised, keys::contains, states.revision());
+                    answers.requireSeen(collection, promised, keys::contains, states.revision());
                 }
                 case ToGateway.Page page -> {
                     answers.judgeScan(collection, page, before);
-                    Answers.requireSeen(promised, _ -> true, page.states().revision());
+                    answers.requireSeen(
+                            collection, promised, _ -> true, page.states().revision());
                 }
                 case ToGateway.Changes page -> {
                     answers.judgeChanges(collection, after, page, before);
-                    Answers.requireSeen(promised, _ -> true, page.revision());
+                    answers.requireSeen(collection, promised, _ -> true, page.revision());
                 }
                 case null, default -> {}
             }

@@ -146,7 +146,7 @@ final class FinalState {
         }
         answers.outcomes.forEach((id, outcome) ->
                 require(!outcome.landed() || ids.contains(id), "an ID is said to have landed, and has not", id));
-        for (TransactionId id : answers.committedEarly) {
+        for (TransactionId id : answers.committedEarly.keySet()) {
             TransactionOutcome later = answers.outcomes.get(id);
             require(
                     ids.contains(id) && (later == null || later.kind() == TransactionOutcome.Kind.COMMITTED),
