@@ -1,6 +1,9 @@
 import { isIP, type Socket } from "node:net";
 import type { ConnectionOptions } from "node:tls";
 import { ChannelCredentials, Client } from "@grpc/grpc-js";
+import { Landfall } from "./gen/landfall/v1/landfall_pb.js";
+
+export const SESSION = `/${Landfall.typeName}/${Landfall.method.session.name}`;
 
 const CHANNEL_OPTIONS = {
   "grpc.enable_http_proxy": 0,

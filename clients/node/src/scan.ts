@@ -29,7 +29,7 @@ export async function* scanPages(
     throw new TypeError("The limit must be a whole number, and not negative.");
   }
   let pageToken = "";
-  for (let left = limit; left > 0; ) {
+  for (let left = limit; left > 0;) {
     const page = await fetch({ collection, ...range, pageToken, limit: Math.min(left, PAGE) });
     yield page;
     pageToken = page.nextPageToken;

@@ -53,6 +53,7 @@ class BaseClient:
         hold: float | None = None,
         timeout: float | None = None,
         atomic: bool = False,
+        discovery: bool = True,
     ) -> None:
         """Connects when it is first used. Times are in seconds.
 
@@ -66,9 +67,10 @@ class BaseClient:
             hold: How long a staged part is safe from rivals. By default the cluster decides.
             timeout: How long one attempt may take to stage its parts. By default the cluster decides.
             atomic: Makes every transaction atomic. `Draft.atomic` says why that is not the default.
+            discovery: Whether to find the other nodes, and call the nearest. Turn it off if calls must pass a proxy.
         """
         self._settings = Settings(deadline, patience, hold, timeout, atomic)
-        self._nodes = Nodes(nodes, Credentials(ca_file, token), self._mailboxes())
+        self._nodes = Nodes(nodes, Credentials(ca_file, token), self._mailboxes(), discovery)
         self._clock = ClusterClock(self._nodes)
         # The sessions' threads would otherwise outlive a client that is dropped unclosed.
         weakref.finalize(self._clock, self._nodes.close)

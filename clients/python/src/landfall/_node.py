@@ -20,8 +20,10 @@ _DRIFT = 0.001
 
 
 class Node:
-    def __init__(self, address: str, credentials: Credentials) -> None:
+    def __init__(self, address: str, credentials: Credentials, founding: str | None = None) -> None:
         self.address = address
+        self.founding = founding
+        """Of the cluster that named it, or None if the application did."""
         self._credentials = credentials
         self._lock = threading.Lock()
         self._sessions: dict[bool, Session] = {}
@@ -40,7 +42,7 @@ class Node:
             with self._lock:
                 session = self._sessions.get(large)
                 if session is None or (session.error and monotonic() - session.heard > _RECONNECT_SECONDS):
-                    session = self._sessions[large] = Session(self.address, self._credentials)
+                    session = self._sessions[large] = Session(self.address, self._credentials, self.founding)
                 if self._closed:
                     session.close()
         return session

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from landfall import _forks
 from landfall._credentials import Credentials
+from landfall._discovery import Discovery
 from landfall._errors import Code, LandfallError
 from landfall._node import Node
 from landfall._session import Reply, Session, frame
@@ -48,11 +49,14 @@ class _Try(NamedTuple):
 class Nodes:
     """Calls stay with one node while it serves: one busy session costs a Python process far less than five."""
 
-    def __init__(self, addresses: str | Sequence[str], credentials: Credentials, mailboxes: Mailboxes) -> None:
+    def __init__(
+        self, addresses: str | Sequence[str], credentials: Credentials, mailboxes: Mailboxes, discovery: bool
+    ) -> None:
         listed = [each.strip() for each in (addresses.split(",") if isinstance(addresses, str) else addresses)]
         if not listed or not all(re.fullmatch(r"[^\s/]+:[0-9]{1,5}", address) for address in listed):
             raise ValueError("Give the nodes as HOST:PORT[,HOST:PORT...].")
         self._addresses = listed
+        self._discovers = discovery
         self._credentials = credentials
         self.mailboxes = mailboxes
         self.closed = False
@@ -65,6 +69,18 @@ class Nodes:
         self.all = [Node(address, self._credentials) for address in order]
         self.window = Window(self.mailboxes)
         self._preferred = self.all[0]
+        self._discovery = Discovery(self._credentials, len(order), self._found)
+
+    def _found(self, nearest_first: list[str], founding: str) -> None:
+        before = self.all
+        kept = [n for n in before if n.founding is None or (n.founding == founding and n.address in nearest_first)]
+        known = {node.address for node in kept}
+        self.all = kept + [Node(each, self._credentials, founding) for each in nearest_first if each not in known]
+        nearest = next(node for node in self.all if node.address == nearest_first[0])
+        nearest.served = monotonic()  # Or the next answer of the present node would take its place again.
+        self._preferred = nearest
+        for node in {*before, *self.all} if self.closed else set(before) - set(self.all):
+            node.close()
 
     async def call(self, call: pb.Call, deadline: float, *, final: bool = False) -> pb.Answer:
         """Raises unless the answer is a success. With `final`, it is a pending outcome only at the deadline."""
@@ -89,8 +105,13 @@ class Nodes:
         if now - self._preferred.served > _TRY_SECONDS:
             self._preferred = node
 
+    def on_answered(self, session: Session, now: float) -> None:
+        if self._discovers:
+            self._discovery.look_if_due(session, now)
+
     def close(self) -> None:
         self.closed = True
+        self._discovery.close()
         for node in self.all:
             node.close()
 
@@ -202,6 +223,7 @@ class _Exchange:
             return None
         if kind != "read" or not answer.read.tentative:
             self._nodes.on_served(node, reply.arrived)
+        self._nodes.on_answered(copy.session, reply.arrived)
         if answer.HasField("timing"):
             timing, now = answer.timing, monotonic()
             took = now - copy.sent

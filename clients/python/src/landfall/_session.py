@@ -51,7 +51,9 @@ def frame(call: pb.Call, seconds: float) -> tuple[int, bytes]:
 class Session:
     """Any thread may call. It connects and reads on a thread of its own, so that no caller waits for a socket."""
 
-    def __init__(self, address: str, credentials: Credentials) -> None:
+    def __init__(self, address: str, credentials: Credentials, founding: str | None = None) -> None:
+        """With a founding, a node of another cluster refuses the session."""
+        self._cluster_headers = () if founding is None else (("landfall-cluster", founding),)
         self._address = address
         self._credentials = credentials
         self._unsent: SimpleQueue[bytes] = SimpleQueue()
@@ -107,7 +109,7 @@ class Session:
 
     def _run(self) -> None:
         try:
-            headers = (*self._credentials.headers(), _PROGRESS_HEADER)
+            headers = (*self._credentials.headers(), *self._cluster_headers, _PROGRESS_HEADER)
             with _forks.connecting(self.close), self._credentials.channel_to(self._address) as channel:
                 _forks.precede_grpc()
                 stream = channel.stream_stream(_METHOD)(self._messages(), metadata=headers)
@@ -154,7 +156,7 @@ class Session:
 
     def _explain(self, code: grpc.StatusCode, details: str) -> LandfallError:
         """A session's end is no verdict on its calls. Only a refusal at its start will recur in the next session."""
-        if not self._answered:
+        if not self._answered and not (self._cluster_headers and code == grpc.StatusCode.PERMISSION_DENIED):
             if code in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED):
                 return LandfallError(Code[code.name], details)
             if _TLS_FAILURE.search(details):

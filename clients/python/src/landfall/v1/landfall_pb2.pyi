@@ -655,7 +655,7 @@ class Calls(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., linger_micros: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("tag", "deadline_millis", "create_collection", "list_collections", "read", "scan", "changes", "submit", "lookup", "resolve", "partials", "partial_feed", "acknowledge", "decline", "snapshot", "cut", "cluster_changes", "begun")
+    __slots__ = ("tag", "deadline_millis", "create_collection", "list_collections", "read", "scan", "changes", "submit", "lookup", "resolve", "partials", "partial_feed", "acknowledge", "decline", "snapshot", "cut", "cluster_changes", "begun", "known_nodes")
     TAG_FIELD_NUMBER: _ClassVar[int]
     DEADLINE_MILLIS_FIELD_NUMBER: _ClassVar[int]
     CREATE_COLLECTION_FIELD_NUMBER: _ClassVar[int]
@@ -674,6 +674,7 @@ class Call(_message.Message):
     CUT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_CHANGES_FIELD_NUMBER: _ClassVar[int]
     BEGUN_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_NODES_FIELD_NUMBER: _ClassVar[int]
     tag: int
     deadline_millis: int
     create_collection: CreateCollectionRequest
@@ -692,7 +693,8 @@ class Call(_message.Message):
     cut: CutRequest
     cluster_changes: ClusterChangesRequest
     begun: bool
-    def __init__(self, tag: _Optional[int] = ..., deadline_millis: _Optional[int] = ..., create_collection: _Optional[_Union[CreateCollectionRequest, _Mapping]] = ..., list_collections: _Optional[_Union[ListCollectionsRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., changes: _Optional[_Union[ChangesRequest, _Mapping]] = ..., submit: _Optional[_Union[Transaction, _Mapping]] = ..., lookup: _Optional[_Union[OutcomeRequest, _Mapping]] = ..., resolve: _Optional[_Union[OutcomeRequest, _Mapping]] = ..., partials: _Optional[_Union[PartialsRequest, _Mapping]] = ..., partial_feed: _Optional[_Union[PartialFeedRequest, _Mapping]] = ..., acknowledge: _Optional[_Union[AcknowledgeRequest, _Mapping]] = ..., decline: _Optional[_Union[DeclineRequest, _Mapping]] = ..., snapshot: _Optional[_Union[SnapshotRequest, _Mapping]] = ..., cut: _Optional[_Union[CutRequest, _Mapping]] = ..., cluster_changes: _Optional[_Union[ClusterChangesRequest, _Mapping]] = ..., begun: bool = ...) -> None: ...
+    known_nodes: int
+    def __init__(self, tag: _Optional[int] = ..., deadline_millis: _Optional[int] = ..., create_collection: _Optional[_Union[CreateCollectionRequest, _Mapping]] = ..., list_collections: _Optional[_Union[ListCollectionsRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., changes: _Optional[_Union[ChangesRequest, _Mapping]] = ..., submit: _Optional[_Union[Transaction, _Mapping]] = ..., lookup: _Optional[_Union[OutcomeRequest, _Mapping]] = ..., resolve: _Optional[_Union[OutcomeRequest, _Mapping]] = ..., partials: _Optional[_Union[PartialsRequest, _Mapping]] = ..., partial_feed: _Optional[_Union[PartialFeedRequest, _Mapping]] = ..., acknowledge: _Optional[_Union[AcknowledgeRequest, _Mapping]] = ..., decline: _Optional[_Union[DeclineRequest, _Mapping]] = ..., snapshot: _Optional[_Union[SnapshotRequest, _Mapping]] = ..., cut: _Optional[_Union[CutRequest, _Mapping]] = ..., cluster_changes: _Optional[_Union[ClusterChangesRequest, _Mapping]] = ..., begun: bool = ..., known_nodes: _Optional[int] = ...) -> None: ...
 
 class Answers(_message.Message):
     __slots__ = ("answers",)
@@ -747,18 +749,39 @@ class Timing(_message.Message):
     def __init__(self, node_micros: _Optional[int] = ..., delay_micros: _Optional[int] = ..., allowance: _Optional[int] = ...) -> None: ...
 
 class Route(_message.Message):
-    __slots__ = ("node", "ledger_shards", "wall_micros", "unfit", "queued_micros")
+    __slots__ = ("node", "ledger_shards", "wall_micros", "unfit", "queued_micros", "nodes")
     NODE_FIELD_NUMBER: _ClassVar[int]
     LEDGER_SHARDS_FIELD_NUMBER: _ClassVar[int]
     WALL_MICROS_FIELD_NUMBER: _ClassVar[int]
     UNFIT_FIELD_NUMBER: _ClassVar[int]
     QUEUED_MICROS_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
     node: int
     ledger_shards: int
     wall_micros: int
     unfit: bool
     queued_micros: int
-    def __init__(self, node: _Optional[int] = ..., ledger_shards: _Optional[int] = ..., wall_micros: _Optional[int] = ..., unfit: bool = ..., queued_micros: _Optional[int] = ...) -> None: ...
+    nodes: ClusterNodes
+    def __init__(self, node: _Optional[int] = ..., ledger_shards: _Optional[int] = ..., wall_micros: _Optional[int] = ..., unfit: bool = ..., queued_micros: _Optional[int] = ..., nodes: _Optional[_Union[ClusterNodes, _Mapping]] = ...) -> None: ...
+
+class ClusterNodes(_message.Message):
+    __slots__ = ("nodes", "founding", "digest")
+    class Node(_message.Message):
+        __slots__ = ("id", "api", "zone")
+        ID_FIELD_NUMBER: _ClassVar[int]
+        API_FIELD_NUMBER: _ClassVar[int]
+        ZONE_FIELD_NUMBER: _ClassVar[int]
+        id: int
+        api: str
+        zone: str
+        def __init__(self, id: _Optional[int] = ..., api: _Optional[str] = ..., zone: _Optional[str] = ...) -> None: ...
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    FOUNDING_FIELD_NUMBER: _ClassVar[int]
+    DIGEST_FIELD_NUMBER: _ClassVar[int]
+    nodes: _containers.RepeatedCompositeFieldContainer[ClusterNodes.Node]
+    founding: str
+    digest: int
+    def __init__(self, nodes: _Optional[_Iterable[_Union[ClusterNodes.Node, _Mapping]]] = ..., founding: _Optional[str] = ..., digest: _Optional[int] = ...) -> None: ...
 
 class Failure(_message.Message):
     __slots__ = ("code", "message", "retry_after_millis", "first", "pruned_through", "fate", "other_request", "saturated_key", "locked")

@@ -1,6 +1,7 @@
 package io.landfall.cli;
 
 import io.landfall.client.Landfall;
+import io.landfall.client.Settings;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,6 +36,7 @@ final class ConnectionOptions {
                         .anyMatch(option -> !option.inherited())) {
             throw new ParameterException(command.commandLine(), "put the options after '" + command.name() + "'");
         }
-        return Landfall.connect(cluster.addresses()).withDeadline(deadline);
+        return Landfall.connect(cluster.addresses(), Settings.defaults().withDiscovery(false))
+                .withDeadline(deadline);
     }
 }

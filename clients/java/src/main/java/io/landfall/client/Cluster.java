@@ -10,6 +10,7 @@ import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.ClusterNodes;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayList;
@@ -20,18 +21,31 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The links to the nodes, and the few threads that run them. */
-final class Cluster implements Window.Host, AutoCloseable {
+final class Cluster implements Window.Host, Discovery.Host, AutoCloseable {
+    private static final int NODES_OF_A_GROUP = 5;
+
     private final Map<String, String> changeSources = new ConcurrentHashMap<>();
     private final Settings settings;
     private final EventLoopGroup loops;
-    private final List<Link> links = new ArrayList<>();
-    private final NodeChooser chooser = new NodeChooser(links);
+    private volatile List<Link> links = List.of();
+
+    /** Those of them that the application named. */
+    private final List<Link> given = new ArrayList<>();
+
+    private final Discovery discovery = new Discovery(this);
+    private final NodeChooser chooser = new NodeChooser(() -> links, given, discovery::leads);
     private final ClusterClock clock = new ClusterClock(this);
     private final Window window;
     private final BulkQueue bulk = new BulkQueue(this);
+
+    /** Dealt out by their own count, since timers also advance the group's. */
+    private final List<EventLoop> linkLoops = new ArrayList<>();
+
+    private int linksMade;
     private volatile boolean closed;
 
     Cluster(List<String> addresses, Settings settings) {
@@ -42,20 +56,62 @@ final class Cluster implements Window.Host, AutoCloseable {
         this.settings = settings;
         window = new Window(this, settings.maxOpenCalls);
         int streams = addresses.size() * settings.streamsPerNode;
-        int threads = Math.max(1, Math.min(streams, Runtime.getRuntime().availableProcessors() / 4));
+        int expected = settings.discovery ? Math.max(streams, NODES_OF_A_GROUP * settings.streamsPerNode) : streams;
+        int threads = Math.max(1, Math.min(expected, Runtime.getRuntime().availableProcessors() / 4));
         var daemons = new DefaultThreadFactory("landfall-client", true);
         loops = Epoll.isAvailable()
                 ? new EpollEventLoopGroup(threads, daemons)
                 : new NioEventLoopGroup(threads, daemons);
+        loops.forEach(loop -> linkLoops.add((EventLoop) loop));
         for (int i = 0; i < streams; i++) {
-            EventLoop loop = loops.next();
-            links.add(new Link(addresses.get(i % addresses.size()), loop, new Linger(settings.linger), this));
+            given.add(newLink(addresses.get(i % addresses.size()), null));
         }
-        links.forEach(Link::start);
+        links = given;
+        given.forEach(Link::start);
+        if (settings.discovery) {
+            var unused = loops.scheduleWithFixedDelay(discovery::review, 1, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    private Link newLink(String address, @Nullable String founding) {
+        return new Link(
+                address, founding, linkLoops.get(linksMade++ % linkLoops.size()), new Linger(settings.linger), this);
+    }
+
+    @Override
+    public boolean isGiven(ClusterNodes.Node node) {
+        return given.stream()
+                .anyMatch(link -> link.node() == node.getId() || link.address().equals(node.getApi()));
+    }
+
+    @Override
+    public boolean isDown(ClusterNodes.Node node) {
+        return links.stream()
+                .anyMatch(link -> link.address().equals(node.getApi()) && link.hasFailed() && !link.isUp());
+    }
+
+    @Override
+    public synchronized void open(String address, String founding) {
+        for (int i = 0; i < settings.streamsPerNode && !closed; i++) {
+            Link link = newLink(address, founding);
+            links = Stream.concat(links.stream(), Stream.of(link)).toList();
+            link.start();
+        }
+    }
+
+    @Override
+    public synchronized void close(String address) {
+        for (Link link : links) {
+            if (!closed && link.isDiscovered() && link.address().equals(address)) {
+                links = links.stream().filter(other -> !other.equals(link)).toList();
+                chooser.forget(link);
+                link.close();
+            }
+        }
     }
 
     /** gRPC takes only what a URI can hold, and would say so where no caller hears it. */
-    private static boolean isAddress(String address) {
+    static boolean isAddress(String address) {
         try {
             URI uri = new URI("//" + address).parseServerAuthority();
             return address.equals(uri.getHost() + ":" + uri.getPort()) && uri.getPort() >= 0 && uri.getPort() <= 0xFFFF;
@@ -95,8 +151,8 @@ final class Cluster implements Window.Host, AutoCloseable {
         Link link = chooser.choose(exchange.call(), avoid);
         if (link != null) {
             link.send(exchange);
-        } else if (links.stream().allMatch(Link::hasFailed)
-                && 2 * links.stream().filter(Link::isRefused).count() >= links.size()) {
+        } else if (given.stream().allMatch(Link::hasFailed)
+                && 2 * given.stream().filter(Link::isRefused).count() >= given.size()) {
             // One node that is set up wrongly must not fail calls that the others are about to take.
             exchange.fail(new LandfallException(Status.Code.UNAUTHENTICATED, problems()));
         } else {
@@ -105,7 +161,7 @@ final class Cluster implements Window.Host, AutoCloseable {
     }
 
     private String problems() {
-        return links.stream().map(Link::problem).distinct().collect(Collectors.joining("; "));
+        return given.stream().map(Link::problem).distinct().collect(Collectors.joining("; "));
     }
 
     Credentials credentials() {
@@ -148,6 +204,17 @@ final class Cluster implements Window.Host, AutoCloseable {
 
     ClusterClock clock() {
         return clock;
+    }
+
+    Discovery discovery() {
+        return discovery;
+    }
+
+    /** A call without a request, which a node refuses at once without asking any other. */
+    byte[] ping() {
+        return settings.discovery
+                ? Call.newBuilder().setKnownNodes(discovery.digest()).build().toByteArray()
+                : new byte[0];
     }
 
     NodeChooser chooser() {

@@ -41,9 +41,11 @@ final class Fitness {
         return true;
     }
 
-    void onPingAnswered(long nowNanos) {
+    /** Returns how long it took. */
+    long onPingAnswered(long nowNanos) {
         pingIsOpen = false;
         longestTripNanos = Math.max(nowNanos - pingedNanos, longestTripNanos - longestTripNanos / FORGOTTEN_PART);
+        return nowNanos - pingedNanos;
     }
 
     void onSaid(boolean unfit) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +47,14 @@ final class Link implements Session.Listener {
     /** Twice what a node accepts. Anything much larger would break the stream for the other calls too. */
     private static final int MAX_CALL_BYTES = 2 << 20;
 
-    /** A call without a request, which a node refuses at once without asking any other. */
-    private static final byte[] PING = {};
+    /** For an address that was discovered and has never answered. */
+    private static final int TICKS_BEFORE_TRYING_AGAIN = 50;
 
     private final String address;
+
+    /** Of the cluster that named this address, or null if the application did. */
+    private final @Nullable String founding;
+
     private final EventLoop loop;
     private final Linger linger;
     private final PacketBudget.Share packets;
@@ -61,6 +66,8 @@ final class Link implements Session.Listener {
     private final Map<Long, Exchange> unanswered = new HashMap<>();
 
     private @Nullable Session session;
+    private @Nullable Future<?> ticks;
+    private boolean hasAnswered;
     private long lastTag;
     private long lastTagAtTick;
     private int idleTicks;
@@ -74,6 +81,7 @@ final class Link implements Session.Listener {
 
     // Written by the loop alone.
     private volatile boolean up;
+    private volatile boolean near = true;
     private volatile int node = -1;
     private volatile int allowance;
     private volatile int queuedMicros;
@@ -83,7 +91,8 @@ final class Link implements Session.Listener {
     private volatile boolean refused;
     private volatile boolean hasFailed;
 
-    Link(String address, EventLoop loop, Linger linger, Cluster cluster) {
+    Link(String address, @Nullable String founding, EventLoop loop, Linger linger, Cluster cluster) {
+        this.founding = founding;
         this.address = address;
         this.loop = loop;
         this.linger = linger;
@@ -94,8 +103,10 @@ final class Link implements Session.Listener {
     }
 
     void start() {
-        loop.execute(this::connect);
-        loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        loop.execute(() -> {
+            ticks = loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+            connect();
+        });
     }
 
     void send(Exchange exchange) {
@@ -203,7 +214,8 @@ final class Link implements Session.Listener {
     }
 
     private void onPingAnswered(Answer answer) {
-        fitness.onPingAnswered(System.nanoTime());
+        long tripNanos = fitness.onPingAnswered(System.nanoTime());
+        hasAnswered = true;
         // A node that is starting or stopping says so, even to a ping.
         up = answer.getFailure().getCode() != Status.Code.UNAVAILABLE.value();
         problem = address + ": " + answer.getFailure().getMessage();
@@ -213,13 +225,17 @@ final class Link implements Session.Listener {
             cluster.chooser().reached(node, this);
             queuedMicros = answer.getRoute().getQueuedMicros();
             fitness.onSaid(answer.getRoute().getUnfit());
+            if (answer.getRoute().hasNodes()) {
+                cluster.discovery().learn(answer.getRoute().getNodes());
+            }
+            near = cluster.discovery().timed(node, tripNanos);
         }
     }
 
     private void ping(Session open) {
         if (fitness.startPing(System.nanoTime())) {
             EncodedCalls message = new EncodedCalls(linger.nanos());
-            message.add(0, 0, PING);
+            message.add(0, 0, cluster.ping());
             open.send(message.toByteArray());
         }
     }
@@ -312,7 +328,7 @@ final class Link implements Session.Listener {
         int silent = silentTicks + 1;
         silentTicks = silent;
         if (session == null) {
-            if (silent >= TICKS_BEFORE_RECONNECT) {
+            if (silent >= (isDiscovered() && !hasAnswered ? TICKS_BEFORE_TRYING_AGAIN : TICKS_BEFORE_RECONNECT)) {
                 connect();
             }
         } else if (silent >= PATIENT_SILENT_TICKS || (silent >= SILENT_TICKS && up && cluster.anyLinkIsLively())) {
@@ -399,7 +415,10 @@ final class Link implements Session.Listener {
         shortestTransit = Long.MAX_VALUE;
         node = -1;
         if (!closed) {
-            session = new Session(address, cluster.credentials(), loop, this);
+            Credentials credentials = founding == null
+                    ? cluster.credentials()
+                    : cluster.credentials().onlyFor(founding);
+            session = new Session(address, credentials, loop, this);
             fitness.onNewSession();
             ping(session);
         }
@@ -410,11 +429,23 @@ final class Link implements Session.Listener {
             closed = true;
             onBroken("closed");
             pacer.stop();
+            if (ticks != null) {
+                ticks.cancel(false);
+            }
         });
     }
 
     String address() {
         return address;
+    }
+
+    boolean isDiscovered() {
+        return founding != null;
+    }
+
+    /** Whether its node is in the zone nearest to this client, as far as that is known. */
+    boolean isNear() {
+        return near;
     }
 
     boolean isUp() {

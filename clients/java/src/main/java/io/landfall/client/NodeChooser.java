@@ -6,28 +6,35 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Picks the node for a call: the one that last led its collection or ledger shard, which saves a round trip, or else
- * any that is fit. Any node accepts any call, so a wrong guess costs only that round trip.
+ * any that is fit, in the nearest zone first. Any node accepts any call, so a wrong guess costs only that round trip.
  */
 final class NodeChooser {
     private static final int RANDOM_TRIES = 4;
 
-    private final List<Link> links;
+    private final Supplier<List<Link>> links;
+    private final List<Link> given;
+    private final IntConsumer unreached;
     /** By collection name or shard number. */
     private final Map<Object, Integer> leaders = new ConcurrentHashMap<>();
 
     /** The links that have reached each node. One that has since reached another is skipped. */
-    private final Map<Integer, CopyOnWriteArrayList<Link>> byNode = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Link>> byNode = new ConcurrentHashMap<>();
 
     private volatile int ledgerShards = 1;
 
-    NodeChooser(List<Link> links) {
+    /** @param unreached is told of each leader that no link is up to */
+    NodeChooser(Supplier<List<Link>> links, List<Link> given, IntConsumer unreached) {
+        this.given = given;
+        this.unreached = unreached;
         this.links = links;
     }
 
@@ -38,13 +45,17 @@ final class NodeChooser {
      */
     @Nullable
     Link choose(CallOrBuilder call, @Nullable Link avoid) {
+        // A node's own copy is that of a node which the application has named.
+        boolean isLocal = call.getChanges().getLocal() || call.getScan().getLocal();
+        List<Link> among = isLocal ? given : links.get();
         Object group = groupOf(call);
         Integer leader = group == null ? null : leaders.get(group);
         Link chosen = leader == null ? null : any(byNode.get(leader), avoid, leader, NodeChooser::isPrompt);
-        chosen = chosen != null ? chosen : any(links, avoid, null, NodeChooser::isPrompt);
-        chosen = chosen != null ? chosen : any(links, avoid, null, Link::isFit);
+        chosen = chosen != null ? chosen : any(among, avoid, null, link -> link.isNear() && isPrompt(link));
+        chosen = chosen != null ? chosen : any(among, avoid, null, NodeChooser::isPrompt);
+        chosen = chosen != null ? chosen : any(among, avoid, null, Link::isFit);
         chosen = chosen == null && avoid != null && avoid.isFit() ? avoid : chosen;
-        chosen = chosen != null ? chosen : any(links, avoid, null, Link::isUp);
+        chosen = chosen != null ? chosen : any(among, avoid, null, Link::isUp);
         return chosen == null && avoid != null && avoid.isUp() ? avoid : chosen;
     }
 
@@ -53,7 +64,17 @@ final class NodeChooser {
     }
 
     void reached(int node, Link link) {
-        byNode.computeIfAbsent(node, first -> new CopyOnWriteArrayList<>()).addIfAbsent(link);
+        byNode.merge(
+                node,
+                List.of(link),
+                (old, one) -> old.contains(link)
+                        ? old
+                        : Stream.concat(old.stream(), one.stream()).toList());
+    }
+
+    void forget(Link link) {
+        byNode.replaceAll(
+                (node, old) -> old.stream().filter(other -> !other.equals(link)).toList());
     }
 
     void learn(CallOrBuilder call, Route route) {
@@ -61,6 +82,9 @@ final class NodeChooser {
         Object group = groupOf(call);
         if (group != null) {
             leaders.put(group, route.getNode());
+            if (any(byNode.get(route.getNode()), null, route.getNode(), Link::isUp) == null) {
+                unreached.accept(route.getNode());
+            }
         }
     }
 
@@ -68,7 +92,7 @@ final class NodeChooser {
         if (call.hasRead()) {
             return call.getRead().getCollection();
         }
-        if (call.hasScan()) {
+        if (call.hasScan() && !call.getScan().getLocal()) {
             return call.getScan().getCollection();
         }
         if (call.hasChanges() && !call.getChanges().getLocal()) {

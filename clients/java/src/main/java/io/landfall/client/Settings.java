@@ -39,6 +39,7 @@ public final class Settings implements Cloneable {
 
     boolean atomic;
     Credentials credentials = Credentials.defaults();
+    boolean discovery = true;
     boolean waitOutOverload = true;
     int maxOpenCalls = 400_000;
     int streamsPerNode = 1;
@@ -50,6 +51,16 @@ public final class Settings implements Cloneable {
 
     public static Settings defaults() {
         return new Settings();
+    }
+
+    /**
+     * Whether the client finds the cluster's other nodes through those that it is given, and calls them too. It does by
+     * default. Turn it off if every call must pass through a proxy.
+     */
+    public Settings withDiscovery(boolean on) {
+        Settings copy = clone();
+        copy.discovery = on;
+        return copy;
     }
 
     /** For a secured cluster. By default, {@link Credentials#defaults()}. */

@@ -58,7 +58,9 @@ class ClientTest {
     @Test
     void aTransactionThatIsSlowToCrossIsNotStartedAgain() throws IOException {
         try (var link = new SlowUplink(cluster.nodes().node(0).api(), 150_000);
-                Landfall far = Landfall.connect(link.address()).withDeadline(Await.LIMIT)) {
+                Landfall far = Landfall.connect(
+                                link.address(), Settings.defaults().withDiscovery(false))
+                        .withDeadline(Await.LIMIT)) {
             var large = new Draft().put(first, "k", "x".repeat(900_000)).build(unique("large"));
             assertThat(far.submit(large)).isInstanceOf(Outcome.Committed.class);
             // The client gives up on a connection after 5 s of silence, and this takes 6 s to cross.

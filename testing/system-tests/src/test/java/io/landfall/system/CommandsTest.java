@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.landfall.api.NodeStatus;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
+import io.landfall.client.Settings;
 import io.landfall.local.Admins;
 import io.landfall.local.Formation;
 import io.landfall.local.FreePorts;
@@ -258,7 +259,8 @@ class CommandsTest {
     }
 
     private void book() {
-        try (Landfall landfall = Landfall.connect(first).withDeadline(Await.LIMIT)) {
+        try (Landfall landfall = Landfall.connect(first, Settings.defaults().withDiscovery(false))
+                .withDeadline(Await.LIMIT)) {
             landfall.createCollection("orders");
             assertThat(landfall.transact("booking", tx -> tx.add("orders", "n", 1)))
                     .isInstanceOf(Outcome.Committed.class);

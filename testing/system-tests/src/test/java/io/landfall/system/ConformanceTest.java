@@ -271,6 +271,24 @@ class ConformanceTest {
                 () -> cluster.nodes().kill(cluster.leaderOf(orders)));
     }
 
+    /// Nothing shows when a client has found the others, so a try in which one had not is repeated.
+    @Test
+    void aClientThatIsGivenOneAddressOutlivesItsNode() {
+        List<DrivenClient> ofOne =
+                every.of(ClientDriver.Settings.of(cluster.nodes().node(4).api()).withDeadlineMillis(10_000));
+        Await.until("all read without the node that they were given", Await.LIMIT.multipliedBy(3), () -> {
+            cluster.nodes().resume(4);
+            Await.until("all read", () -> allRead(ofOne));
+            cluster.nodes().pause(4);
+            return allRead(ofOne);
+        });
+    }
+
+    private boolean allRead(List<DrivenClient> some) {
+        return some.stream().map(client -> client.start("read", orders, "k")).toList().stream()
+                .allMatch(answer -> answer.join().has("result"));
+    }
+
     /// Whichever node a client is using, one of these faults meets it.
     @Test
     void theSameHoldsWhileNodesThatClientsStillReachAreCutOffOrFrozen() {

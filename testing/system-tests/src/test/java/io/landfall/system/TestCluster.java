@@ -9,6 +9,7 @@ import io.landfall.api.Faults;
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeStatus;
 import io.landfall.client.Landfall;
+import io.landfall.client.Settings;
 import io.landfall.local.Health;
 import io.landfall.local.LocalCluster;
 import io.landfall.local.LocalNode;
@@ -147,7 +148,10 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
     /// A client of this node alone.
     Landfall clientOf(int node) {
         return singleClients.computeIfAbsent(
-                node, _ -> Landfall.connect(nodes.node(node).api()).withDeadline(Await.LIMIT));
+                node,
+                _ -> Landfall.connect(
+                                nodes.node(node).api(), Settings.defaults().withDiscovery(false))
+                        .withDeadline(Await.LIMIT));
     }
 
     Http http(int node) {

@@ -103,7 +103,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--gateways",
             paramLabel = "N",
-            description = "Each generator calls only N nodes, which pass its calls on (default: it calls the leaders).")
+            description = "Each generator calls only N nodes, which pass its calls on (default: the client chooses).")
     int gateways = Integer.MAX_VALUE;
 
     @Mixin
@@ -158,7 +158,10 @@ public final class BenchCommand implements Callable<Integer> {
                 NodeMeters nodes = new NodeMeters(seeds, team)) {
             var called = nodes.gateways(gateways, generator, Math.max(1, generators.size()));
             do {
-                clients.add(Landfall.connect(called, settings));
+                clients.add(
+                        gateways == Integer.MAX_VALUE
+                                ? Landfall.connect(seeds, settings)
+                                : Landfall.connect(called, settings.withDiscovery(false)));
             } while (clients.size() < instances);
             BenchReport report = new Benchmark(clients, nodes, team, workload, plan, command.getErr()).execute();
             PrintWriter out = command.getOut();

@@ -13,6 +13,7 @@ import io.landfall.bench.verify.Problems;
 import io.landfall.bench.verify.Replicas;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
+import io.landfall.client.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -174,7 +175,10 @@ final class Benchmark {
             }
         });
         Map<String, Landfall> direct = new ConcurrentHashMap<>();
-        Replicas replicas = new Replicas(nodes.voters(), node -> direct.computeIfAbsent(node, Landfall::connect));
+        Replicas replicas = new Replicas(
+                nodes.voters(),
+                node -> direct.computeIfAbsent(
+                        node, _ -> Landfall.connect(node, Settings.defaults().withDiscovery(false))));
         try {
             audit.check(
                     replicas,

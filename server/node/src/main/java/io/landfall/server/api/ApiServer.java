@@ -70,7 +70,7 @@ public final class ApiServer implements AutoCloseable {
         new Monitoring(backend).addTo(builder);
         // Each of these wraps all that came before it.
         builder.decorator(admission);
-        new RequestFilter(apiSettings, authenticator, backend::cluster).addTo(builder, address);
+        new RequestFilter(apiSettings, authenticator, backend).addTo(builder, address);
         new ConnectionAccounting(budget, keys != null, backend::beatNanos).addTo(builder);
         Server server = builder.build();
         try {

@@ -21,6 +21,11 @@ public interface Backend {
     /// The ID of the only cluster that this process can ever serve, once that is settled.
     Optional<String> cluster();
 
+    /// As in a status, once this node is a member.
+    default Optional<String> founding() {
+        return Optional.empty();
+    }
+
     boolean isRevoked(String tokenId);
 
     /// As [NodeService#knowsItsRevocations]. True of an empty node, which has nothing to keep from a token.

@@ -38,7 +38,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /// Stands before every route, and refuses a request on its headers alone, before any of its body is read.
@@ -95,10 +94,10 @@ final class RequestFilter implements DecoratingHttpServiceFunction {
     private final ApiSettings apiSettings;
     private final Authenticator authenticator;
     private final OriginCheck origins;
-    private final Supplier<Optional<String>> cluster;
+    private final Backend backend;
 
-    RequestFilter(ApiSettings apiSettings, Authenticator authenticator, Supplier<Optional<String>> cluster) {
-        this.cluster = cluster;
+    RequestFilter(ApiSettings apiSettings, Authenticator authenticator, Backend backend) {
+        this.backend = backend;
         this.apiSettings = apiSettings;
         this.authenticator = authenticator;
         origins = new OriginCheck(apiSettings.hostNames());
@@ -171,10 +170,10 @@ final class RequestFilter implements DecoratingHttpServiceFunction {
     /// answers an operator, who may be about to make it a member.
     private void requireMeantForThisCluster(RequestHeaders headers) {
         String meant = headers.get(ClusterHeader.NAME);
-        if (meant == null) {
+        if (meant == null || backend.founding().equals(Optional.of(meant))) {
             return;
         }
-        Optional<String> own = cluster.get();
+        Optional<String> own = backend.cluster();
         if (own.isEmpty() && !headers.path().startsWith("/" + AdminGrpc.SERVICE_NAME + "/")) {
             throw new ApiException(Status.Code.UNAVAILABLE, "this node belongs to no cluster yet: ask another node");
         }

@@ -61,6 +61,7 @@ public final class CallRouter {
     private final CutCalls cuts;
     private final String clusterName;
     private final BooleanSupplier isUnfit;
+    private final NodeListing nodes;
     private final int shards;
     private final int clusterHash;
     private volatile @Nullable Listing listing;
@@ -73,6 +74,7 @@ public final class CallRouter {
             ClusterIdentity cluster,
             BooleanSupplier isUnfit) {
         this.isUnfit = isUnfit;
+        nodes = new NodeListing(cluster.peerName());
         this.gateways = gateways;
         batchers = gateways.stream()
                 .map(gateway -> new AnswerBatcher(gateway.loop()))
@@ -208,7 +210,12 @@ public final class CallRouter {
             case LIST_COLLECTIONS ->
                 new Plan(0, exchange -> withFreshCatalog(exchange, fresh -> list(exchange, fresh)));
             case REQUEST_NOT_SET ->
-                new Plan(0, exchange -> exchange.ping(requests.agreedMicros(), isUnfit.getAsBoolean()));
+                new Plan(
+                        0,
+                        exchange -> exchange.ping(
+                                requests.agreedMicros(),
+                                isUnfit.getAsBoolean(),
+                                nodes.askedBy(given.message(), known)));
         };
     }
 

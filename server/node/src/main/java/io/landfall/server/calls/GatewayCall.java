@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
+import io.landfall.api.ClusterNodes;
 import io.landfall.api.Failure;
 import io.landfall.api.Route;
 import io.landfall.api.SaturatedKey;
@@ -24,6 +25,7 @@ import io.landfall.server.gateway.CongestionMeter;
 import io.landfall.server.gateway.Gateway;
 import io.landfall.server.metrics.LoopMetrics;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -92,16 +94,15 @@ final class GatewayCall {
         return gathered.tryGrow(bytes);
     }
 
-    void ping(long wallMicros, boolean isUnfit) {
+    void ping(long wallMicros, boolean isUnfit, Optional<ClusterNodes> nodes) {
+        Route.Builder route = routeTo(gateway.bus().self()).toBuilder();
+        nodes.ifPresent(route::setNodes);
         Failure empty = ApiException.invalid("the call is empty, or of a kind that this node does not know")
                 .toFailure();
         answer(Answer.newBuilder()
                 .setFailure(empty)
-                .setRoute(routeTo(gateway.bus().self()).toBuilder()
-                        .setWallMicros(wallMicros)
-                        .setUnfit(isUnfit)
-                        .setQueuedMicros(
-                                (int) NANOSECONDS.toMicros(gateway.loop().nanoTime() - startNanos))));
+                .setRoute(route.setWallMicros(wallMicros).setUnfit(isUnfit).setQueuedMicros((int)
+                        NANOSECONDS.toMicros(gateway.loop().nanoTime() - startNanos))));
     }
 
     private Route routeTo(int node) {

@@ -33,6 +33,12 @@ public final class IdentityResolver {
         return identity.isDone() ? Optional.of(identity.join().cluster()) : Optional.ofNullable(expectedCluster);
     }
 
+    Optional<String> founding() {
+        return identity.isDone()
+                ? Optional.of(ClusterIdentity.of(identity.join()).peerName())
+                : Optional.empty();
+    }
+
     /// Takes the identity that the folder holds, unless the folder is plainly not this node's.
     public void resume(NodeIdentity stored, Path folder) {
         if (!isExpected(stored.cluster())) {

@@ -333,6 +333,11 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         return identityResolver.cluster();
     }
 
+    @Override
+    public Optional<String> founding() {
+        return identityResolver.founding();
+    }
+
     /// An empty node has heard of none. One that is starting cannot tell yet, and refuses to guess.
     @Override
     public boolean isRevoked(String tokenId) {
