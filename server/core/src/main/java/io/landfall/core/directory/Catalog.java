@@ -43,6 +43,7 @@ public final class Catalog {
                 case DrainOrder order -> out.number(9).number(order.node).flag(order.force);
                 case Heap heap -> out.number(12).number(heap.node).number(heap.mostGroups);
                 case PreferredZones preferred -> out.number(16).list(preferred.zones, (zone, to) -> to.text(zone));
+                case Homes homes -> out.number(17).integers(homes.groups).integers(homes.nodes);
                 case Term term -> out.number(15).fixed(term.wallMillis);
                 case Settled settled -> out.number(13).number(settled.group);
                 case Missed missed ->
@@ -63,6 +64,7 @@ public final class Catalog {
                 case 13 -> new Settled(in.integer());
                 case 14 -> new Missed(in.integer(), in.integers(), in.integers());
                 case 15 -> new Term(in.fixed());
+                case 17 -> Homes.read(in);
                 case 16 -> new PreferredZones(in.list(Decoder::text));
                 default -> throw new Decoder.Malformed("unknown kind of event");
             };
@@ -191,6 +193,21 @@ public final class Catalog {
         }
     }
 
+    /// These groups have new homes, and are otherwise as they were. No event is ever dropped, and only homes keep
+    /// changing while the nodes stay the same. So they take three bytes each, where a [Group] takes seventy.
+    public record Homes(List<Integer> groups, List<Integer> nodes) implements Event {
+        /// So that it is no larger than other events.
+        static final int MOST_GROUPS = 40;
+
+        private static Homes read(Decoder in) {
+            Homes homes = new Homes(in.integers(), in.integers());
+            if (homes.groups.size() != homes.nodes.size()) {
+                throw new Decoder.Malformed("each group needs one home");
+            }
+            return homes;
+        }
+    }
+
     /// The node has begun this run. The births of new groups name it.
     public record Run(int node, long run) implements Event {}
 
@@ -307,6 +324,12 @@ public final class Catalog {
                     next.peerOwners.put(node.peer, node.id);
                 }
                 case Term _ -> {}
+                case Homes homes -> {
+                    for (int i = 0; i < homes.groups.size(); i++) {
+                        int id = homes.groups.get(i);
+                        next.groups.set(id, next.groups.get(id).homedAt(homes.nodes.get(i)));
+                    }
+                }
                 case PreferredZones preferred -> {
                     next.preferredZones = preferred.zones;
                     next.preferenceVersion = made;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /// A working copy of where the groups are, on which one look of the [PlacementScheduler] tries its changes.
@@ -50,7 +51,25 @@ final class PlacementDraft {
         add(next);
     }
 
-    List<Group> changes() {
+    List<Catalog.Event> changes() {
+        List<Catalog.Event> events = new ArrayList<>();
+        List<Group> rehomed = new ArrayList<>();
+        for (Group group : changedGroups()) {
+            if (group.equals(catalog.groups().get(group.id()).homedAt(group.home()))) {
+                rehomed.add(group);
+            } else {
+                events.add(group);
+            }
+        }
+        rehomed.stream()
+                .gather(Gatherers.windowFixed(Catalog.Homes.MOST_GROUPS))
+                .forEach(some -> events.add(new Catalog.Homes(
+                        some.stream().map(Group::id).toList(),
+                        some.stream().map(Group::home).toList())));
+        return events;
+    }
+
+    private List<Group> changedGroups() {
         return groups.stream()
                 .filter(group -> !group.equals(catalog.group(group.id())))
                 .toList();

@@ -33,6 +33,8 @@ class LeaderPlacerTest {
         fleet.runMinutes(5);
         assertThat(fleet.homeChanges).isEqualTo(moves);
         assertThat(fleet.swaps).isZero();
+        assertThat(fleet.catalog().version() - fleet.catalog().collections().size())
+                .isLessThan(moves / 20);
     }
 
     @Test

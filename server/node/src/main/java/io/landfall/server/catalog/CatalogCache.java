@@ -516,14 +516,17 @@ public final class CatalogCache {
         ties.note(news);
         formerVoters.note(news, before);
         directoryVoters = findDirectoryVoters();
+        Set<Integer> rehomed = new TreeSet<>();
         for (Catalog.Event event : news) {
             switch (event) {
                 case Catalog.Revocation _, Catalog.Run _, Catalog.Retained _, Catalog.DrainOrder _, Catalog.Heap _ -> {}
                 case Catalog.Settled _, Catalog.Missed _, Catalog.Term _, Catalog.PreferredZones _ -> {}
                 case Catalog.Node node -> platform.network().locate(node.id(), node.peer());
                 case Catalog.Group group -> changed(group, before);
+                case Catalog.Homes homes -> rehomed.addAll(homes.groups());
             }
         }
+        rehomed.forEach(id -> changed(next.groups().get(id), before));
         saved.write(history, before, loop);
     }
 

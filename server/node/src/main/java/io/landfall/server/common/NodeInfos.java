@@ -11,7 +11,7 @@ public final class NodeInfos {
     private static final int MOST_ADDRESS_CHARS = 260;
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
-    private static final int MOST_ZONES = 100;
+    private static final int MOST_ZONES = 32;
 
     private NodeInfos() {}
 
