@@ -106,7 +106,7 @@ def generator_flags(options):
     each get the one thread that they would have on a small machine.
     """
     heap = "-Xms12g -XX:SoftMaxHeapSize=12g" if options.check == "surge" else ""
-    return heap + (" -XX:ActiveProcessorCount=7 -XX:ConcGCThreads=4" if options.instances > 1 else "")
+    return heap + (" -XX:ActiveProcessorCount=3 -XX:ConcGCThreads=4" if options.instances > 1 else "")
 
 
 def bench(options, arguments):

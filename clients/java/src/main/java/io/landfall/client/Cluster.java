@@ -57,7 +57,7 @@ final class Cluster implements Window.Host, Discovery.Host, AutoCloseable {
         window = new Window(this, settings.maxOpenCalls);
         int streams = addresses.size() * settings.streamsPerNode;
         int expected = settings.discovery ? Math.max(streams, NODES_OF_A_GROUP * settings.streamsPerNode) : streams;
-        int threads = Math.max(1, Math.min(expected, Runtime.getRuntime().availableProcessors() / 4));
+        int threads = Math.max(1, Math.min(expected, Runtime.getRuntime().availableProcessors() / 2));
         var daemons = new DefaultThreadFactory("landfall-client", true);
         loops = Epoll.isAvailable()
                 ? new EpollEventLoopGroup(threads, daemons)
