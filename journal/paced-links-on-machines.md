@@ -25,3 +25,33 @@ The hosts took 0.6 to 1.3 cores from each server, and that drifted, so only figu
 
 **Steal moved the median more than any setting did.** In the calmest pass, no beat was about 8 ms faster. A message between nodes took 4.1 ms in the last half minute, of which 1 is distance, and a round 8.4.
 A second run, to see what keeping the idle cores awake would gain, never started: our script emptied and restarted some nodes while others of the old cluster still ran.
+
+## Thirty machines
+
+Ten 8-core servers and two 8-core generators in each zone, at `8f4cc6c0`, with the same throwaway patch. One cluster served both runs, and every answer agreed with the stored data.
+
+**30,000 a second,** for 135 s, with a steal of up to 2.6 cores: p50 47 ms and p99 125, and nothing shed. `5ce98472` had a median of 85 at a like rate, on another day. The median was about 46 before the leaders began to gather and 44 after, which is within the noise,
+and 21 nodes still coordinated at 100 s. A booking took 48 messages in 32 frames, and the mean gap was 2.5 ms. In the last half minute the settings took turns:
+
+| Setting | p50 of each spell | p99 |
+| --- | --- | --- |
+| No budget | 50, 43 | 118, 88 |
+| The default, 9,000 | 44, 53 | 77, 103 |
+| 5,000 | 55, 61 | 81, 96 |
+| The default, with every loop on the network's thread | 42, 40, 44 | 124, 64, 102 |
+
+So the model's large gain from the budget did not show, and too small a budget costs.
+
+**200,000 a second** in 3,000 collections, reached in 25 s: **it collapsed.** The median was already 108 ms at 100,000 a second. Commits fell to between 60,000 and 140,000 for a minute, and then rose to between 140,000 and 183,000. Of 22.5 million bookings, 6.0 were shed and 0.7 starved.
+No setting could be told from another. Several causes came together, and this run cannot weigh them:
+
+| Seen | Figure |
+| --- | --- |
+| The hosts were busy | Five servers lost 2.7 to 4 of their 8 cores, and one generator 4 |
+| The client had a thread for every four cores | Both were 85 to 94% busy on four generators. It now has one for every two |
+| Leaders were uneven, after the gathering and the shunning | 0 to 220 groups a node. Two nodes had a loop over 90% busy, while others were half idle |
+| Shunning flapped | 82 spells in nine minutes. One node was forgiven and shunned again in the same second |
+| Replicas moved throughout | About four swaps a second, from the moment when the collections were created |
+| A booking in a cold collection batches with no other | 0.42 ms of CPU, against 0.31 for the headline |
+
+Creating 2,700 collections and loading 12 million keys took under a minute. During the overload, `status` got no answer from two nodes, and said that 537 groups had no leader.
