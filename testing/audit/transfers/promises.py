@@ -141,7 +141,7 @@ LIES: dict[Callable[[History], Cases], Callable[[History], object]] = {
     cuts_are_prefixes: set_back_a_writer,
     stream_has_each_once: lambda h: h.lines.extend({"event": event} for event in h.events),
     marks_are_cuts: lambda h: next(event for event in h.events if "transaction" in event).pop("transaction"),
-    holds_end_once: lambda h: entries(h.snapshots[-1], STOCK)[0].update(int="123456789"),
+    holds_end_once: lambda h: h.snapshots[-1]["answer"]["scans"][-1].update(entries=[{"key": "sold", "int": "1"}]),
     nothing_expires_early: lambda h: [read["answer"].update(entries=[{}]) for read in h.reads_of_holds],
     restore_is_its_cut: lambda h: h.restored[0].update(answer=h.snapshots[-1]["answer"]),
 }
