@@ -30,6 +30,22 @@ import org.slf4j.LoggerFactory;
 final class RaftMember {
     private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
 
+    /// `docs/recovery.md` has a worked example.
+    enum State {
+        /// Only probes and answers. Once [MemberRecovery] confirms it, it is [#RUNNING], or first
+        /// [#REPLACING_STATE] if its entries differ from the leader's. An answer may show that it is
+        [#RETIRED].
+        UNCONFIRMED,
+        /// Takes part in Raft. A new, fenced or closed run, an old disk or a fork makes it [#UNCONFIRMED]. A snapshot,
+        /// or a copy that it must keep, makes it [#REPLACING_STATE]. So does its removal, on the way to
+        [#RETIRED].
+        RUNNING,
+        /// Waits for the store to swap or save its rows, and then goes by its hard state.
+        REPLACING_STATE,
+        /// Holds only its hard state. It is [#UNCONFIRMED] once it is placed again, or must check its removal.
+        RETIRED
+    }
+
     static final int SLOW_LOG_BEATS = 3;
 
     private final int group;
@@ -577,13 +593,23 @@ final class RaftMember {
         return leader != null && leader.hasStalled(follower);
     }
 
-    boolean isRunning() {
-        return consensus != null;
+    /// It is worked out and not stored, so it cannot disagree with the hard state.
+    private State state() {
+        if (consensus != null) {
+            return State.RUNNING;
+        }
+        if (replacingState) {
+            return State.REPLACING_STATE;
+        }
+        return isRetired() ? State.RETIRED : State.UNCONFIRMED;
     }
 
-    /// Whether the member is only waiting to be confirmed.
-    boolean isIdle() {
-        return consensus == null && !replacingState && !isRetired();
+    boolean isRunning() {
+        return state() == State.RUNNING;
+    }
+
+    boolean isUnconfirmed() {
+        return state() == State.UNCONFIRMED;
     }
 
     boolean isReplacingState() {
