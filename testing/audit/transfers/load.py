@@ -17,7 +17,7 @@ BANKS = ("transfers-a", "transfers-b", "transfers-c")
 HOLDS, STOCK = "transfers-holds", "transfers-stock"
 COLLECTIONS = (*BANKS, HOLDS, STOCK)
 WRITERS = 12
-RESERVERS = 0
+RESERVERS = 4
 PATIENCE_SECONDS = 120
 
 

@@ -20,6 +20,7 @@ class PythonClientTest {
     void itsSourcePassesTheTypeChecker() {
         ClientTools.requirePython("mypy", "google.protobuf");
         assertThat(python("clients/python", "mypy").out()).startsWith("Success");
+        assertThat(python("testing/audit", "mypy").out()).startsWith("Success");
     }
 
     @Test
