@@ -29,3 +29,10 @@ The one that is ahead of both is not vouched for at once, but they fetch from it
 **Cost.** While the directory has no majority, a restarted secured node refuses calls for about two seconds. One that reaches fewer than two peers cannot be scraped.
 
 **Tests.** `EveryRouteTest.aNodeThatMayHaveForgottenARevocationGivesOnlyABareStatus`, and two scenes in `RevocationTest`.
+
+## An empty node took `Form` from a revoked token
+
+An empty node has no catalog, so a revoked `admin` token could make it the founder of another cluster, and keep it from its own. The usual window is a second or two, but a cold start can leave it open for hours.
+It now refuses `Form` for any other cluster while one has called it within 10 s (`Handshakes.claimedBy`). That also stops a mistaken `init`.
+
+Before the first call it has nobody to ask, and the manual says so. Requiring a token that is newer than the process would close that, but every documented setup makes its tokens first.

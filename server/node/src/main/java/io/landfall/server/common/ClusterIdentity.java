@@ -77,6 +77,10 @@ public record ClusterIdentity(String cluster, List<NodeInfo> founders, int ledge
                 + Long.toHexString(founders.stream().mapToLong(NodeInfo::getRun).reduce(0, (a, b) -> 31 * a + b));
     }
 
+    public static String nameIn(String peerName) {
+        return peerName.replaceFirst("#.*", "");
+    }
+
     public NodeIdentity forNode(int node) {
         return new NodeIdentity(cluster, node, founders, ledgerShards);
     }

@@ -59,6 +59,17 @@ public final class IdentityResolver {
         identity.complete(stored);
     }
 
+    /// An empty node knows of no revoked token. So no token may take it from a cluster that counts on it.
+    ///
+    /// @param claimant the [ClusterIdentity#peerName] of a cluster that has lately called this process
+    void requireUnclaimed(FormRequest request, String claimant) {
+        String name = ClusterIdentity.nameIn(claimant);
+        if (!identity.isDone() && isExpected(name) && !ClusterIdentity.of(request).peerName().equals(claimant)) {
+            throw conflict("cluster " + name + " counts on this node, and will restore it. To use it for another,"
+                    + " drain it there, or stop that cluster and wait 10 s");
+        }
+    }
+
     public void form(FormRequest request) {
         ClusterIdentity clusterIdentity = ClusterIdentity.of(request);
         if (!isExpected(clusterIdentity.cluster())) {

@@ -395,6 +395,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
 
     @Override
     public CompletableFuture<Void> form(FormRequest request) {
+        handshakes().claimedBy().ifPresent(claimant -> identityResolver.requireUnclaimed(request, claimant));
         identityResolver.form(request);
         return node.thenRun(() -> {});
     }

@@ -7,6 +7,10 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.NodeIdentity;
+import io.landfall.replication.net.Handshakes;
+import io.landfall.replication.net.Hello;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -43,6 +47,22 @@ class IdentityTest {
                 .hasMessageContaining("cluster tide");
         assertThatThrownBy(() -> identityResolver.form(form("tide", 6).build())).hasMessageContaining("other founders");
         assertThat(identityResolver.identity()).isCompletedWithValue(NODE_2);
+    }
+
+    @Test
+    void anEmptyNodeThatItsClusterHasLatelyCalledFoundsNoOther() {
+        AtomicLong nanos = new AtomicLong();
+        Handshakes handshakes = new Handshakes(_ -> {}, nanos::get, _ -> {});
+        var _ = handshakes.admit(new Hello(CHARTER.peerName(), 0, 1, "host0:7500", 2, "host2:7500", new byte[0]));
+        String claimant = handshakes.claimedBy().orElseThrow();
+        IdentityResolver empty = new IdentityResolver(node(2), null);
+
+        assertThatThrownBy(() -> empty.requireUnclaimed(form("tide", 6).build(), claimant))
+                .hasMessageContaining("cluster tide counts on this node");
+        empty.requireUnclaimed(form("tide", 5).build(), claimant);
+        new IdentityResolver(node(2), "other").requireUnclaimed(form("other", 5).build(), claimant);
+        nanos.set(Duration.ofSeconds(10).toNanos());
+        assertThat(handshakes.claimedBy()).isEmpty();
     }
 
     /// An import chooses among copies by term and index, which compare only within one cluster.

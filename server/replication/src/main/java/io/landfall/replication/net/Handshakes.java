@@ -4,7 +4,9 @@ import io.landfall.replication.net.Hello.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -28,12 +30,18 @@ public final class Handshakes {
 
     private record Self(String cluster, int node, byte[] introduction) {}
 
+    private record Claim(String cluster, long nanos) {}
+
+    /// A cluster calls a silent member every few seconds.
+    private static final long CLAIM_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final Invitations invitations;
     private final LongSupplier nanoTime;
     private final Consumer<String> complaints;
     private final ProcessRegistry processes = new ProcessRegistry();
     private final Map<Integer, String> addresses = new ConcurrentHashMap<>();
     private volatile @Nullable Self self;
+    private volatile @Nullable Claim claim;
     private volatile long run;
     private volatile IntPredicate mayInvite = _ -> true;
 
@@ -111,6 +119,7 @@ public final class Handshakes {
         }
         Self me = self;
         if (me == null) {
+            claim = new Claim(hello.cluster(), nanoTime.getAsLong());
             return Reply.NO_IDENTITY;
         }
         if (!me.cluster.equals(hello.cluster()) || me.node != hello.to() || me.node == hello.from()) {
@@ -124,6 +133,13 @@ public final class Handshakes {
             return Reply.ID_IN_USE;
         }
         return Reply.WELCOME;
+    }
+
+    /// The cluster that has lately called this process as one of its nodes, while it was empty.
+    public Optional<String> claimedBy() {
+        return Optional.ofNullable(claim)
+                .filter(last -> nanoTime.getAsLong() - last.nanos < CLAIM_NANOS)
+                .map(Claim::cluster);
     }
 
     /// Whether the process that sent the hello still speaks for its node. Call for each frame.
