@@ -64,7 +64,9 @@ public final class IdentityResolver {
     /// @param claimant the [ClusterIdentity#peerName] of a cluster that has lately called this process
     void requireUnclaimed(FormRequest request, String claimant) {
         String name = ClusterIdentity.nameIn(claimant);
-        if (!identity.isDone() && isExpected(name) && !ClusterIdentity.of(request).peerName().equals(claimant)) {
+        if (!identity.isDone()
+                && isExpected(name)
+                && !ClusterIdentity.of(request).peerName().equals(claimant)) {
             throw conflict("cluster " + name + " counts on this node, and will restore it. To use it for another,"
                     + " drain it there, or stop that cluster and wait 10 s");
         }

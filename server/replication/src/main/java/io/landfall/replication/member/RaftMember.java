@@ -32,17 +32,15 @@ final class RaftMember {
 
     /// `docs/recovery.md` has a worked example.
     enum State {
-        /// Only probes and answers. Once [MemberRecovery] confirms it, it is [#RUNNING], or first
-        /// [#REPLACING_STATE] if its entries differ from the leader's. An answer may show that it is
-        [#RETIRED].
+        /// Only probes and answers. Once [MemberRecovery] confirms it, it runs, or first replaces its state if its
+        /// entries differ from the leader's. An answer may show that it is retired.
         UNCONFIRMED,
-        /// Takes part in Raft. A new, fenced or closed run, an old disk or a fork makes it [#UNCONFIRMED]. A snapshot,
-        /// or a copy that it must keep, makes it [#REPLACING_STATE]. So does its removal, on the way to
-        [#RETIRED].
+        /// Takes part in Raft. A new, fenced or closed run, an old disk or a fork makes it unconfirmed.
+        /// It replaces its state for a snapshot, to keep a copy, or on its way to retirement.
         RUNNING,
         /// Waits for the store to swap or save its rows, and then goes by its hard state.
         REPLACING_STATE,
-        /// Holds only its hard state. It is [#UNCONFIRMED] once it is placed again, or must check its removal.
+        /// Holds only its hard state. It is unconfirmed once it is placed again, or must check its removal.
         RETIRED
     }
 
