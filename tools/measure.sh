@@ -6,6 +6,7 @@
 # NODE_FLAGS go to every node. BASE_PORT picks the ports, and TMPDIR the disk. KILL_AT=S kills the node that leads the hottest collection S seconds
 # into the load, and starts it again DOWN_FOR seconds later (default 20).
 # RETENTION holds arguments for `landfall retention`. RUNS=N repeats the benchmark on the same cluster, to see it age.
+# BACKUP=1 runs `backup --follow` meanwhile, and STREAM=1 a reader of the cluster's stream. Each says how far it lagged.
 # SECURE=1 turns on TLS everywhere, and tokens.
 # ROUND_TRIP_MS=2 delays the links between nodes by half of that each way, in whole milliseconds.
 set -euo pipefail
@@ -34,7 +35,22 @@ delay_links() {
   done
 }
 
+# Runs a command until the clean-up.
+beside() {
+  "$@" &
+  helpers+=($!)
+  disown
+}
+
+watch_backup() {
+  while sleep 0.3; do
+    echo $(($(date +%s%3N) - $(get /v1/status | grep -oP '"backedUpMillis": ?"\K[0-9]+')))
+  done
+}
+
+helpers=()
 clean_up() {
+  if ((${#helpers[@]})); then kill "${helpers[@]}" || true; fi
   "$landfall" cluster down --dir "$dir" >/dev/null
   grep -hE ' (WARN|ERROR) ' "$dir"/*.log | cut -c1-200 | head -5 >&2 || true
   rm -rf "$dir" "/dev/shm/landfall-${cluster:-none}@"*
@@ -58,12 +74,23 @@ trap clean_up EXIT
 cluster=$(status '' 's["cluster"]')
 if [[ -n ${ROUND_TRIP_MS:-} ]]; then delay_links; fi
 if [[ -n ${RETENTION:-} ]]; then "$landfall" retention --cluster "$nodes" $RETENTION >&2; fi
+if [[ -n ${BACKUP:-} ]]; then
+  "$landfall" backup --to "$dir/backup" --cluster "$nodes" >&2
+  beside "$landfall" backup --to "$dir/backup" --cluster "$nodes" --follow >/dev/null
+  beside watch_backup >"$dir/backup.lag"
+fi
+if [[ -n ${STREAM:-} ]]; then beside "$landfall" java "$(dirname "$0")/StreamLag.java" "$nodes" >"$dir/stream.lag"; fi
 if [[ -n ${KILL_AT:-} ]]; then kill_hottest_leader & fi
 for _ in $(seq "${RUNS:-1}"); do
   "$landfall" bench --cluster "$nodes" "$@"
   wait
   status '' '"On node 0, a round took %d us, a read %d us and a submit %d us." % tuple(
     int(s["counters"].get(k + "_micros", 0)) / max(1, int(s["counters"].get(k, 0))) for k in ("round", "read", "submit"))'
+  for lags in "$dir"/*.lag; do
+    if [[ -s $lags ]]; then
+      sort -n "$lags" | awk -v what="$(basename "$lags" .lag)" '{ms[NR] = $1} END {print "The " what " lagged by " ms[int((NR + 1) / 2)] " ms at the median, and " ms[NR] " at most."}'
+    fi
+  done
   peak=$(for pid in $(pids); do awk '/VmHWM/ {print int($2 / 1024)}' "/proc/$pid/status"; done | sort -n | tail -1)
   echo "The largest node's memory peaked at $peak MiB, and the five folders hold $(du -sm "$dir" 2>/dev/null | cut -f1) MiB."
 done

@@ -1,6 +1,7 @@
 export { Landfall, type Options, type TransactOptions } from "./landfall.js";
 export { LandfallError } from "./nodes.js";
 export type { Range, ScanOptions } from "./scan.js";
+export type { Snapshot, SnapshotRange } from "./snapshot.js";
 export { type Bounds, canBeRedone, Tx, type Value } from "./tx.js";
 export {
   Fate_State as FateState,
@@ -13,10 +14,13 @@ export type {
   Attempt,
   Change,
   Closure,
+  ClusterEvent,
   Collection,
+  CollectionChange,
   Declined,
   Entry,
   Fate,
+  LandedTransaction,
   Outcome,
   PartOutcome,
   ReadResponse,

@@ -80,6 +80,20 @@ async function perform(client: Landfall, call: string, [first = "", ...rest]: st
       const changes = await until(client.followChanges(first, BigInt(second)), (_, count) => count === Number(third));
       return changes.map(showChange);
     }
+    case "snapshot": {
+      const ranges = rest.map((collection) => ({ collection, prefix: first }));
+      const { cursor, scans } = await client.snapshot(ranges, { follow: true });
+      return [cursor, ...scans.flat().map(showEntry)];
+    }
+    case "followCluster": {
+      const ids: string[] = [];
+      await until(client.followCluster(first), ({ event }) => {
+        return event.case === "transaction" && ids.push(event.value.outcome!.id) > 0 && ids.at(-1) === second;
+      });
+      return ids;
+    }
+    case "firstChangeIn":
+      return (await until(client.followChanges(first, 0n, second || (await client.clusterId())), () => true)).map(showChange);
     case "partials":
       return (await until(client.partials())).map(({ id }) => id);
     case "followPartials": {

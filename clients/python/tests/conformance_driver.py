@@ -8,7 +8,7 @@ import sys
 import threading
 from functools import cache
 
-from landfall import AsyncLandfall, Landfall, LandfallError, Lost
+from landfall import AsyncLandfall, Landed, Landfall, LandfallError, Lost, Range
 
 IS_ASYNC = sys.argv[1:] == ["asyncio"]
 PRINTING = threading.Lock()
@@ -140,6 +140,16 @@ async def perform(client, words):
             seen = itertools.count(1)
             stream = client.follow_changes(collection, int(after))
             return show_changes(await until(stream, lambda _: next(seen) == int(count)))
+        case ["snapshot", prefix, *collections]:
+            snapshot = await done(client.snapshot([Range(name, prefix) for name in collections], follow=True))
+            return [snapshot.cursor, *show_entries(itertools.chain(*snapshot.scans))]
+        case ["followCluster", cursor, last]:
+            stream = client.follow_cluster(cursor)
+            events = await until(stream, lambda event: isinstance(event, Landed) and event.outcome.id == last)
+            return [event.outcome.id for event in events if isinstance(event, Landed)]
+        case ["firstChangeIn", collection, cluster]:
+            stream = client.follow_changes(collection, cluster_id=cluster or await done(client.cluster_id()))
+            return show_changes(await until(stream, lambda _: True))
         case ["partials"]:
             return [partial.id for partial in await until(client.partials())]
         case ["followPartials", cursor, last]:

@@ -2,6 +2,7 @@
 
 from landfall._asyncio import AsyncLandfall, AsyncTx
 from landfall._blocking import Landfall, Tx
+from landfall._cuts import Landed, Range, Resolved, Snapshot, Write
 from landfall._draft import Draft
 from landfall._errors import Code, LandfallError
 from landfall._outcomes import (
@@ -38,6 +39,7 @@ __all__ = [
     "Fate",
     "FateState",
     "FollowedPartial",
+    "Landed",
     "Landfall",
     "LandfallError",
     "LockedKey",
@@ -48,8 +50,12 @@ __all__ = [
     "Partial",
     "Pending",
     "Put",
+    "Range",
     "Reading",
     "Reason",
+    "Resolved",
+    "Snapshot",
     "Tx",
     "Value",
+    "Write",
 ]

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 from landfall._client import BaseClient, Pages
+from landfall._cuts import Landed, Range, Resolved, Snapshot
 from landfall._draft import Draft
 from landfall._outcomes import Fate, FollowedPartial, Outcome, Partial
 from landfall._run import BaseTx
@@ -78,8 +79,17 @@ class AsyncLandfall(BaseClient):
     def changes(self, collection: str, after: int = 0) -> AsyncIterator[Change]:
         return _items(self._changes(collection, after, follow=False))
 
-    def follow_changes(self, collection: str, after: int = 0) -> AsyncIterator[Change]:
-        return _items(self._changes(collection, after, follow=True))
+    def follow_changes(self, collection: str, after: int = 0, *, cluster_id: str = "") -> AsyncIterator[Change]:
+        return _items(self._changes(collection, after, follow=True, cluster_id=cluster_id))
+
+    async def cluster_id(self) -> str:
+        return await self._cluster_id()
+
+    async def snapshot(self, ranges: Iterable[str | Range], *, follow: bool = False) -> Snapshot:
+        return await self._snapshot(ranges, follow)
+
+    def follow_cluster(self, cursor: str = "") -> AsyncIterator[Landed | Resolved]:
+        return _items(self._follow_cluster(cursor))
 
     def partials(self) -> AsyncIterator[Partial]:
         return _items(self._partials())

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 from landfall._client import BaseClient, Pages
+from landfall._cuts import Landed, Range, Resolved, Snapshot
 from landfall._draft import Draft
 from landfall._outcomes import Fate, FollowedPartial, Outcome, Partial
 from landfall._run import BaseTx
@@ -112,13 +113,32 @@ class Landfall(BaseClient):
         """The commit order, from the revision after this one until it has caught up."""
         return _items(self._changes(collection, after, follow=False))
 
-    def follow_changes(self, collection: str, after: int = 0) -> Iterator[Change]:
+    def follow_changes(self, collection: str, after: int = 0, *, cluster_id: str = "") -> Iterator[Change]:
         """The same without end, and with no gap or repeat whichever nodes fail.
 
         It raises if the client is closed, or nothing answers for a whole deadline. Follow again after the last
-        revision seen.
+        revision seen. With a saved revision, give the `cluster_id()` that was saved with it: any other cluster raises
+        `OUT_OF_RANGE`, since it would skip changes.
         """
-        return _items(self._changes(collection, after, follow=True))
+        return _items(self._changes(collection, after, follow=True, cluster_id=cluster_id))
+
+    def cluster_id(self) -> str:
+        """Tells this cluster from every other, and so from the one that it was restored from."""
+        return finish(self._cluster_id())
+
+    def snapshot(self, ranges: Iterable[str | Range], *, follow: bool = False) -> Snapshot:
+        """Collections, or ranges of them, at one cut. It is held in memory.
+
+        Each transaction is in it wholly or not at all, and all that was confirmed before this call is in it.
+        """
+        return finish(self._snapshot(ranges, follow))
+
+    def follow_cluster(self, cursor: str = "") -> Iterator[Landed | Resolved]:
+        """Every transaction that lands after the cursor, whole and once, with a mark after each second's cut.
+
+        An empty cursor starts at the oldest that is kept, and turns the ledger's feed on if need be.
+        """
+        return _items(self._follow_cluster(cursor))
 
     def partials(self) -> Iterator[Partial]:
         """Every partial that has been neither acknowledged nor repaired."""

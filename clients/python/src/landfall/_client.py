@@ -10,7 +10,9 @@ from typing import TypeAlias, TypeVar
 from landfall._attempts import Attempts, TxT
 from landfall._clock import ClusterClock
 from landfall._credentials import Credentials, File, Token
+from landfall._cuts import Landed, Range, Resolved, Snapshot, event_of, take_snapshot
 from landfall._draft import Draft, encode
+from landfall._errors import Code, LandfallError
 from landfall._ledger import Ledger, shortened
 from landfall._nodes import Nodes
 from landfall._outcomes import Fate, FollowedPartial, Outcome, Partial, fate_of, outcome_of
@@ -72,6 +74,8 @@ class BaseClient:
         self._settings = Settings(deadline, patience, hold, timeout, atomic)
         self._nodes = Nodes(nodes, Credentials(ca_file, token), self._mailboxes(), discovery)
         self._clock = ClusterClock(self._nodes)
+        # By collection, the ID of the cluster that last gave its changes.
+        self._change_sources: dict[str, str] = {}
         # The sessions' threads would otherwise outlive a client that is dropped unclosed.
         weakref.finalize(self._clock, self._nodes.close)
 
@@ -121,20 +125,45 @@ class BaseClient:
             left -= len(page.entries)
             call.scan.limit = min(left, _LATER_PAGES)
 
-    async def _changes(self, collection: str, after: int, *, follow: bool) -> Pages[Change]:
+    async def _changes(self, collection: str, after: int, *, follow: bool, cluster_id: str = "") -> Pages[Change]:
         call = pb.Call()
         call.changes.collection = require_text("The collection", collection)
         call.changes.after = require_revision(after)
         call.changes.wait.seconds = _FOLLOW_WAIT_SECONDS if follow else 0
         call.changes.following = follow
+        # A revision is only a number, so it is taken to be from the cluster that last gave this collection's changes.
+        source = self._change_sources.get(collection, "") if after else ""
+        call.changes.cluster = require_text("The cluster's ID", cluster_id) or source
         while True:
-            page = (await self._call(call)).changes
+            try:
+                page = (await self._call(call)).changes
+            except LandfallError as error:
+                if error.code is Code.OUT_OF_RANGE:
+                    self._change_sources.pop(collection, None)
+                raise
+            call.changes.cluster = self._change_sources[collection] = page.cluster
             if page.changes:
                 call.changes.after = page.changes[-1].revision
                 call.changes.limit = _LATER_PAGES
                 yield [change_of(change) for change in page.changes]
             if not follow and call.changes.after >= page.revision:
                 return
+
+    async def _cluster_id(self) -> str:
+        return (await self._call(pb.Call(list_collections=pb.ListCollectionsRequest()))).collections.cluster
+
+    async def _snapshot(self, ranges: Iterable[str | Range], follow: bool) -> Snapshot:
+        return await take_snapshot(ranges, follow, self._call)
+
+    async def _follow_cluster(self, cursor: str) -> Pages[Landed | Resolved]:
+        call = pb.Call()
+        call.cluster_changes.cursor = require_text("The cursor", cursor)
+        call.cluster_changes.wait.seconds = _FOLLOW_WAIT_SECONDS
+        while True:
+            page = (await self._call(call)).cluster_changes
+            yield [event_of(event) for event in page.events]
+            call.cluster_changes.cursor = page.cursor
+            call.cluster_changes.limit = _LATER_PAGES
 
     async def _partials(self) -> Pages[Partial]:
         call = pb.Call(partials=pb.PartialsRequest())

@@ -30,7 +30,7 @@ _LONGEST_PAUSE_SECONDS = 0.2
 _LARGE_BYTES = 64 << 10
 # No legal call comes near this. A message of over 4 MiB would end its session, and the calls beside it.
 _MOST_BYTES = 3 << 20
-_PAGED = frozenset(("scan", "changes", "partials", "partial_feed"))
+_PAGED = frozenset(("scan", "changes", "partials", "partial_feed", "cluster_changes"))
 # In an answer, UNAUTHENTICATED means that the session's token ran out, and the next session may have a newer one.
 _UNSERVED = frozenset(
     (Code.UNAVAILABLE, Code.DEADLINE_EXCEEDED, Code.CANCELLED, Code.INTERNAL, Code.UNKNOWN, Code.UNAUTHENTICATED)

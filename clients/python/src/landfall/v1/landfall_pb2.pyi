@@ -203,20 +203,34 @@ class Change(_message.Message):
     def __init__(self, revision: _Optional[int] = ..., transaction: _Optional[str] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ...) -> None: ...
 
 class Write(_message.Message):
-    __slots__ = ("key", "text", "bytes", "int", "deleted", "delta")
+    __slots__ = ("key", "text", "bytes", "int", "deleted", "delta", "before")
     KEY_FIELD_NUMBER: _ClassVar[int]
     TEXT_FIELD_NUMBER: _ClassVar[int]
     BYTES_FIELD_NUMBER: _ClassVar[int]
     INT_FIELD_NUMBER: _ClassVar[int]
     DELETED_FIELD_NUMBER: _ClassVar[int]
     DELTA_FIELD_NUMBER: _ClassVar[int]
+    BEFORE_FIELD_NUMBER: _ClassVar[int]
     key: str
     text: str
     bytes: bytes
     int: int
     deleted: bool
     delta: int
-    def __init__(self, key: _Optional[str] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., deleted: bool = ..., delta: _Optional[int] = ...) -> None: ...
+    before: Before
+    def __init__(self, key: _Optional[str] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., deleted: bool = ..., delta: _Optional[int] = ..., before: _Optional[_Union[Before, _Mapping]] = ...) -> None: ...
+
+class Before(_message.Message):
+    __slots__ = ("text", "bytes", "int", "absent")
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
+    INT_FIELD_NUMBER: _ClassVar[int]
+    ABSENT_FIELD_NUMBER: _ClassVar[int]
+    text: str
+    bytes: bytes
+    int: int
+    absent: bool
+    def __init__(self, text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., absent: bool = ...) -> None: ...
 
 class SnapshotRequest(_message.Message):
     __slots__ = ("reads", "scans")

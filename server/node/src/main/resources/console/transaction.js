@@ -86,7 +86,7 @@ async function evidenceFor(part, landed) {
   const key = `${part.collection}@${part.revision}`;
   const soon = answer => Promise.race([answer.catch(() => null), new Promise(resolve => setTimeout(resolve, 1000))]);
   if (part.revision && !landed.has(key)) {
-    await soon(call(`${path}/changes?after=${BigInt(part.revision) - 1n}&limit=1`)
+    await soon(call(`${path}/changes?after=${BigInt(part.revision) - 1n}&limit=1&detail=true`)
       .then(page => landed.set(key, page.changes?.find(change => change.revision === part.revision))));
   }
   const now = part.key && await soon(call(`${path}/read`, {keys: [part.key]}));
@@ -149,7 +149,7 @@ function partCard({outcome, parts, withoutRevisions}, {part, writes, entry}) {
     missing && h('p', REASONS[part.reason]?.(key) ?? h('span.quiet', unexplained)),
     entry && h('p', 'That key is now ', h('code', valueOf(entry) ?? 'absent'),
       entry.transaction && [', written by ', transactionLink(entry.transaction), ` at revision ${entry.revision}`], '.'),
-    writes && list('What it wrote', writes.map(write => [write.key, write.deleted ? 'deleted' : `= ${valueOf(write)}`])),
+    writes && list('What it wrote', writes.map(write => [write.key, (write.deleted ? 'deleted' : `= ${valueOf(write)}`) + causeOf(write)])),
     part.actions && list('What it would have done', part.actions.map(describe)));
 }
 
@@ -163,6 +163,11 @@ function describe({put, add, delete: deletion}) {
   if (deletion) return [deletion.key, 'deleted'];
   const bounds = [add.min && `at least ${add.min}`, add.max && `at most ${add.max}`].filter(Boolean).join(' and ');
   return [add.key, `add ${add.delta ?? 0}${bounds && `, leaving ${bounds}`}`];
+}
+
+function causeOf({delta, before}) {
+  if (delta !== undefined) return ` (${delta.startsWith('-') ? '' : '+'}${delta})`;
+  return before ? ` (was ${before.absent ? 'absent' : valueOf(before)})` : '';
 }
 
 function valueOf({int, text, bytes}) {

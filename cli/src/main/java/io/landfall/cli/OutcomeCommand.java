@@ -36,7 +36,9 @@ final class OutcomeCommand extends OutcomeReport implements Callable<Integer> {
             }
             Optional<Outcome> own = fate.get().asked();
             if (own.isPresent()) {
-                return report(own.get());
+                int code = report(own.get());
+                printWhatLanded(landfall, own.get());
+                return code;
             }
             print(fate.get(), connection.json);
             if (fate.get().state() == State.LOST) {

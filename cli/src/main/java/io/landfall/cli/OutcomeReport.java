@@ -2,10 +2,14 @@ package io.landfall.cli;
 
 import com.google.protobuf.util.Timestamps;
 import io.landfall.api.Attempt;
+import io.landfall.api.ChangesRequest;
 import io.landfall.api.Fate.State;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
+import io.landfall.api.Write;
 import io.landfall.client.Fate;
+import io.landfall.client.Landfall;
+import io.landfall.client.LandfallException;
 import io.landfall.client.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +43,32 @@ abstract class OutcomeReport {
     int report(Outcome outcome) {
         print(outcome, connection.json);
         return outcome.fate().map(OutcomeReport::exitCode).orElseGet(() -> exitCode(outcome));
+    }
+
+    /// For a partial, shows what its landed parts wrote, which is what a repair may have to take back.
+    void printWhatLanded(Landfall landfall, Outcome outcome) {
+        if (connection.json
+                || !(outcome.fate().flatMap(Fate::outcome).orElse(outcome) instanceof Outcome.Partial partial)) {
+            return;
+        }
+        System.out.println();
+        for (PartOutcome part : partial.landed()) {
+            var request = ChangesRequest.newBuilder()
+                    .setCollection(part.getCollection())
+                    .setAfter(part.getRevision() - 1)
+                    .setLimit(1)
+                    .setFollowing(true)
+                    .setDetail(true);
+            try {
+                for (Write write :
+                        landfall.changes(request.build()).getChanges(0).getWritesList()) {
+                    System.out.println(Words.printable("Landed in " + part.getCollection() + ": " + write.getKey()
+                            + " = " + Words.withCause(write)));
+                }
+            } catch (LandfallException e) {
+                System.err.println("What landed in " + part.getCollection() + " cannot be shown: " + e.getMessage());
+            }
+        }
     }
 
     static int exitCode(Fate fate) {

@@ -3,6 +3,7 @@ package io.landfall.cli;
 import com.google.protobuf.ByteString;
 import io.landfall.api.Action;
 import io.landfall.api.Add;
+import io.landfall.api.Before;
 import io.landfall.api.Closure;
 import io.landfall.api.Entry;
 import io.landfall.api.PartOutcome;
@@ -34,9 +35,20 @@ final class Words {
         };
     }
 
-    /// With what was added.
+    /// With what was added, or what the key held before.
     static String withCause(Write write) {
-        return of(write) + (write.hasDelta() ? " (" + (write.getDelta() < 0 ? "" : "+") + write.getDelta() + ")" : "");
+        if (write.hasDelta()) {
+            return of(write) + " (" + (write.getDelta() < 0 ? "" : "+") + write.getDelta() + ")";
+        }
+        Before before = write.getBefore();
+        return of(write)
+                + switch (before.getValueCase()) {
+                    case TEXT -> " (was " + text(before.getText()) + ")";
+                    case BYTES -> " (was " + bytes(before.getBytes()) + ")";
+                    case INT -> " (was " + before.getInt() + ")";
+                    case ABSENT -> " (was absent)";
+                    case VALUE_NOT_SET -> "";
+                };
     }
 
     static String of(Action action) {

@@ -161,6 +161,7 @@ public final class Snapshot implements AutoCloseable {
                     .setCollection(included.getCollection())
                     .setAfter(after)
                     .setDetail(true)
+                    .setFollowing(true)
                     .setLimit((int) Math.min(last - after, PAGE));
             for (Change change :
                     Landfall.await(landfall.changes(request.build())).getChangesList()) {

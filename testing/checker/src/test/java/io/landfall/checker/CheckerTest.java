@@ -286,6 +286,7 @@ class CheckerTest {
                                 "feed end",
                                 "{partialFeed:{events:[{cursor:'2', partial:{id:'half', outcome:'PARTIAL'}}], cursor:'2', caughtUp:true}}")),
                 new Lie("partials-feed", "never read to its end", s -> s.answer("feed end", null)),
+                new Lie("cluster-stream", "another value before", s -> s.change("stream", "absent:true", "int:0")),
                 new Lie("cluster-stream", "another write", s -> s.change("stream", "int:2", "int:3")),
                 new Lie(
                         "cluster-stream",

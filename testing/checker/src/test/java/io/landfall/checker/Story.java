@@ -110,7 +110,7 @@ final class Story {
                 "stream",
                 "{clusterChanges:{}}",
                 "{clusterChanges:{cursor:'1', events:[{transaction:{outcome:" + STOCKED
-                        + ", changes:[{collection:'a', revision:1, writes:[{key:'seats', int:2}]}]}}, {resolved:1}]}}");
+                        + ", changes:[{collection:'a', revision:1, writes:[{key:'seats', int:2, before:{absent:true}}]}]}}, {resolved:1}]}}");
         add("feed end", "{partialFeed:{cursor:'1'}}", "{partialFeed:{cursor:'1', caughtUp:true}}");
         add(
                 "scan a",

@@ -24,9 +24,13 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +54,9 @@ class BackupTest {
         String invoices = CLUSTER.newCollection("invoices");
         Outcome.Partial partial = Stranded.bookings(CLUSTER, invoices, CLUSTER.newCollection("capacity"), 1)
                 .getFirst();
+        assertThat(landfall("outcome", partial.id(), "--deadline", "90s", "--cluster", CLUSTER.addresses())
+                        .out())
+                .contains(partial.id() + " = 950 (+950)");
         List<Transaction> confirmed = new ArrayList<>(transfer(accounts, 20));
         Path backup = folder.resolve("backup");
         try (Command following =
@@ -188,8 +195,12 @@ class BackupTest {
             String reads =
                     "{\"reads\": [{\"collection\": \"%s\", \"keys\": [\"balance\"]}], \"scans\": [{\"collection\": \"%s\", \"prefix\": \"%s\"}]}";
             for (int i = 0; i < 5; i++) {
-                JsonNode small = CLUSTER.http(i)
-                        .post("/v1/snapshot", reads.formatted(accounts.getFirst(), accounts.getLast(), "from/"))
+                Http node = CLUSTER.http(i);
+                String body = reads.formatted(accounts.getFirst(), accounts.getLast(), "from/");
+                JsonNode small = Await.present(
+                                "a cut is taken",
+                                () -> Optional.of(node.post("/v1/snapshot", body))
+                                        .filter(reply -> reply.code() != 503))
                         .ok();
                 assertThat(small.at("/reads/0/entries/0/int").asInt())
                         .isEqualTo(-small.at("/scans/0/entries").size());
@@ -245,6 +256,70 @@ class BackupTest {
                 .allMatch(event ->
                         event.at("/transaction/changes/0/writes/0/delta").asInt() == -1
                                 && event.at("/transaction/changes").size() == 2);
+    }
+
+    @Test
+    void thePostgresExampleAppliesEachTransactionOnceWhicheverSideCrashes() throws Exception {
+        List<String> accounts = CLUSTER.newCollections("accounts", 2);
+        String ours = " FROM landfall_keys WHERE collection IN ('" + String.join("', '", accounts) + "')";
+        String driver = Path.of(org.postgresql.Driver.class
+                        .getProtectionDomain()
+                        .getCodeSource()
+                        .getLocation()
+                        .toURI())
+                .toString();
+        List<Transaction> sent = new ArrayList<>(transfer(accounts, 5));
+        var _ = commit(new Draft().put(accounts.getFirst(), "gone", "Zürich").put(accounts.getFirst(), "back", 5));
+        try (Postgres postgres = new Postgres()) {
+            List<String> words = List.of(
+                    Command.LANDFALL,
+                    "java",
+                    "-XX:TieredStopAtLevel=1",
+                    "-cp",
+                    "target/dist/lib/*:" + driver,
+                    "examples/postgres/PostgresCopy.java",
+                    CLUSTER.addresses(),
+                    postgres.url());
+            for (int crash = 0; crash < 2; crash++) {
+                try (Command copy = new Command(Map.of(), words)) {
+                    int wanted = sent.size() + 30;
+                    Await.until("the copy follows", Await.LIMIT.multipliedBy(2), () -> {
+                        sent.addAll(transfer(accounts, 3));
+                        assertThat(copy.process().isAlive())
+                                .as(copy::transcript)
+                                .isTrue();
+                        List<Long> balances =
+                                postgres
+                                        .query("SELECT int_value" + ours + " AND key = 'balance'")
+                                        .orElse(List.of())
+                                        .stream()
+                                        .map(Long::valueOf)
+                                        .toList();
+                        assertThat(balances.stream().mapToLong(each -> each).sum())
+                                .isZero();
+                        return balances.stream().anyMatch(balance -> balance >= wanted);
+                    });
+                    if (crash == 0) {
+                        postgres.kill();
+                        postgres.start();
+                    }
+                    copy.process().destroyForcibly().waitFor();
+                }
+            }
+            var _ = commit(new Draft().delete(accounts.getFirst(), "gone").delete(accounts.getFirst(), "back"));
+            var _ = commit(new Draft().add(accounts.getFirst(), "back", 2));
+            Set<String> expected = accounts.stream()
+                    .flatMap(account -> old.scan(account, "").map(entry -> account + entry.getKey() + entry.getInt()))
+                    .collect(Collectors.toSet());
+            try (Command _ = new Command(Map.of(), words)) {
+                Await.until(
+                        "the copy is exact",
+                        Await.LIMIT.multipliedBy(2),
+                        () -> postgres.query("SELECT concat(collection, key, int_value)" + ours)
+                                .map(Set::copyOf)
+                                .equals(Optional.of(expected)));
+            }
+        }
     }
 
     /// Each moves 1 from the first account to the second, and leaves a note of that there.

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -85,6 +86,43 @@ class ConformanceTest {
             List<String> downward = client.list("scan", orders, own).reversed();
             assertThat(client.list("scanReverse", orders, own, 9_999)).isEqualTo(downward);
             assertThat(client.list("scanReverse", orders, own, 1_001)).isEqualTo(downward.subList(0, 1_001));
+        });
+    }
+
+    @Test
+    void aSnapshotAndTheStreamAfterItHoldEachTransferOnce() {
+        play(clients, client -> {
+            String own = unique(client.language()) + "/";
+            Supplier<Outcome> transfer = () -> {
+                String name = unique(own);
+                return cluster.client()
+                        .transact(name, tx -> tx.add(capacity, own + "free", -1).put(orders, name, 1));
+            };
+            CompletableFuture<JsonNode> taken = client.start("snapshot", own, capacity, orders);
+            int total = 0;
+            while (!taken.isDone()) {
+                assertThat(transfer.get()).isInstanceOf(Outcome.Committed.class);
+                total++;
+            }
+            List<String> snapshot = DrivenClient.texts(client.resultOf(taken));
+            int held = Math.max(0, snapshot.size() - 2);
+            assertThat(snapshot.stream()
+                            .skip(1)
+                            .mapToLong(entry -> Long.parseLong(entry.replaceAll(".*=int:|@.*", "")))
+                            .sum())
+                    .isZero();
+            // A cut comes first, since transactions between two cuts come in no order.
+            cluster.client().snapshotToFollow(List.of()).close();
+            String last = cluster.client()
+                    .transact(unique("last"), tx -> tx.put(orders, own, 0))
+                    .id();
+            assertThat(client.list("followCluster", snapshot.getFirst(), last))
+                    .filteredOn(id -> id.startsWith(own))
+                    .doesNotHaveDuplicates()
+                    .hasSize(total - held);
+
+            assertThat(client.list("firstChangeIn", orders, "")).hasSize(1);
+            assertThat(client.error("firstChangeIn", orders, "another cluster")).startsWith("OUT_OF_RANGE");
         });
     }
 

@@ -96,7 +96,7 @@ class ConsoleTest {
 
             tab.awaitText("h1", "Partial " + victim);
             assertThat(tab.find(".part.committed"))
-                    .containsText(Pattern.compile(invoices + "Landed at revision 1.*owed = 950"));
+                    .containsText(Pattern.compile(invoices + "Landed at revision 1.*owed = 950 \\(\\+950\\)"));
             for (String why : List.of("sold out", "written by " + rival, MARKUP + " add -2, leaving at least 0")) {
                 assertThat(tab.find(".part.partial")).containsText(why);
             }

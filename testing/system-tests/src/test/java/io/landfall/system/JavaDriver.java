@@ -8,12 +8,16 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.landfall.api.Change;
+import io.landfall.api.ClusterEvent;
 import io.landfall.api.Entry;
 import io.landfall.api.PartOutcome;
+import io.landfall.api.SnapshotScan;
 import io.landfall.client.Credentials;
 import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
 import io.landfall.client.Outcome;
+import io.landfall.client.Settings;
+import io.landfall.client.Snapshot;
 import io.landfall.client.Tx;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Drives the Java client, in this process.
@@ -92,6 +97,34 @@ final class JavaDriver implements ClientDriver {
             case "followChanges" ->
                 changes(client.followChanges(first, Long.parseLong(rest.getFirst()))
                         .limit(Long.parseLong(rest.getLast())));
+            case "snapshot" -> {
+                try (Snapshot snapshot = client.snapshotToFollow(rest.stream()
+                        .map(name -> SnapshotScan.newBuilder()
+                                .setCollection(name)
+                                .setPrefix(first)
+                                .build())
+                        .toList())) {
+                    yield Stream.concat(
+                                    Stream.of(snapshot.cursor()),
+                                    entries(IntStream.range(0, rest.size())
+                                                    .boxed()
+                                                    .flatMap(snapshot::entries))
+                                            .stream())
+                            .toList();
+                }
+            }
+            case "followCluster" -> {
+                List<String> ids = new ArrayList<>();
+                var _ = client.followCluster(first)
+                        .filter(ClusterEvent::hasTransaction)
+                        .map(event -> event.getTransaction().getOutcome().getId())
+                        .peek(ids::add)
+                        .anyMatch(rest.getFirst()::equals);
+                yield ids;
+            }
+            case "firstChangeIn" ->
+                changes(client.followChanges(first, 0, rest.getFirst().isEmpty() ? client.clusterId() : rest.getFirst())
+                        .limit(1));
             case "partials" -> client.partials().map(Outcome::id).toList();
             case "followPartials" -> {
                 List<String> events = new ArrayList<>();

@@ -8,11 +8,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /// What is done to a local cluster.
 public enum Scenario {
     /// Every kind of fault, two at a time.
     MIXED,
+    /// One at a time, since a cut needs every shard, with snapshots, the cluster's stream and a backup, which is then
+    /// restored.
+    BACKUPS,
     /// Kills alone, which must make no partial at the default hold.
     CRASHES,
     /// Spoiled files, together with the network's faults.
@@ -78,6 +82,16 @@ public enum Scenario {
                 random -> new NetworkFaults(run, nodes, random).all();
         switch (this) {
             case MIXED -> deal(run, random -> new ProcessFaults(run, nodes, random).all(), network);
+            case BACKUPS -> {
+                try (var _ = new Backups(run, nodes)) {
+                    deal(
+                            run,
+                            random -> Stream.concat(
+                                            new ProcessFaults(run, nodes, random).all().stream(),
+                                            network.apply(random).stream())
+                                    .toList());
+                }
+            }
             case CRASHES -> deal(run, random -> new ProcessFaults(run, nodes, random).crashes());
             case DAMAGED_DISKS -> deal(run, random -> new DiskDamage(run, nodes, random).all(), network);
             case REPLACEMENTS -> deal(run, random -> new Replacements(run, nodes, random).all(), network);
@@ -96,7 +110,10 @@ public enum Scenario {
     }
 
     /// Does the harm from which a cluster need not recover, once the history holds its whole final state.
-    void playAfterCensus(Run run, Nodes nodes) {
+    void playAfterCensus(Run run, Nodes nodes) throws IOException {
+        if (this == BACKUPS) {
+            Backups.restoreACut(run, nodes);
+        }
         if (this == DISASTERS
                 && run.plan().includes(StoreRot.EVERYWHERE)
                 && run.report().passed()) {

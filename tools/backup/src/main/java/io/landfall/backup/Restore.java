@@ -123,16 +123,17 @@ public final class Restore {
         List<String> names = namesIn(manifest.catalog);
         reporter.say("Restoring " + plan.point() + ", with " + names.size()
                 + (names.size() == 1 ? " collection." : " collections."));
-        for (int i = 0; i < names.size(); i++) {
-            if (i >= present.getCollectionsCount() || present.getCollections(i).getUnborn()) {
-                cluster.create(names.get(i));
-            }
-            batches.begin(manifest.shards() + 1 + i);
-        }
+        names.stream()
+                .skip(present.getCollectionsCount())
+                .forEach(name -> cluster.step(BackupRequest.newBuilder().setNumberCollection(name)));
         if (!namesIn(cluster.describe()).subList(0, names.size()).equals(names)) {
             throw new BackupException(
                     "something else has created a collection since the restore began; stop it, and restore into a new cluster");
         }
+        cluster.forEach(manifest.collections(), BatchSender.BATCHES_AT_ONCE, group -> {
+            cluster.create(manifest.collection(group).getName());
+            batches.begin(group);
+        });
     }
 
     private static List<String> namesIn(BackupCatalog catalog) {

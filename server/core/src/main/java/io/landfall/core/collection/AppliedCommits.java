@@ -9,6 +9,7 @@ import io.landfall.core.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Steps through commits as a replica applied them, and through each one's writes, without copying or allocating.
 ///
@@ -36,6 +37,12 @@ final class AppliedCommits {
     long delta;
     private long note;
     private boolean mayDisplace;
+    private boolean hasPriorValues;
+
+    /// Where the write's note for [PriorValues] starts and ends.
+    private int priorAt;
+
+    private int priorEnd;
 
     AppliedCommits(Encoder buffer) {
         bytes = buffer.buffer();
@@ -54,7 +61,9 @@ final class AppliedCommits {
         idAt = commits.position() - idBytes;
         commits.enterArray(body);
         commits.enterArray(notes);
-        mayDisplace = notes.flag();
+        int flags = notes.integer();
+        mayDisplace = (flags & WriteMetadata.DISPLACES) != 0;
+        hasPriorValues = (flags & WriteMetadata.HAS_PRIOR_VALUES) != 0;
         var _ = body.signed();
         touchesLeft = body.integer();
         return true;
@@ -76,6 +85,11 @@ final class AppliedCommits {
             if (action != Action.NONE) {
                 isSum = action == Action.ADD;
                 note = isSum ? WriteMetadata.ORDINARY : notes.number();
+                priorAt = notes.position();
+                if (hasPriorValues && !isSum && !isFirstValue()) {
+                    PriorValues.skip(notes);
+                }
+                priorEnd = notes.position();
                 Decoder source = isSum ? notes : body;
                 valueAt = source.position();
                 if (isSum) {
@@ -115,22 +129,36 @@ final class AppliedCommits {
         return !isSum && bytes[valueAt] == Value.ABSENT;
     }
 
+    /// Writes its note for [PriorValues], if it has one.
+    void writePrior(Encoder out) {
+        if (isFirstValue()) {
+            PriorValues.noteAbsent(out);
+        }
+        out.raw(bytes, priorAt, priorEnd - priorAt);
+    }
+
     /// Writes the [Value] that the write leaves.
     void writeValue(Encoder out) {
         (isSum ? out.number(Value.INT) : out).raw(bytes, valueAt, valueBytes);
     }
 
     /// Decodes the commit. None of its writes may have been stepped through.
-    Change toChange() {
+    /// With detail, it is null if what a key held before must be looked up.
+    @Nullable
+    Change toChange(boolean detail) {
         List<Change.Write> writes = new ArrayList<>(touchesLeft);
+        PriorValues priors = detail ? new PriorValues(writes) : null;
         while (nextWrite()) {
             Decoder value = new Decoder(bytes, valueAt, valueAt + valueBytes);
             writes.add(
                     isSum
                             ? new Change.Write(key(), new Value.Int(value.signed()), delta)
                             : new Change.Write(key(), Value.read(value)));
+            if (priors != null) {
+                priors.added(new Decoder(bytes, priorAt, priorEnd), isFirstValue());
+            }
         }
-        return new Change(revision, copy(idAt, idBytes), writes);
+        return priors != null && priors.needsHistory() ? null : new Change(revision, copy(idAt, idBytes), writes);
     }
 
     private Bytes copy(int at, int length) {

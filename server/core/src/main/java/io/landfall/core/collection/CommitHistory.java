@@ -97,7 +97,12 @@ final class CommitHistory {
         }
         List<Change> changes = new ArrayList<>();
         PageBudget budget = new PageBudget(request.limit(), sizes);
-        HistoryRows.scan(rows, request.after(), change -> add(change, changes, budget));
+        if (request.detail()) {
+            HistoryRows.scanInDetail(
+                    rows, request.after(), prunedThrough, sizes, change -> add(change, changes, budget));
+        } else {
+            HistoryRows.scan(rows, request.after(), change -> add(change, changes, budget));
+        }
         return new ToGateway.Changes(revision(rows), changes);
     }
 
@@ -123,7 +128,11 @@ final class CommitHistory {
         for (Encoder buffer : buffers.subList(first, buffers.size())) {
             for (AppliedCommits commit = new AppliedCommits(buffer); !budget.isSpent() && commit.next(); ) {
                 if (commit.revision > request.after()) {
-                    add(commit.toChange(), changes, budget);
+                    Change change = commit.toChange(request.detail());
+                    if (change == null) {
+                        return null;
+                    }
+                    add(change, changes, budget);
                 }
             }
         }
@@ -135,7 +144,9 @@ final class CommitHistory {
         int bytes = change.transaction().array().length;
         for (Change.Write write : change.writes()) {
             int valueBytes = write.value().size();
-            bytes += WRITE_BYTES + write.key().array().length;
+            bytes += WRITE_BYTES
+                    + write.key().array().length
+                    + (write.before() == null ? 0 : write.before().size());
             bytes += WriteMetadata.mayBeLeftOut(write.value()) ? Math.max(LOOKED_UP_BYTES, valueBytes) : valueBytes;
         }
         page.add(change);

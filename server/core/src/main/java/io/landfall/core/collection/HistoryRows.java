@@ -16,7 +16,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// The stored form of a collection's commits, in [GroupRows.Table#HISTORY]. Many share a row, under the last one's
 /// revision.
@@ -73,6 +75,7 @@ final class HistoryRows {
                             && (shortLived.isEmpty() || !shortLived.contains(new Version(revision, commit.key())))) {
                         row.number(LEFT_OUT);
                     } else {
+                        commit.writePrior(row);
                         commit.writeValue(row);
                     }
                     KeyRows.save(commit, idInKey, id, keyRow, rows);
@@ -119,8 +122,43 @@ final class HistoryRows {
         rows.scan(HISTORY, key(COMMITS, after + 1), (key, row) -> read(key, row, rows, after, visitor));
     }
 
-    /// The same, for one row. Says whether the visitor wants more.
+    /// The same, with what each key held before.
+    static void scanInDetail(
+            GroupRows.View rows, long after, long prunedThrough, SizeLimits sizes, Predicate<Change> visitor) {
+        Consumer<PriorValues> lookUp = priors -> priors.lookUp(
+                (revision, keys) -> revision <= prunedThrough ? List.of() : writesAt(rows, revision, keys), sizes);
+        rows.scan(
+                HISTORY,
+                key(COMMITS, after + 1),
+                (key, row) -> read(key, row, rows, after, _ -> true, lookUp, visitor));
+    }
+
+    private static List<Change.Write> writesAt(GroupRows.View rows, long revision, Set<Bytes> keys) {
+        List<Change.Write> found = new ArrayList<>();
+        rows.scan(
+                HISTORY,
+                key(COMMITS, revision),
+                (key, row) -> read(key, row, rows, revision - 1, keys::contains, null, change -> {
+                    found.addAll(change.writes());
+                    return false;
+                }));
+        return found;
+    }
+
+    /// As [#scan], for one row. Says whether the visitor wants more.
     static boolean read(byte[] rowKey, byte[] row, GroupRows.View rows, long after, Predicate<Change> visitor) {
+        return read(rowKey, row, rows, after, _ -> true, null, visitor);
+    }
+
+    /// @param lookUp given if what keys held before is wanted
+    private static boolean read(
+            byte[] rowKey,
+            byte[] row,
+            GroupRows.View rows,
+            long after,
+            Predicate<Bytes> wanted,
+            @Nullable Consumer<PriorValues> lookUp,
+            Predicate<Change> visitor) {
         if (rowKey[0] != COMMITS) {
             return true;
         }
@@ -128,6 +166,7 @@ final class HistoryRows {
         for (long revision = in.number(); in.hasMore(); revision++) {
             Bytes id = ShortIds.read(in, Bytes.EMPTY.array());
             List<Change.Write> writes = new ArrayList<>(1);
+            PriorValues priors = lookUp == null || revision <= after ? null : new PriorValues(writes);
             for (int head = in.integer(); head != END_OF_WRITES; head = in.integer()) {
                 Bytes key = readKey(head, in, id.array());
                 Long delta = null;
@@ -135,15 +174,24 @@ final class HistoryRows {
                     in.skip(1);
                     delta = in.signed();
                 }
+                int priorAt = in.position();
+                PriorValues.skip(in);
+                int priorEnd = in.position();
                 boolean isLeftOut = row[in.position()] == LEFT_OUT;
                 if (isLeftOut) {
                     in.skip(1);
                 }
-                if (revision > after) {
+                if (revision > after && wanted.test(key)) {
                     writes.add(new Change.Write(key, isLeftOut ? find(rows, revision, key) : Value.read(in), delta));
+                    if (priors != null) {
+                        priors.added(new Decoder(row, priorAt, priorEnd), isLeftOut);
+                    }
                 } else if (!isLeftOut) {
                     Value.skip(in);
                 }
+            }
+            if (priors != null && lookUp != null) {
+                lookUp.accept(priors);
             }
             if (revision > after && !visitor.test(new Change(revision, id, writes))) {
                 return false;

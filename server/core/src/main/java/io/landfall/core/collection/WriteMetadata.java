@@ -6,17 +6,24 @@ import io.landfall.core.wire.Encoder;
 /// What a leader logs about each write of a commit, so that replicas can apply it without looking the key up: an add's
 /// sum, and what [HistoryRows] must do for a put.
 ///
-/// The notes start with a byte that says whether any put displaces a value, which spares most commits one pass.
+/// The notes start with a byte of flags. The note of a put is followed by one for [PriorValues], unless it is
+/// [#FIRST_VALUE].
 final class WriteMetadata {
     /// The note of a put is one of these, or else one more than the revision of the value that it displaces.
     static final long ORDINARY = 0;
 
     static final long FIRST_VALUE = 1;
 
+    /// Whether any put displaces a value, which spares most commits one pass.
+    static final int DISPLACES = 1;
+
+    /// Formats up to 8 lack this flag.
+    static final int HAS_PRIOR_VALUES = 2;
+
     /// Leaving a shorter value out of the history would not be worth a lookup to each reader of it.
     private static final int LEAST_LEFT_OUT_BYTES = 48;
 
-    private final Encoder notes = new Encoder(24).flag(false);
+    private final Encoder notes = new Encoder(24).number(HAS_PRIOR_VALUES);
 
     static boolean mayBeLeftOut(Value value) {
         return value.size() >= LEAST_LEFT_OUT_BYTES;
@@ -26,9 +33,12 @@ final class WriteMetadata {
     void put(KeyLock lock, Value value) {
         boolean isFirst = lock.state.revision() == 0 && mayBeLeftOut(value);
         if (lock.holdsOnlyCopy) {
-            notes.number(lock.state.revision() + 1).buffer()[0] = 1;
+            notes.number(lock.state.revision() + 1).buffer()[0] |= DISPLACES;
         } else {
             notes.number(isFirst ? FIRST_VALUE : ORDINARY);
+        }
+        if (!isFirst) {
+            PriorValues.note(lock.state, notes);
         }
         lock.holdsOnlyCopy = isFirst;
     }

@@ -73,6 +73,9 @@ final class CutDriver {
     private long restUntilNanos;
     private long keepAtNanos;
     private long pausedNanos;
+    /// Doubles with each attempt that fails, since an overloaded cluster may never make the least.
+    private int slackMillis = LEAST_PAUSE_LIMIT_MILLIS;
+
     private int lastAwaited = Cut.DRIVER;
 
     CutDriver(GroupContext context, LedgerShard ledger, int shards) {
@@ -118,6 +121,7 @@ final class CutDriver {
     void refused(long refusedAttempt) {
         if (order != null && refusedAttempt == attempt) {
             context.mark(Metric.CUT_ABANDONED);
+            slackMillis = Math.min(2 * slackMillis, MOST_PAUSE_LIMIT_MILLIS);
             lastAwaited = awaitedGroup();
             if (order.step() == CutStep.PAUSE) {
                 // Those that have paused need not wait for their limit.
@@ -183,7 +187,7 @@ final class CutDriver {
                 .sorted()
                 .toList();
         pausedNanos = context.nanoTime();
-        long limitMillis = LEAST_PAUSE_LIMIT_MILLIS + 2 * NANOSECONDS.toMillis(pausedNanos - orderedNanos);
+        long limitMillis = slackMillis + 2 * NANOSECONDS.toMillis(pausedNanos - orderedNanos);
         order(CutStep.PAUSE, (int) Math.min(limitMillis, MOST_PAUSE_LIMIT_MILLIS), collections);
     }
 
@@ -199,6 +203,7 @@ final class CutDriver {
     private void finish() {
         order = null;
         context.mark(Metric.CUT);
+        slackMillis = LEAST_PAUSE_LIMIT_MILLIS;
         List<Included> feeds = reports.values().stream()
                 .map(CutReport::feed)
                 .filter(Objects::nonNull)

@@ -9,23 +9,32 @@ import org.jspecify.annotations.Nullable;
 /// One step of a collection's commit order.
 public record Change(long revision, Bytes transaction, List<Write> writes) {
     /// @param delta what an add added, to give the value. Null for a put, and in changes that formats up to 8 stored
-    public record Write(Bytes key, Value value, @Nullable Long delta) {
+    /// @param before what the key held, if that was asked for and is known
+    public record Write(
+            Bytes key,
+            Value value,
+            @Nullable Long delta,
+            @Nullable Value before) {
+        public Write(Bytes key, Value value, @Nullable Long delta) {
+            this(key, value, delta, null);
+        }
+
         public Write(Bytes key, Value value) {
             this(key, value, null);
         }
 
         /// About how many bytes it takes.
         public int size() {
-            return Long.BYTES + key.array().length + value.size();
+            return Long.BYTES + key.array().length + value.size() + (before == null ? 0 : before.size());
         }
 
         void write(Encoder out) {
             value.write(out.bytes(key));
-            out.optional(delta, (amount, o) -> o.signed(amount));
+            out.optional(delta, (amount, o) -> o.signed(amount)).optional(before, Value::write);
         }
 
         static Write read(Decoder in) {
-            return new Write(in.bytes(), Value.read(in), in.optional(Decoder::signed));
+            return new Write(in.bytes(), Value.read(in), in.optional(Decoder::signed), in.optional(Value::read));
         }
     }
 

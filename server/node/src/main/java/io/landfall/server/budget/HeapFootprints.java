@@ -75,7 +75,7 @@ public final class HeapFootprints {
     private static long of(Change change) {
         long bytes = (long) ITEM_BYTES + change.transaction().array().length;
         for (Change.Write write : change.writes()) {
-            bytes += ITEM_BYTES + write.key().array().length + write.value().size();
+            bytes += ITEM_BYTES + write.size();
         }
         return bytes;
     }

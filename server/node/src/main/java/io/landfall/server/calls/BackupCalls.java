@@ -13,6 +13,7 @@ import io.landfall.core.collection.CollectionRecords;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.ledger.LedgerRecords;
 import io.landfall.core.message.Message;
+import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToGroup;
 import io.landfall.core.message.ToLedger;
@@ -53,7 +54,9 @@ public final class BackupCalls {
                         "this node belongs to the cluster " + cluster + ", and not to " + request.getCluster());
             }
             int millis = (int) RequestLimits.deadlineMillis(deadlineMillis);
-            int group = request.hasTakeCut() || request.hasBackedUp() ? Cut.DRIVER : request.getGroup();
+            int group = request.hasTakeCut() || request.hasBackedUp()
+                    ? Cut.DRIVER
+                    : request.hasNumberCollection() ? Catalog.DIRECTORY : request.getGroup();
             Step step = new Step(requester, group, request.hasDescribe() ? null : messageFor(request, millis), millis);
             step.gateway.loop().execute(step::start);
             return step.done;
@@ -71,6 +74,7 @@ public final class BackupCalls {
                 new ToGroup.CopyRows(new Bytes(request.getRowsFrom().toByteArray()));
             case LOG_AFTER -> new ToGroup.CopyLog(request.getLogAfter(), Integer.MAX_VALUE);
             case TAKE_CUT -> new ToLedger.TakeCut(List.of(), true, deadlineMillis * 3 / 4);
+            case NUMBER_COLLECTION -> new ToDirectory.Create(NameRules.collectionName(request.getNumberCollection()));
             case BACKED_UP -> new ToLedger.BackedUp(request.getBackedUp());
             case LOAD -> load(request.getLoad(), catalog.get().isCollection(request.getGroup()));
             case DESCRIBE, STEP_NOT_SET -> throw ApiException.invalid("name a step; `landfall backup` sends these");
@@ -190,7 +194,8 @@ public final class BackupCalls {
             if (message == null) {
                 done.complete(
                         BackupResponse.newBuilder().setCatalog(describe(known)).build());
-            } else if (group == Catalog.DIRECTORY || known.group(group) == null) {
+            } else if ((group == Catalog.DIRECTORY && !(message instanceof ToDirectory))
+                    || known.group(group) == null) {
                 done.completeExceptionally(ApiException.invalid("no shard or collection has the number " + group));
             } else {
                 // A restore shuts applications out, so it must never begin in a cluster that is in use.

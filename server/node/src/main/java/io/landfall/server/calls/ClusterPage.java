@@ -225,9 +225,11 @@ final class ClusterPage {
 
         private void readChanges() {
             writes.forEach((collection, wanted) ->
-                    asks.changes(collection, wanted.firstKey() - 1, wanted.lastKey(), this::fits, change -> {
-                        if (fits() && wanted.replace(change.revision(), change.writes()) != null) {
-                            change.writes().forEach(write -> grow(write.size()));
+                    asks.changes(collection, wanted.firstKey() - 1, wanted.lastKey(), true, this::fits, change -> {
+                        if (fits() && wanted.containsKey(change.revision())) {
+                            wanted.put(
+                                    change.revision(),
+                                    change.writes().stream().map(this::keep).toList());
                         }
                     }));
             asks.then(() -> {
@@ -244,6 +246,15 @@ final class ClusterPage {
                     new Attempt(cursor, passed, nextAt, next, (int) Math.max(1, entries / 4)).readOutcomes();
                 }
             });
+        }
+
+        /// A transaction that is alone on its page must still fit in a message.
+        private Change.Write keep(Change.Write write) {
+            Change.Write kept = entries == 1 && bytes + write.size() > AIMED_BYTES
+                    ? new Change.Write(write.key(), write.value(), write.delta())
+                    : write;
+            grow(kept.size());
+            return kept;
         }
 
         private boolean fits() {

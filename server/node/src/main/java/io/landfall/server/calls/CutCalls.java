@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 /// revision that was read from the collection after every present leader was elected. So a cut counts only if its
 /// terms had been seen before that read.
 final class CutCalls {
-    static final int MOST_COLLECTIONS = 1_000;
+    private static final int MOST_COLLECTIONS = 20_000;
 
     private static final long FEED_POLL_NANOS = MILLISECONDS.toNanos(100);
 

@@ -42,10 +42,16 @@ final class FanOut {
     }
 
     /// Reads a collection's changes after one revision, up to another or for as long as they are wanted.
-    void changes(int collection, long after, long through, BooleanSupplier isWanted, Consumer<Change> visitor) {
+    void changes(
+            int collection,
+            long after,
+            long through,
+            boolean detail,
+            BooleanSupplier isWanted,
+            Consumer<Change> visitor) {
         if (after < through && isWanted.getAsBoolean()) {
             Message request = new ToCollection.ListChanges(
-                    after, (int) Math.min(through - after, RequestLimits.PAGE), false, true);
+                    after, (int) Math.min(through - after, RequestLimits.PAGE), false, true, detail);
             ask(collection, request, ToGateway.Changes.class, page -> {
                 page.changes().forEach(visitor);
                 changes(
@@ -54,6 +60,7 @@ final class FanOut {
                                 ? after
                                 : page.changes().getLast().revision(),
                         through,
+                        detail,
                         isWanted,
                         visitor);
             });

@@ -190,7 +190,7 @@ public final class RequestMapper {
     static ToCollection.ListChanges changes(ChangesRequest request) {
         int limit = limit(request.getLimit(), RequestLimits.DEFAULT_PAGE, RequestLimits.PAGE);
         return new ToCollection.ListChanges(
-                revision(request.getAfter()), limit, request.getLocal(), request.getFollowing());
+                revision(request.getAfter()), limit, request.getLocal(), request.getFollowing(), request.getDetail());
     }
 
     static int limit(int asked, int usual, int most) {

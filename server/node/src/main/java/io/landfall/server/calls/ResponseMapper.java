@@ -2,6 +2,7 @@ package io.landfall.server.calls;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.landfall.api.Before;
 import io.landfall.api.ChangesResponse;
 import io.landfall.api.Outcome;
 import io.landfall.api.ScanResponse;
@@ -52,6 +53,16 @@ public final class ResponseMapper {
         Write.Builder out = write(write);
         if (write.delta() != null) {
             out.setDelta(write.delta());
+        }
+        if (write.before() instanceof Value before) {
+            Before.Builder held = Before.newBuilder();
+            out.setBefore(
+                    switch (before) {
+                        case Value.Absent _ -> held.setAbsent(true);
+                        case Value.Int(long number) -> held.setInt(number);
+                        case Value.Text(Bytes utf8) -> held.setTextBytes(wrap(utf8));
+                        case Value.Binary(Bytes bytes) -> held.setBytes(wrap(bytes));
+                    });
         }
         return out;
     }

@@ -34,6 +34,7 @@ import java.util.function.Predicate;
 /// read. The later changes that are in the cut then bring each key up to it. No replica keeps anything for it.
 final class SnapshotCall {
     private static final int MOST_BYTES = 3 << 20;
+    private static final int MOST_RANGES = 1_000;
 
     /// What an entry takes in the answer, and on the heap, besides its key and its state.
     private static final int ENCODED_BYTES = 16;
@@ -60,9 +61,8 @@ final class SnapshotCall {
 
     static CallRouter.Plan plan(SnapshotRequest request, Catalog known, CutCalls cuts) {
         int count = request.getReadsCount() + request.getScansCount();
-        if (count == 0 || count > CutCalls.MOST_COLLECTIONS) {
-            throw ApiException.invalid(
-                    "a snapshot needs 1 to " + CutCalls.MOST_COLLECTIONS + " reads and scans, not " + count);
+        if (count == 0 || count > MOST_RANGES) {
+            throw ApiException.invalid("a snapshot needs 1 to " + MOST_RANGES + " reads and scans, not " + count);
         }
         if (request.getReadsList().stream()
                         .mapToLong(SnapshotRead::getKeysCount)
@@ -143,6 +143,7 @@ final class SnapshotCall {
                     group,
                     requireNonNull(earliest.get(group)),
                     included.last(),
+                    false,
                     () -> true,
                     change -> replay.apply(change, (key, state) -> own.forEach(range -> write(range, key, state))));
         });

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /// What a part means, as landfall.proto says it.
@@ -122,5 +123,15 @@ public final class Rules {
             case KIND_NOT_SET -> {}
         }
         return write.build();
+    }
+
+    /// The keys to which the transaction added, in its change at this revision.
+    public static Set<String> added(Dossier dossier, String collection, CommitOrder order, long revision) {
+        return dossier.parts().stream()
+                .filter(part -> part.getCollection().equals(collection) && wrote(part, order, revision))
+                .flatMap(part -> part.getActionsList().stream())
+                .filter(Action::hasAdd)
+                .map(action -> action.getAdd().getKey())
+                .collect(Collectors.toSet());
     }
 }

@@ -9,7 +9,9 @@ import io.landfall.api.CutResponse;
 import io.landfall.checker.facts.Facts;
 import io.landfall.checker.facts.Graph;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /// Puts the cuts that were shown into the graph of [OneSerialOrder]: each comes after the transactions that it holds,
 /// and before those that it lacks. So half a transaction, or a cut that no serial order passes through, is a cycle.
@@ -28,9 +30,10 @@ final class CutsInOrder {
 
     void addCut(int node, CutResponse cut) {
         for (CollectionCut collection : cut.getCollectionsList()) {
+            Set<Long> also = new HashSet<>(collection.getAlsoList());
             for (Change change : facts.order(collection.getCollection()).changes()) {
-                boolean isInside = change.getRevision() <= collection.getThrough()
-                        || collection.getAlsoList().contains(change.getRevision());
+                boolean isInside =
+                        change.getRevision() <= collection.getThrough() || also.contains(change.getRevision());
                 if (nodes.get(change.getTransaction()) instanceof Integer writer) {
                     graph.addEdge(isInside ? writer : node, isInside ? node : writer);
                 }

@@ -43,6 +43,10 @@ public abstract class Promise {
                 new EverythingFinishes());
     }
 
+    public static Promise serializable() {
+        return new OneSerialOrder();
+    }
+
     public final String name() {
         return name;
     }

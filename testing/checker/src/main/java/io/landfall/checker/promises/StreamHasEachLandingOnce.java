@@ -1,6 +1,6 @@
 package io.landfall.checker.promises;
 
-import io.landfall.api.Action;
+import io.landfall.api.Before;
 import io.landfall.api.ClusterEvent;
 import io.landfall.api.CollectionChange;
 import io.landfall.api.Entry;
@@ -18,10 +18,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /// [CutsInOrder] finds what a stream has left out, or has put on the wrong side of a cut.
 final class StreamHasEachLandingOnce extends Promise {
+    private static final int ALWAYS_SHOWN_BYTES = 16;
+
     StreamHasEachLandingOnce() {
         super("cluster-stream", "The cluster's stream shows each transaction that lands once, with all its writes.");
     }
@@ -71,39 +72,41 @@ final class StreamHasEachLandingOnce extends Promise {
                         && dossier.outcome().getOutcome() != shown.getOutcome().getOutcome())) {
             return false;
         }
-        Set<CollectionChange> landed = new HashSet<>();
-        for (String collection : facts.collections()) {
-            long revision = facts.order(collection).revisionOf(dossier.id());
-            if (revision > 0) {
-                landed.add(CollectionChange.newBuilder()
-                        .setCollection(collection)
-                        .setRevision(revision)
-                        .addAllWrites(inDetail(facts, dossier, collection, revision))
-                        .build());
-            }
-        }
-        return landed.size() == shown.getChangesCount() && landed.containsAll(shown.getChangesList());
+        Map<String, Long> landed = new HashMap<>();
+        facts.collections()
+                .forEach(collection ->
+                        landed.put(collection, facts.order(collection).revisionOf(dossier.id())));
+        landed.values().removeIf(revision -> revision == 0);
+        return shown.getChangesList().stream()
+                        .allMatch(change -> landed.remove(change.getCollection(), change.getRevision())
+                                && isExact(facts.order(change.getCollection()), dossier, change))
+                && landed.isEmpty();
     }
 
-    /// The change's writes, with what the commit order says that they added.
-    private static List<Write> inDetail(Facts facts, Dossier dossier, String collection, long revision) {
-        CommitOrder order = facts.order(collection);
-        Set<String> added = dossier.parts().stream()
-                .filter(part -> part.getCollection().equals(collection) && Rules.wrote(part, order, revision))
-                .flatMap(part -> part.getActionsList().stream())
-                .filter(Action::hasAdd)
-                .map(action -> action.getAdd().getKey())
-                .collect(Collectors.toSet());
-        List<Write> writes = new ArrayList<>();
-        for (Write write : order.change(revision).getWritesList()) {
-            Entry before = order.entryAt(write.getKey(), revision - 1);
-            writes.add(
-                    added.contains(write.getKey())
-                            ? write.toBuilder()
-                                    .setDelta(write.getInt() - before.getInt())
-                                    .build()
-                            : write);
-        }
-        return writes;
+    private static boolean isExact(CommitOrder order, Dossier dossier, CollectionChange shown) {
+        List<Write> plain = shown.getWritesList().stream()
+                .map(write -> write.toBuilder().clearDelta().clearBefore().build())
+                .toList();
+        Set<String> added = Rules.added(dossier, shown.getCollection(), order, shown.getRevision());
+        return plain.equals(order.change(shown.getRevision()).getWritesList())
+                && shown.getWritesList().stream().allMatch(write -> {
+                    Entry before = order.entryAt(write.getKey(), shown.getRevision() - 1);
+                    return added.contains(write.getKey())
+                            ? write.hasDelta()
+                                    && write.getDelta() == write.getInt() - before.getInt()
+                                    && write.getBefore().hasInt()
+                                    && write.getBefore().getInt() == before.getInt()
+                            : !write.hasDelta() && held(before, write.getBefore());
+                });
+    }
+
+    private static boolean held(Entry entry, Before shown) {
+        return switch (shown.getValueCase()) {
+            case TEXT -> entry.hasText() && entry.getText().equals(shown.getText());
+            case BYTES -> entry.hasBytes() && entry.getBytes().equals(shown.getBytes());
+            case INT -> entry.hasInt() && entry.getInt() == shown.getInt();
+            case ABSENT -> entry.getRevision() == 0;
+            case VALUE_NOT_SET -> entry.getTextBytes().size() + entry.getBytes().size() > ALWAYS_SHOWN_BYTES;
+        };
     }
 }

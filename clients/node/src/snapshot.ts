@@ -1,0 +1,105 @@
+import { create } from "@bufbuild/protobuf";
+import { timestampDate } from "@bufbuild/protobuf/wkt";
+import { requireOnly, requireText } from "./exact.js";
+import type { Answer, CollectionCut, Entry } from "./gen/landfall/v1/landfall_pb.js";
+import { EntrySchema } from "./gen/landfall/v1/landfall_pb.js";
+import { expect, type Request } from "./nodes.js";
+import type { Range } from "./scan.js";
+
+export interface SnapshotRange extends Range {
+  collection: string;
+}
+
+export interface Snapshot {
+  /** The keys of each range that was asked for, in order. */
+  scans: Entry[][];
+  /** When the cut was taken. */
+  time: Date;
+  /** With `follow`: the cursor from which `followCluster` gives exactly what the snapshot lacks. */
+  cursor: string;
+}
+
+type Ask = (request: Request) => Promise<Answer>;
+
+const PAGE = 10_000;
+/** For a counter that never had its value at the cut. No check passes with it. */
+const NO_REVISION = 1n << 62n;
+
+/** Scans first, so that the cut holds all that the pages show, and then applies the cut's later changes. */
+export async function takeSnapshot(ranges: SnapshotRange[], follow: boolean, ask: Ask): Promise<Snapshot> {
+  if (!Array.isArray(ranges)) {
+    throw new TypeError("The ranges must be an array.");
+  }
+  const scans = ranges.map((range) => {
+    requireOnly("A range", range as unknown, ["collection", "prefix", "start", "end"]);
+    requireText("The collection", range.collection);
+    return { range: { ...range }, entries: [] as Entry[] };
+  });
+  const earliest = new Map<string, bigint>();
+  for (const { range, entries } of scans) {
+    let pageToken = "";
+    do {
+      const page = expect("scan", await ask({ case: "scan", value: { ...range, pageToken, limit: PAGE } }));
+      earliest.set(range.collection, earliest.get(range.collection) ?? page.revision);
+      entries.push(...page.entries);
+      pageToken = page.nextPageToken;
+    } while (pageToken);
+  }
+  const cut = expect("cut", await ask({ case: "cut", value: { collections: [...earliest.keys()], follow } }));
+  for (const included of cut.collections) {
+    const written = await writtenSince(earliest.get(included.collection)!, included, ask);
+    for (const scan of scans.filter(({ range }) => range.collection === included.collection)) {
+      scan.entries = merge(scan.entries, written.filter(({ key }) => covers(scan.range, key)));
+    }
+  }
+  return { scans: scans.map(({ entries }) => entries), time: timestampDate(cut.time!), cursor: cut.cursor };
+}
+
+/** In the order of their keys. A deleted one has revision 0. */
+async function writtenSince(after: bigint, { collection, through, also }: CollectionCut, ask: Ask): Promise<Entry[]> {
+  const last = also.at(-1) ?? through;
+  const later = new Set(also);
+  const written = new Map<string, Entry>();
+  const addedOutside = new Map<string, bigint>();
+  while (after < last) {
+    const value = { collection, after, limit: Math.min(Number(last - after), PAGE), detail: true, following: true };
+    for (const { revision, transaction, writes } of expect("changes", await ask({ case: "changes", value })).changes) {
+      after = revision;
+      for (const { key, value, delta } of writes) {
+        const outside = addedOutside.get(key);
+        if (revision > through && !later.has(revision)) {
+          addedOutside.set(key, (outside ?? 0n) + (delta ?? 0n));
+        } else if (outside !== undefined && delta !== undefined && value.case === "int") {
+          const patched = { case: "int" as const, value: value.value - outside };
+          written.set(key, create(EntrySchema, { key, revision: NO_REVISION, transaction, value: patched }));
+        } else {
+          written.set(key, create(EntrySchema, value.case === "deleted" ? { key } : { key, revision, transaction, value }));
+        }
+      }
+    }
+  }
+  return [...written.values()].sort((one, other) => compare(one.key, other.key));
+}
+
+function merge(scanned: Entry[], written: Entry[]): Entry[] {
+  const merged: Entry[] = [];
+  let next = 0;
+  for (const entry of scanned) {
+    while (next < written.length && compare(written[next]!.key, entry.key) <= 0) {
+      merged.push(written[next++]!);
+    }
+    if (merged.at(-1)?.key !== entry.key) {
+      merged.push(entry);
+    }
+  }
+  return merged.concat(written.slice(next)).filter(({ revision }) => revision !== 0n);
+}
+
+function covers({ prefix = "", start = "", end = "" }: Range, key: string): boolean {
+  return key.startsWith(prefix) && compare(key, start) >= 0 && (end === "" || compare(key, end) < 0);
+}
+
+/** Keys are in the order of their UTF-8 bytes, which is not that of JavaScript's strings. */
+function compare(one: string, other: string): number {
+  return Buffer.compare(Buffer.from(one), Buffer.from(other));
+}

@@ -1,0 +1,133 @@
+"""Snapshots of several collections, and the events of the cluster's stream."""
+
+from collections.abc import Awaitable, Callable, Iterable
+from datetime import datetime, timezone
+from typing import NamedTuple, TypeAlias
+
+from landfall._outcomes import Outcome, outcome_of
+from landfall._values import Entry, Value, entries_of, require_text, value_of
+from landfall.v1 import landfall_pb2 as pb
+
+_Ask: TypeAlias = Callable[[pb.Call], Awaitable[pb.Answer]]
+
+_PAGE = 10_000
+# For a counter that never had its value at the cut. No check passes with it.
+_NO_REVISION = 2**62
+
+
+class Range(NamedTuple):
+    """The keys that meet all the conditions that are given. `start` is inclusive, and `end` exclusive."""
+
+    collection: str
+    prefix: str = ""
+    start: str = ""
+    end: str = ""
+
+
+class Snapshot(NamedTuple):
+    scans: list[list[Entry]]
+    """The keys of each range that was asked for, in order."""
+    time: datetime
+    """When the cut was taken."""
+    cursor: str
+    """With `follow`: the cursor from which `follow_cluster` gives exactly what the snapshot lacks."""
+
+
+class Write(NamedTuple):
+    collection: str
+    revision: int
+    key: str
+    value: Value | None
+    """What the key became, or None for a delete."""
+    delta: int | None
+    """What an add added."""
+    before: Value | None
+    """What the key held, or None if it was absent or that is not known."""
+    before_is_known: bool
+
+
+class Landed(NamedTuple):
+    """A whole transaction. Those between two cuts come in no order."""
+
+    outcome: Outcome
+    writes: list[Write]
+    cursor: str
+
+
+class Resolved(NamedTuple):
+    """The transactions so far are exactly those that this cut holds."""
+
+    cut: int
+    time: datetime
+    cursor: str
+
+
+def event_of(event: pb.ClusterEvent) -> Landed | Resolved:
+    if not event.HasField("transaction"):
+        return Resolved(event.resolved, event.time.ToDatetime(timezone.utc), event.cursor)
+    writes = [_write_of(change, write) for change in event.transaction.changes for write in change.writes]
+    return Landed(outcome_of(event.transaction.outcome), writes, event.cursor)
+
+
+def _write_of(change: pb.CollectionChange, write: pb.Write) -> Write:
+    held = write.before.WhichOneof("value")
+    before = None if held is None or held == "absent" else getattr(write.before, held)
+    delta = write.delta if write.HasField("delta") else None
+    return Write(change.collection, change.revision, write.key, value_of(write), delta, before, held is not None)
+
+
+async def take_snapshot(given: Iterable[str | Range], follow: bool, ask: _Ask) -> Snapshot:
+    """Scans first, so that the cut holds all that the pages show, and then applies the cut's later changes."""
+    if isinstance(given, (str, Range)):
+        raise TypeError("The ranges must be a list, of collections' names or of Range.")
+    scans: list[tuple[Range, dict[str, Entry]]] = [(_checked(each), {}) for each in given]
+    earliest: dict[str, int] = {}
+    for wanted, entries in scans:
+        call = pb.Call(scan={**wanted._asdict(), "limit": _PAGE})
+        while True:
+            page = (await ask(call)).scan
+            earliest.setdefault(wanted.collection, page.revision)
+            entries.update((entry.key, entry) for entry in entries_of(page.entries))
+            if not page.next_page_token:
+                break
+            call.scan.page_token = page.next_page_token
+    cut = (await ask(pb.Call(cut=pb.CutRequest(collections=list(earliest), follow=follow)))).cut
+    for included in cut.collections:
+        written = await _written_since(earliest[included.collection], included, ask)
+        for wanted, entries in scans:
+            if wanted.collection == included.collection:
+                entries.update((key, entry) for key, entry in written.items() if _covers(wanted, key))
+    found = [[entries[key] for key in sorted(entries) if entries[key].revision] for _, entries in scans]
+    return Snapshot(found, cut.time.ToDatetime(timezone.utc), cut.cursor)
+
+
+def _checked(given: str | Range) -> Range:
+    fields = given if isinstance(given, Range) else (given,)
+    return Range(*(require_text("Each field of a range", field) for field in fields))
+
+
+def _covers(wanted: Range, key: str) -> bool:
+    return key.startswith(wanted.prefix) and key >= wanted.start and (not wanted.end or key < wanted.end)
+
+
+async def _written_since(after: int, included: pb.CollectionCut, ask: _Ask) -> dict[str, Entry]:
+    """A deleted key has revision 0."""
+    also = set(included.also)
+    last = max(also, default=included.through)
+    written: dict[str, Entry] = {}
+    added_outside: dict[str, int] = {}
+    while after < last:
+        request = pb.ChangesRequest(
+            collection=included.collection, after=after, limit=min(last - after, _PAGE), detail=True, following=True
+        )
+        for change in (await ask(pb.Call(changes=request))).changes.changes:
+            after = change.revision
+            for write in change.writes:
+                key = write.key
+                if after > included.through and after not in also:
+                    added_outside[key] = added_outside.get(key, 0) + write.delta
+                elif key in added_outside and write.HasField("delta"):
+                    written[key] = Entry(key, write.int - added_outside[key], _NO_REVISION, change.transaction)
+                else:
+                    written[key] = Entry(key, value_of(write), 0 if write.deleted else after, change.transaction)
+    return written

@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# speed.sh COLLECTIONS MEGABYTES VALUE_BYTES: times a full backup and its restore, as whole commands, with their peak memory.
+# With 0 megabytes, the remaining arguments go to `landfall bench`, which fills the cluster instead.
+set -euo pipefail
+here=$(dirname "$0")
+landfall=$here/../../../landfall
+dir=$(mktemp -d -t landfall-speed.XXXXXX)
+port=${BASE_PORT:-7400}
+down() { [[ ! -e $dir/$1 ]] || { "$landfall" cluster down --dir "$dir/$1" >/dev/null; rm -rf "${dir:?}/$1"; }; }
+trap 'down old; down new; rm -rf "$dir"' EXIT
+timed() {
+  python3 - "$dir/backup" "$@" <<'END'
+import pathlib, resource, subprocess, sys, time
+start = time.monotonic()
+subprocess.run(sys.argv[2:], check=True, stdout=sys.stderr)
+seconds, used = time.monotonic() - start, resource.getrusage(resource.RUSAGE_CHILDREN)
+size = sum(file.stat().st_size for file in pathlib.Path(sys.argv[1]).rglob("*.data")) / 1e6
+print(f"{sys.argv[3]}: {size:.0f} MB in {seconds:.1f} s, {size / seconds:.0f} MB/s, {used.ru_utime + used.ru_stime:.1f} CPU-s, {used.ru_maxrss >> 10} MiB")
+END
+}
+"$landfall" cluster up --dir "$dir/old" --base-port "$port" >/dev/null
+if (($2 > 0)); then
+  "$landfall" java "$here/Fill.java" "127.0.0.1:$port" "$@"
+else
+  "$landfall" bench --cluster "$(seq -s, -f '127.0.0.1:%g' "$port" $((port + 4)))" --collections "$1" "${@:3}" >/dev/null
+fi
+timed "$landfall" backup --to "$dir/backup" --cluster "127.0.0.1:$port"
+down old
+"$landfall" cluster up --dir "$dir/new" --base-port "$port" >/dev/null
+timed "$landfall" restore "$dir/backup" --cluster "127.0.0.1:$port"
