@@ -7,12 +7,15 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.google.common.base.Ascii;
+import com.google.common.io.BaseEncoding;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.Duration;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import com.google.protobuf.util.JsonFormat;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.util.Durations;
 import io.landfall.api.Add;
 import io.landfall.server.common.ApiException;
 import java.io.ByteArrayOutputStream;
@@ -21,31 +24,35 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.text.ParseException;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/// Protobuf's standard JSON mapping, behind a strict check of the input.
+/// Protobuf's standard JSON mapping, read strictly and in one pass.
 ///
-/// Its own parser guesses: it accepts broken JSON, keeps the last of two fields with one name, takes `["a"]` for a
+/// Protobuf's own parser guesses: it accepts broken JSON, keeps the last of two fields with one name, takes `["a"]` for
+/// a
 /// string, and expands `1e99999999` digit by digit.
 public final class Json {
     private static final JsonFactory STRICT = JsonFactory.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
+    private static final JsonFactory PLAIN = new JsonFactory();
     private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,20}");
     private static final Pattern SECONDS = Pattern.compile("-?[0-9]{1,11}(\\.[0-9]{1,9})?s");
 
     private static final FieldDescriptor DELTA = Add.getDescriptor().findFieldByNumber(Add.DELTA_FIELD_NUMBER);
 
+    private interface ScalarParser {
+        Object apply(String text) throws ParseException;
+    }
+
     private Json() {}
 
-    /// Protobuf's printer escapes apostrophes and the like, so its output is written out again.
     static byte[] print(Message message) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (JsonParser printed = STRICT.createParser(JsonFormat.printer().print(message));
-                JsonGenerator plain = STRICT.createGenerator(bytes)) {
-            printed.nextToken();
-            plain.copyCurrentStructure(printed);
+        try (JsonGenerator plain = PLAIN.createGenerator(bytes)) {
+            JsonPrinter.print(message, plain);
             plain.writeRaw('\n');
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -68,6 +75,9 @@ public final class Json {
 
     /// Sets fields from the parameters of a path or a query.
     static void merge(Iterable<Map.Entry<String, String>> parameters, Message.Builder into) {
+        if (!parameters.iterator().hasNext()) {
+            return;
+        }
         ByteArrayOutputStream object = new ByteArrayOutputStream();
         try (JsonGenerator json = STRICT.createGenerator(object)) {
             json.writeStartObject();
@@ -85,9 +95,8 @@ public final class Json {
             if (json.nextToken() == null) {
                 return;
             }
-            checkObject(json, into.getDescriptorForType());
+            readObject(json, into);
             require(json, json.nextToken() == null, "one JSON object, with nothing after it");
-            JsonFormat.parser().merge(text, into);
         } catch (JsonProcessingException e) {
             String problem = e.getOriginalMessage().split(" \\(start marker|: enable `", 2)[0];
             var at = e.getLocation();
@@ -95,17 +104,15 @@ public final class Json {
                     .formatted(
                             at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr(),
                             brief(problem)));
-        } catch (InvalidProtocolBufferException e) {
-            throw ApiException.invalid("the request is not valid: " + brief(String.valueOf(e.getMessage())));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static void checkObject(JsonParser json, Descriptor type) throws IOException {
+    private static Message.Builder readObject(JsonParser json, Message.Builder into) throws IOException {
         require(json, json.isExpectedStartObjectToken(), "a JSON object");
         while (json.nextToken() != JsonToken.END_OBJECT) {
-            FieldDescriptor field = field(type, json.currentName());
+            FieldDescriptor field = field(into.getDescriptorForType(), json.currentName());
             if (json.nextToken() == JsonToken.VALUE_NULL) {
                 // JavaScript writes NaN so. Taken for absent, it would commit a booking that reserves nothing.
                 require(json, !field.equals(DELTA), "a whole number");
@@ -113,13 +120,22 @@ public final class Json {
             }
             if (field.isRepeated()) {
                 require(json, json.isExpectedStartArrayToken(), "an array");
+                require(json, into.getRepeatedFieldCount(field) == 0, "given only once");
                 while (json.nextToken() != JsonToken.END_ARRAY) {
-                    checkValue(json, field);
+                    into.addRepeatedField(field, readValue(json, field, into));
                 }
             } else {
-                checkValue(json, field);
+                Object value = readValue(json, field, into);
+                require(json, !into.hasField(field), "given only once");
+                OneofDescriptor choice = field.getRealContainingOneof();
+                if (choice != null && into.hasOneof(choice)) {
+                    throw notValid(json, "given without \""
+                                    + into.getOneofFieldDescriptor(choice).getJsonName() + '"');
+                }
+                into.setField(field, value);
             }
         }
+        return into;
     }
 
     private static FieldDescriptor field(Descriptor type, String name) {
@@ -137,36 +153,85 @@ public final class Json {
                                 .toList()));
     }
 
-    private static void checkValue(JsonParser json, FieldDescriptor field) throws IOException {
+    private static Object readValue(JsonParser json, FieldDescriptor field, Message.Builder parent) throws IOException {
         boolean string = json.currentToken() == JsonToken.VALUE_STRING;
         String text = json.getText();
-        switch (field.getJavaType()) {
-            case MESSAGE -> {
-                if (field.getMessageType().equals(Duration.getDescriptor())) {
-                    require(json, SECONDS.matcher(text).matches(), "a time in seconds, like \"5s\" or \"0.25s\"");
-                } else {
-                    checkObject(json, field.getMessageType());
-                }
-            }
-            case STRING -> require(json, string && isUnicode(text), "a string of Unicode text");
-            case BYTE_STRING -> require(json, string, "a string in base64");
-            case INT, LONG -> require(json, INTEGER.matcher(text).matches(), "a whole number");
-            case BOOLEAN -> require(json, text.equals("true") || text.equals("false"), "true or false");
-            case ENUM, FLOAT, DOUBLE ->
-                require(json, string || INTEGER.matcher(text).matches(), "a name or a number");
+        return switch (field.getType()) {
+            case MESSAGE, GROUP ->
+                field.getMessageType().equals(Duration.getDescriptor())
+                        ? convert(
+                                json,
+                                SECONDS.matcher(text).matches(),
+                                Durations::parse,
+                                "a time in seconds, like \"5s\" or \"0.25s\"")
+                        : readObject(json, parent.newBuilderForField(field)).build();
+            case STRING -> convert(json, string && isUnicode(text), same -> same, "a string of Unicode text");
+            case BYTES -> convert(json, string, Json::fromBase64, "a string in base64");
+            case INT32, SINT32, SFIXED32 -> integer(json, Integer::parseInt, "of 32 bits");
+            case UINT32, FIXED32 -> integer(json, Integer::parseUnsignedInt, "of 32 bits, and not negative");
+            case INT64, SINT64, SFIXED64 -> integer(json, Long::parseLong, "of 64 bits");
+            case UINT64, FIXED64 -> integer(json, Long::parseUnsignedLong, "of 64 bits, and not negative");
+            case BOOL -> convert(json, text.equals("true") || text.equals("false"), Boolean::valueOf, "true or false");
+            case FLOAT -> convert(json, true, Float::valueOf, "a number");
+            case DOUBLE -> convert(json, true, Double::valueOf, "a number");
+            case ENUM ->
+                field.getEnumType().findValueByName(text) != null
+                        ? field.getEnumType().findValueByName(text)
+                        : convert(
+                                json,
+                                INTEGER.matcher(text).matches(),
+                                number -> field.getEnumType()
+                                        .findValueByNumberCreatingIfUnknown(Integer.parseInt(number)),
+                                "one of its names, or a number");
+        };
+    }
+
+    private static Object integer(JsonParser json, ScalarParser parser, String range) throws IOException {
+        require(json, INTEGER.matcher(json.getText()).matches(), "a whole number");
+        return convert(json, true, parser, "a whole number " + range);
+    }
+
+    private static Object convert(JsonParser json, boolean isWellFormed, ScalarParser parser, String expected)
+            throws IOException {
+        require(json, isWellFormed, expected);
+        try {
+            return parser.apply(json.getText());
+        } catch (IllegalArgumentException | ParseException _) {
+            throw notValid(json, expected);
         }
+    }
+
+    /// The mapping allows both alphabets.
+    private static ByteString fromBase64(String text) {
+        return UnsafeByteOperations.unsafeWrap(
+                BaseEncoding.base64().decode(text.replace('-', '+').replace('_', '/')));
     }
 
     /// Half a surrogate pair would be stored as a question mark.
     private static boolean isUnicode(String text) {
-        return text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE);
+        for (int at = 0, point; at < text.length(); at += Character.charCount(point)) {
+            point = text.codePointAt(at);
+            if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static void require(JsonParser json, boolean met, String expected) {
         if (!met) {
-            String path = json.getParsingContext().pathAsPointer().toString();
-            throw ApiException.invalid((path.isEmpty() ? "the body" : brief(path)) + " must be " + expected);
+            throw ApiException.invalid(mustBe(json, expected));
         }
+    }
+
+    /// For a value that has the right form.
+    private static ApiException notValid(JsonParser json, String expected) {
+        return ApiException.invalid("the request is not valid: " + mustBe(json, expected));
+    }
+
+    private static String mustBe(JsonParser json, String expected) {
+        String path = json.getParsingContext().pathAsPointer().toString();
+        return (path.isEmpty() ? "the body" : brief(path)) + " must be " + expected;
     }
 
     private static String brief(String text) {
