@@ -1,9 +1,7 @@
 import { isIP, type Socket } from "node:net";
 import type { ConnectionOptions } from "node:tls";
-import { ChannelCredentials, Client } from "@grpc/grpc-js";
-import { Landfall } from "./gen/landfall/v1/landfall_pb.js";
-
-export const SESSION = `/${Landfall.typeName}/${Landfall.method.session.name}`;
+import { ChannelCredentials, Client, type Metadata } from "@grpc/grpc-js";
+import { Session } from "./session.js";
 
 const CHANNEL_OPTIONS = {
   "grpc.enable_http_proxy": 0,
@@ -28,6 +26,7 @@ export class Connection {
   /** When more last crossed of a message that is slow to do so, in either direction. */
   progressed = -Infinity;
 
+  #shared?: { headers: string; session: Session };
   #socket?: Socket;
   #tries = 0;
   #timer?: NodeJS.Timeout;
@@ -37,6 +36,19 @@ export class Connection {
   constructor(address: string, credentials: ChannelCredentials) {
     const watched = new Watched(credentials, (socket) => ([this.#socket, this.#explained] = [socket, 0]));
     this.client = new Client(address, watched, CHANNEL_OPTIONS);
+  }
+
+  /** Calls that have the same headers share one, unless they are to go alone. */
+  session(metadata: Metadata, isAlone: boolean): Session {
+    if (isAlone) {
+      return new Session(this.client, metadata, this);
+    }
+    const headers = JSON.stringify(metadata.getMap());
+    if (this.#shared?.headers !== headers || !this.#shared.session.takesCalls) {
+      this.#shared?.session.retire();
+      this.#shared = { headers, session: new Session(this.client, metadata, this) };
+    }
+    return this.#shared.session;
   }
 
   /** Call `endTry` once for each. An idle connection has no timer, which would keep its process alive. */

@@ -1,7 +1,8 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { type ChannelCredentials, type Metadata } from "@grpc/grpc-js";
 import { AnswersSchema, CallsSchema, type ClusterNodes, type Route } from "./gen/landfall/v1/landfall_pb.js";
-import { Connection, SESSION } from "./connection.js";
+import { Connection } from "./connection.js";
+import { SESSION } from "./session.js";
 
 const BETWEEN_LOOKS_MS = 5000;
 const PING_MS = 2000;
