@@ -22,7 +22,7 @@ About 3% of bookings are urgent at 40,000 a second.
 | EPYC, 40,000/s: p50, p99, starved, shed | 54, 230, 1,238, 13,387 | 44, 145, 143, 0 |
 | Zones, 30,000/s: p50, p99, starved | 76, 167, 1,202 | 64, 125, 312 |
 
-Three alternating pairs later ran on a host so busy that [they showed nothing](../docs/performance.md#single-gains).
+Three alternating pairs later ran on a host so busy that [they showed nothing](../journal/earlier-figures.md#single-gains).
 An urgent submit is only 5 ms faster than the rest (25 against 31 ms). We had expected 10. Most of a cycle is the thirteen
 times that a message waits for a busy loop's next turn, and urgency cannot shorten those.
 

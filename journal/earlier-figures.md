@@ -51,3 +51,115 @@ Ten cold starts of five machines at 30,000 a second, with no ramp, all kept up a
 | `293d938`, in a later sitting | 30,000 | 22, 24, 23 | 86, 54, 56 | 144, 116, 124 | 0.56, 0.58, 0.58 | 0.0, 0.4, 0.1 |
 | `cc9535d` | 5,000 | 10.3, 8.2, 10.3 | 16, 13, 16 | 20, 16, 19 | 2.4 | 0.5, 0.0, 0.6 |
 | `ee4c536` | 5,000 | 5.0, 4.6, 4.9 | 16, 13, 16 | 33, 23, 27 | 1.7 | 0.0, 0.0, 0.1 |
+
+## Version 0.1.0 and before
+
+### How the older figures were taken
+
+Five nodes and the benchmark share one virtual machine, with fsync on, default settings and a fresh cluster for each run. In
+every run every answer agreed with the stored data, and none was partial. Waits are in ms. *Never* means that more than that share
+was starved or shed. The machines share their hosts: "host wait" is how long their cores waited for the host, in seconds over
+the run, and the same code's CPU for a booking varied by a half within hours. Arguments are for `tools/measure.sh`.
+
+![p99 against load](../docs/latency.svg)
+
+### The headline
+
+`--rate 30000 --seconds 315 --warmup 15`, on Intel Xeon at `8530cb8`, once. It needs 45 GB of disk.
+
+| Committed/s | p50 | p99 | p99.9 | Hot p99 | Six-part p99 | CPU ms | Memory a node |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **29,987**, all 9,445,773 offered | 23 | **79** | 137 | 78 | 84 | 0.62 | 3.4 GiB |
+
+One fix to catching up came after it. At that commit, `203f08f`, which is the one [audited](earlier-checks.md#the-runs), 30 s gave 30,053 a second,
+p50 26, p99 71, p99.9 124 and 0.64 ms of CPU.
+An earlier version had p50 28 and p99 69 in one such run, and failed another, probably because the benchmark's own heap was growing.
+
+#### Against the baseline
+
+`--rate 30000 --seconds 40 --warmup 20`, alternately, on AMD EPYC. The baseline is `c18b772`, and [holds 5,000](baseline.md).
+
+| Commit | Host wait | Committed/s | p50 | p99 | p99.9 | Hot p99 | Six-part p99 | CPU ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 39, 1, 13 | 8,186; 7,644; 6,631 | never | | | | | |
+| `20d04b9` | 4 | 29,987 | 32 | 71 | 96 | 72 | 75 | 0.65 |
+| | 1 | 29,986 | 29 | 62 | 83 | 62 | 65 | 0.66 |
+| | 2 | 29,998 | 32 | 70 | 88 | 69 | 74 | 0.66 |
+
+#### Against etcd
+
+On the same Xeon within half an hour, once, with [its replayer](../tools/peers/RESULTS.md) and 10 s steps: p99 was 40 at 2,500 a
+second, 97 at 4,000, 190 at 5,000 and 1,265 at 6,000, for 2.9 to 4.2 ms of CPU a booking. So Landfall's 30,000 is **7.5 times** its
+4,000, or 6 times the 5,000 that it held on another day.
+
+#### What TLS costs
+
+`SECURE=1` and without, alternately, with `--rate 30000 --seconds 32 --warmup 14`, on Xeon at `8530cb8`. The token is an administrator's.
+
+| | p50 | p99 | p99.9 | CPU ms |
+| --- | --- | --- | --- | --- |
+| TLS and tokens | 26, 27 | 59, 56 | 84, 77 | 0.60, 0.64 |
+| Neither | 22, 24 | 48, 52 | 62, 67 | 0.60, 0.61 |
+
+One pair on a busy EPYC had a p99 of 138 against 68, and 4% more CPU.
+
+### The ceiling
+
+`--rate 38000 --seconds 36 --warmup 18`, alternately, on EPYC. `1c78d2c` is the version before [this work](ceiling.md).
+
+| Commit | Host wait | p50 | p99 | p99.9 | Hot p99 | Six-part p99 | Starved or shed | CPU ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `1c78d2c` | 3 | 50 | 215 | never | 4,411 | 233 | 1,218 | 0.58 |
+| `20d04b9` | 51 | 51 | 168 | 8,970 | 2,204 | 182 | 3,162 | 0.53 |
+| `1c78d2c` | 1 | 41 | 98 | 8,708 | 182 | 103 | 367 | 0.54 |
+| `20d04b9` | 8 | 36 | **84** | 5,116 | 99 | 89 | 174 | 0.53 |
+| `1c78d2c` | 13 | 46 | 138 | 9,085 | 4,833 | 151 | 1,206 | 0.55 |
+| `20d04b9` | 1 | 31 | **72** | 95 | 72 | 77 | 0 | 0.53 |
+
+Single runs on Xeon, measured for 15 to 60 s, at `20d04b9` or `8530cb8`:
+
+| Offered/s | 10,000 | 20,000 | 36,000 | 40,000 | 45,000 | 75,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Committed/s | 10,048 | 19,991 | 35,993 | 40,001 | 45,014 | 50,043 |
+| p50, p99 | 18, 48 | 22, 59 | 27, 106 | 39, 175 | 40, 154 | 266, never |
+| CPU ms | 1.55 | 0.86 | 0.54 | 0.49 | 0.48 | |
+
+The runs at 40,000 and 45,000 rose to their rate over 8 s (`--ramp 8`). A cold cluster at these rates takes 5 to 13 s to settle.
+At 36,000 most seconds had a p99 near 55, and two had over 200. Such a spell comes 20 to 30 s into many runs, and where we counted it
+was the directory moving leaders by their load. That is paid once, but it weighs on a short run.
+
+**What stands in the way.** Four keys each get 0.1% of the bookings, and serve one for each cycle of a read and two rounds. That cycle
+is about 25 ms under load, so they are full at 40,000 a second, and 75,000 would need 13 ms. A shorter cycle costs CPU, of which
+three quarters is in use by then.
+
+#### Single gains
+
+Each against the commit before it, alternately, on EPYC.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A pace that follows the load (`8001b59`), at 5,000/s: p50 | 22, 22, 22 | 23, 14, 14 |
+| p99 | 40, 40, 40 | 55, 27, 24 |
+| CPU ms | 1.85, 1.73, 1.77 | 2.62, 2.69, 2.68 |
+| Host wait | 4, 1, 1 | 168, 6, 3 |
+| Urgent transactions (`39b1f85`), at 38,000/s: p99 | 1,359; 4,051; 978 | 6,636; 797; 406 |
+| Host wait | 38, 133, 103 | 164, 54, 61 |
+
+The second comparison follows the host's wait, and shows nothing. The other changes were not compared one by one.
+
+### The targets
+
+| Case | Result | Met? |
+| --- | --- | --- |
+| Headline: 30,000/s for 5 minutes, 0.7 ms of CPU, 8 GiB, 6 times etcd | Above. The aim of a p99 of 25 is not reached | Yes |
+| Three zones 2 ms apart, 10 minutes | 29,964/s on 40 cores at `7e9014a`: p50 62, **p99 133**, hot p99 197, six-part 141, and 0.10% starved. Under this load those machines' round trip was 5 to 6 ms. 56 cores did no better. At 22,000/s, short runs had a p99 of 98 to 109 | **No** |
+| A hot set that moves (`--workload moving-hot --move-every 5 --ramp 10`) | 29,976/s on EPYC at `8001b59`: p50 29, p99 63, p99.9 88 | Yes |
+| 40% of parts on three collections (`--workload hot-parts`) | 29,914/s: p50 24, but **p99 5,804**, and 0.27% starved. Its hottest key is read and written 134 times a second, which needs a cycle of 7.5 ms. With `--add`, on EPYC at `be0d0c1`: 30,035/s, p50 26, p99 64, p99.9 88 | **No**, but for `add` |
+| One key, `add` (`--workload one-key-add --rate 15000`) | 15,044/s: p50 9, p99 13, p99.9 34 | Yes |
+| One key, 200 rivals (`--workload one-key-rmw`) | 229/s, and each rival committed 9 or 10. [Earlier](contention.md) that was 140% of one client's rate | Yes |
+| Crossing rivals; a sell-out | No livelock, and exactly the stock was sold. [Measured earlier](contention.md), and not repeated | Yes |
+| No partial without faults | In all of the above | Yes |
+| The hottest leader is killed (`KILL_AT=14 DOWN_FOR=10`, `--rate 30000 --seconds 90 --ramp 6`) | On Xeon at `20d04b9`, p99 was 255 and 483 for two seconds, and then about 55. Nothing was shed. While the node returned, **three single seconds had 120 to 185**. On an EPYC whose host was very busy, the same test shed 4% | **Not quite** |
+| Twice the highest load (`--rate 75000`) | 50,043/s, the most of any run, with 3.5 GiB a node. The excess was refused or waited in the client. Recovery was seen only after cold starts | Yes |
+| Atomic: two thirds of the default's median, for no more CPU (`ROUND_TRIP_MS=2`, `--rate 30000 --atomic`) | p50 17 to 18 against 30 to 31, with 0.42 to 0.46 ms of CPU against 0.45 to 0.46, [in three pairs of runs](atomic.md#results) | Yes |
+| Three regions 80 ms apart | p50 330, against 320 for two rounds and the hops, [on delayed links](pipelining.md). Not repeated | Within 3% |
