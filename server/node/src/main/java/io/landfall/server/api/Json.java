@@ -129,7 +129,9 @@ public final class Json {
                 require(json, !into.hasField(field), "given only once");
                 OneofDescriptor choice = field.getRealContainingOneof();
                 if (choice != null && into.hasOneof(choice)) {
-                    throw notValid(json, "given without \""
+                    throw notValid(
+                            json,
+                            "given without \""
                                     + into.getOneofFieldDescriptor(choice).getJsonName() + '"');
                 }
                 into.setField(field, value);

@@ -2,9 +2,9 @@ package io.landfall.server.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Duration;
 import com.google.protobuf.Message;
 import com.google.protobuf.Timestamp;
@@ -21,18 +21,20 @@ final class JsonPrinter {
     static void print(Message message, JsonGenerator out) throws IOException {
         Descriptor type = message.getDescriptorForType();
         if (type.equals(Duration.getDescriptor())) {
-            out.writeString(Durations.toString(Duration.newBuilder().mergeFrom(message).build()));
+            out.writeString(
+                    Durations.toString(Duration.newBuilder().mergeFrom(message).build()));
         } else if (type.equals(Timestamp.getDescriptor())) {
-            out.writeString(Timestamps.toString(Timestamp.newBuilder().mergeFrom(message).build()));
+            out.writeString(Timestamps.toString(
+                    Timestamp.newBuilder().mergeFrom(message).build()));
         } else {
-                out.writeStartObject();
-                for (FieldDescriptor field : type.getFields()) {
-                    if (field.isRepeated() ? message.getRepeatedFieldCount(field) > 0 : message.hasField(field)) {
-                        out.writeFieldName(field.getJsonName());
-                        printField(field, message.getField(field), out);
-                    }
+            out.writeStartObject();
+            for (FieldDescriptor field : type.getFields()) {
+                if (field.isRepeated() ? message.getRepeatedFieldCount(field) > 0 : message.hasField(field)) {
+                    out.writeFieldName(field.getJsonName());
+                    printField(field, message.getField(field), out);
                 }
-out.writeEndObject();
+            }
+            out.writeEndObject();
         }
     }
 
