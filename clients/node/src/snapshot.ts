@@ -62,8 +62,9 @@ async function writtenSince(after: bigint, { collection, through, also }: Collec
   const written = new Map<string, Entry>();
   const addedOutside = new Map<string, bigint>();
   while (after < last) {
-    const value = { collection, after, limit: Math.min(Number(last - after), PAGE), detail: true, following: true };
-    for (const { revision, transaction, writes } of expect("changes", await ask({ case: "changes", value })).changes) {
+    const request = { collection, after, limit: Math.min(Number(last - after), PAGE), detail: true, following: true };
+    const { changes } = expect("changes", await ask({ case: "changes", value: request }));
+    for (const { revision, transaction, writes } of changes) {
       after = revision;
       for (const { key, value, delta } of writes) {
         const outside = addedOutside.get(key);

@@ -39,6 +39,7 @@ class Reason(_OpenEnum):
     NO_ACTIONS = pb.NO_ACTIONS
     PARTIAL_CLOSED = pb.PARTIAL_CLOSED
     DECLINED = pb.DECLINED
+    UNDONE = pb.UNDONE
 
 
 class PartState(_OpenEnum):

@@ -126,12 +126,16 @@ public final class Restore {
         names.stream()
                 .skip(present.getCollectionsCount())
                 .forEach(name -> cluster.step(BackupRequest.newBuilder().setNumberCollection(name)));
-        if (!namesIn(cluster.describe()).subList(0, names.size()).equals(names)) {
+        BackupCatalog numbered = cluster.describe();
+        if (!namesIn(numbered).subList(0, names.size()).equals(names)) {
             throw new BackupException(
                     "something else has created a collection since the restore began; stop it, and restore into a new cluster");
         }
         cluster.forEach(manifest.collections(), BatchSender.BATCHES_AT_ONCE, group -> {
-            cluster.create(manifest.collection(group).getName());
+            // Creating ends with a read, which a collection refuses once its restore has begun.
+            if (numbered.getCollections(group - manifest.shards() - 1).getUnborn()) {
+                cluster.create(manifest.collection(group).getName());
+            }
             batches.begin(group);
         });
     }
