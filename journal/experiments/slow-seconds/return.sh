@@ -4,6 +4,7 @@
 #   FILL='--rate 40000 --seconds 130 --ramp 10' return.sh --rate 30000 --seconds 100
 #
 # Prints the p99 of every tenth second of the filling, the CPU and memory as it ages, and then the p99 of every second.
+# With no arguments it only fills, and checks that. FILL then needs --timeline.
 set -u
 landfall=${LANDFALL:-$(dirname "$0")/../../../landfall} port=${BASE_PORT:-7400} dir=$(mktemp -d -t landfall-return.XXXXXX)
 nodes=$(seq -s, -f '127.0.0.1:%g' "$port" $((port + 3)))
@@ -35,8 +36,14 @@ while "Checking" not in (text := open(file).read()) and os.path.exists(f"/proc/{
         before = now
     time.sleep(0.05)
 END
-kill $filling
+if (($#)); then kill $filling; else wait $filling; fi
 echo " $(du -sm "$dir/node-4/state" | cut -f1) MiB of state"
+if (($# == 0)); then
+  tr -d , <"$dir/fill" | awk -v every="${EVERY:-20}" '$5 == "ms" && $1 ~ /^[0-9]+$/ {print int($1 / every), $4}' | sort -k1,1n -k2,2n |
+    awk -v every="${EVERY:-20}" 'BEGIN {printf "median p50:"} ++seen[$1] == int(every / 2) {printf " %.0f", $2} END {print ""}'
+  grep -E '^(bookings|For each|It took|vm:|Every|.* offered:)|[Ww]rong' "$dir/fill" | tr -s ' '
+  exit
+fi
 
 "$landfall" bench --cluster "$nodes" "$@" >"$dir/run" 2>&1 &
 running=$!

@@ -1,6 +1,7 @@
 package io.landfall.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.landfall.storage.Store.Table;
 import java.io.File;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -242,11 +244,23 @@ final class Database implements AutoCloseable {
     }
 
     void flush() {
+        awaitSpareBuffer();
         run(open -> {
             long sequence = open.getLatestSequenceNumber();
             open.flush(waiting, families.all());
             FlushRecord.write(folder, sequence);
         });
+    }
+
+    /// A flush retires the buffers in use, however little they hold. If those were a family's last, RocksDB would stop
+    /// all writes until the earlier flushes had ended, for which this one must wait anyway.
+    private void awaitSpareBuffer() {
+        for (ColumnFamilyHandle family : families.all()) {
+            while (call(open -> open.getLongProperty("rocksdb.background-errors") == 0
+                    && open.getLongProperty(family, "rocksdb.num-immutable-mem-table") >= RocksOptions.BUFFERS - 1)) {
+                LockSupport.parkNanos(MILLISECONDS.toNanos(20));
+            }
+        }
     }
 
     /// Nothing is read or written afterwards, so no later write can land without an earlier one.

@@ -40,6 +40,9 @@ final class RocksOptions implements AutoCloseable {
 
     private static final long SMALL_BUFFER_BYTES = 32 * SCALED_MIB;
 
+    /// Of each family: the one in use, and those that wait to be flushed.
+    static final int BUFFERS = 3;
+
     private static final int LEAST_MERGED_RUNS = 12;
     private static final int MOST_MERGED_RUNS = 20;
 
@@ -134,7 +137,7 @@ final class RocksOptions implements AutoCloseable {
         return own(options)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setWriteBufferSize(bufferBytes)
-                .setMaxWriteBufferNumber(3)
+                .setMaxWriteBufferNumber(BUFFERS)
                 // Reads slow down with the deleted ranges in a buffer, and a quiet node would never fill it.
                 .setMemtableMaxRangeDeletions(2000)
                 .setLevel0SlowdownWritesTrigger(48)

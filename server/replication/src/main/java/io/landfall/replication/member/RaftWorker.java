@@ -59,7 +59,9 @@ public final class RaftWorker {
     /// For each follower, so that one which takes nothing keeps no other from catching up.
     private final Map<Integer, CatchUpPass> catchUpPasses = new HashMap<>();
 
-    private final BackgroundSlots copySlots = new BackgroundSlots(4);
+    /// Each copy ends by waiting for a flush, which many can share.
+    private final BackgroundSlots copySlots = new BackgroundSlots(8);
+
     private Groups.Directory directory = (_, _) -> {};
     private boolean started;
 
