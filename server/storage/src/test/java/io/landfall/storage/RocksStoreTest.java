@@ -263,12 +263,14 @@ class RocksStoreTest {
 
     @Test
     @Timeout(60)
-    void noKeyIsTakenForAbsentWhileItsFilterIsFilledOutgrownOrReplaced() {
+    void noKeyIsTakenForAbsentWhileItsFilterIsFilledOutgrownOrReplaced() throws InterruptedException {
         store.close();
         store = RocksStore.open(folder, stopped::complete, 100_000, RocksOptions.WRITE_BUFFERS_BYTES);
         int written = putKeys(1, 0, 20_000);
         glimpseNewKeys(1);
-        while (!store.rulesOut(1, bytes("never"))) {
+        while (newKeysRuledOut() == 0) {
+            // Ever slower, or the keys could so far outgrow the budget that no filter would rule anything out.
+            Thread.sleep((written - 20_000) / 5_000);
             written = putKeys(1, written, 10);
             assertNoneAbsent(1, written - 10, written);
         }
@@ -284,7 +286,7 @@ class RocksStoreTest {
         assertNoneAbsent(1, 1_000_000, 1_000_100);
         glimpseNewKeys(1);
         while (!store.rulesOut(1, bytes("never"))) {
-            Thread.onSpinWait();
+            Thread.sleep(1);
         }
         assertNoneAbsent(1, 0, putKeys(1, 0, 100_000));
         assertThat(store.keyFilterBytes()).isLessThanOrEqualTo(100_000);
