@@ -4,7 +4,7 @@
 #   run.sh [NAME...]    every patch here by default; "none" plants nothing, and must not be caught
 #
 # SEEDS=no leaves out the simulator's seeds, and LOGS=folder keeps the tests' output.
-# CLASSES=regex runs only the test classes whose full names match.
+# CLASSES=regex runs only the test classes whose full names match. FIRST=yes stops at the first test that fails.
 # Needs Maven, and a JDK 25 in JAVA_HOME. Exits with 1 if a bug goes unnoticed.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
@@ -55,7 +55,7 @@ for name in "$@"; do
   "$JAVA_HOME/bin/java" -XX:+UseParallelGC -XX:TieredStopAtLevel=1 -Xmx3g -ea -cp "$classpath" \
     --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Dorg.slf4j.simpleLogger.defaultLogLevel=off \
     org.junit.platform.console.ConsoleLauncher execute --disable-ansi-colors --details=summary $(tests "$name") \
-    ${CLASSES:+--include-classname "$CLASSES"} \
+    ${CLASSES:+--include-classname "$CLASSES"} ${FIRST:+--fail-fast} \
     >"$log" 2>&1 || true
   grep -q 'tests successful' "$log" || { echo "$name: the tests did not finish"; tail "$log"; exit 2; }
   failed=$(sed -En "s/.*className = '.*\.([A-Za-z]+)', methodName = '([A-Za-z]+)'.*/  \1.\2/p" "$log" | sort -u)
