@@ -41,7 +41,7 @@ tests() {
     echo --select-package io.landfall.replication.member
   fi
   if [[ $1 == short-lease-* || $1 == none ]]; then
-    echo --select-class io.landfall.simulator.FormerClusterTest
+    echo --select-class io.landfall.simulator.FormerClusterTest --select-class io.landfall.simulator.SuccessiveDrainsTest
   fi
   if [ "${SEEDS:-yes}" = yes ]; then
     echo --select-method io.landfall.simulator.SimulationTest#everyPromiseIsKeptThroughEveryFault
