@@ -27,8 +27,21 @@ With shared streams, puts ran at 2,000 a second on new nodes. An `AbortControlle
 
 **JSON** was checked by Jackson, parsed again by Gson, and copied into the message. An answer was printed, parsed and printed again. Each is now one pass, and `JsonTest` holds both to protobuf's own mapping.
 
+## After
+
+One run each, an hour apart. The nodes had had longer to compile in the second, but Java's reads cost the same in both.
+
+| | Before | After |
+| --- | --- | --- |
+| A command that reads one key, ms | 1,550 | 530 |
+| Node.js reading one key: µs of the client and the nodes; a second | 470 and 180; 2,100 | 46 and 29; 19,000 |
+| Node.js, a key of a large `transact` | 560 and 190 | 100 and 79 |
+| HTTP reading 256 KiB, µs of the nodes | 5,900 | 3,200 |
+| HTTP, a key of a long scan | 7.2 | 4.7 |
+
 ## What is left
 
+- A short scan or a snapshot from Node.js still opens a stream for each page, and so costs its client twenty times what it costs Java's.
 - Node.js still sends a call for each key that a `transact` reads. Merging them would turn reads that fit one by one into one that may be too large. Its protobuf library encodes by reflection.
 - A snapshot waits for a cut, and so takes ten times as long as a read.
 - A page of changes costs the nodes four times as much for each key as a scan does. It looks up first values, and is still built as protobuf objects.
