@@ -77,13 +77,37 @@ class LateAddTest {
         assertThat(counter.getRevision()).isGreaterThan(1L << 40);
     }
 
-    /// Loses the COMMIT of an add of 10, asks for the cut, and adds 100 before that COMMIT is repeated.
-    private <T> T whileAnAddIsLate(SimulatedCluster cluster, String suffix, Supplier<T> cut) {
+    @Test
+    void aCutThatWaitsForTheAddNamesItsCollectionOnlyToThoseWhoAskedForThat() {
+        SimulatedCluster cluster = form(world);
+        SimulatedAccess access = new SimulatedAccess(world, cluster, LIFE_NANOS);
+        access.create("a");
+        access.create("b");
         Host host = cluster.host(0);
+        var _ = access.call(add("first", 1));
+        loseCommits(cluster);
+        var _ = send(host, add("late", 10));
+        world.runFor(Duration.ofMillis(100));
+        var ofOther = snapshot();
+        ofOther.getSnapshotBuilder().getReadsBuilder(0).setCollection("b");
+
+        assertThat(await(send(host, snapshot())).getFailure().getMessage()).contains("no cut", "'a'");
+        assertThat(await(send(host, ofOther)).getFailure().getMessage())
+                .contains("no cut")
+                .doesNotContain("'a'");
+    }
+
+    private static void loseCommits(SimulatedCluster cluster) {
         Faults lost = Faults.newBuilder()
                 .addStalls(Faults.Stall.newBuilder().setStep(Faults.Stall.Step.COMMIT))
                 .build();
         cluster.members().forEach(each -> each.nodeService().setFaults(lost));
+    }
+
+    /// Loses the COMMIT of an add of 10, asks for the cut, and adds 100 before that COMMIT is repeated.
+    private <T> T whileAnAddIsLate(SimulatedCluster cluster, String suffix, Supplier<T> cut) {
+        Host host = cluster.host(0);
+        loseCommits(cluster);
         var _ = send(host, add("late" + suffix, 10));
         world.runFor(Duration.ofMillis(100));
         T result = cut.get();

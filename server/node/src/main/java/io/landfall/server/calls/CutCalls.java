@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.grpc.Status;
 import io.landfall.api.Answer;
 import io.landfall.api.CutRequest;
 import io.landfall.api.CutResponse;
@@ -138,10 +139,21 @@ final class CutCalls {
             } else {
                 asks.fail(
                         answer instanceof ToGateway.NoCut(int group)
-                                ? BackupCalls.noCut(group, catalog.get())
+                                ? noCut(group, kept || groups.contains(group))
                                 : ApiException.noMajority());
             }
         });
+    }
+
+    /// A caller's token is known to read only the collections that it named, or all of them if it follows the feed.
+    private ApiException noCut(int group, boolean isReadable) {
+        Catalog known = catalog.get();
+        return isReadable || !known.isCollection(group)
+                ? BackupCalls.noCut(group, known)
+                : new ApiException(
+                        Status.Code.UNAVAILABLE,
+                        "no cut could be taken, since another collection did not answer in time;"
+                                + " send the same request again, and check `landfall status`");
     }
 
     /// Continues once every shard keeps its feed.
