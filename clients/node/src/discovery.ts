@@ -1,3 +1,4 @@
+import { connect } from "node:net";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { type ChannelCredentials, type Metadata } from "@grpc/grpc-js";
 import { AnswersSchema, CallsSchema, type ClusterNodes, type Route } from "./gen/landfall/v1/landfall_pb.js";
@@ -68,6 +69,9 @@ export class Discovery {
   }
 
   async #time(address: string, { founding, digest }: ClusterNodes): Promise<number> {
+    if (!(await accepts(address))) {
+      return Infinity;
+    }
     const connection = new Connection(address, this.host.channel);
     try {
       let shortest = Infinity;
@@ -102,6 +106,17 @@ export class Discovery {
       this.#pings.add(ping);
     });
   }
+}
+
+/** gRPC cannot abandon a socket that is connecting, and one that a firewall ignores would keep the process alive. */
+function accepts(address: string): Promise<boolean> {
+  const colon = address.lastIndexOf(":");
+  const host = address.slice(0, colon).replace(/^\[|\]$/g, "");
+  return new Promise((resolve) => {
+    const socket = connect({ host, port: Number(address.slice(colon + 1)), timeout: PING_MS });
+    const end = (accepted: boolean) => () => (socket.destroy(), resolve(accepted));
+    socket.on("connect", end(true)).on("error", end(false)).on("timeout", end(false));
+  });
 }
 
 /** At random, so that clients spread over the nodes, and from each zone in turn. */
