@@ -69,7 +69,7 @@ def entries_in_range(collection, request, revision, previous, first_key):
             return
         entry = collection.entry(key, revision)
         # The API lets a key that was added between two pages be on neither.
-        between_pages = previous and first_key and key < first_key \
+        between_pages = previous and (first_key is None or key < first_key) \
             and not revision_of(collection.entry(key, revision_of(previous)))
         if revision_of(entry) and not between_pages:
             yield entry
