@@ -116,7 +116,7 @@ final class ChangesCommand implements Runnable {
                         last -> last.filter(page -> !page.getCaughtUp()
                                         && page.getEventsList().stream()
                                                 .noneMatch(event -> event.hasResolved()
-                                                        && event.getTime().equals(now)))
+                                                        && Timestamps.compare(event.getTime(), now) >= 0))
                                 .map(page -> landfall.clusterChanges(
                                         request.setCursor(page.getCursor()).build())))
                 .flatMap(page -> page.orElseThrow().getEventsList().stream());

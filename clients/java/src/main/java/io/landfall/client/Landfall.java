@@ -226,16 +226,11 @@ public final class Landfall implements AutoCloseable {
      * #followChanges} does.
      */
     public Stream<ClusterEvent> followCluster(String cursor) {
-        var request = ClusterChangesRequest.newBuilder().setCursor(cursor);
+        var request = ClusterChangesRequest.newBuilder().setCursor(cursor).build();
         return pages(
-                        page(AsyncLandfall::clusterChanges, request.build()),
+                        page(AsyncLandfall::clusterChanges, request),
                         page -> true,
-                        page -> page(
-                                AsyncLandfall::clusterChanges,
-                                request.setCursor(page.getCursor())
-                                        .setLimit(Snapshot.PAGE)
-                                        .setWait(FOLLOW_WAIT)
-                                        .build()))
+                        new ClusterPages(blocking().forStream(), FOLLOW_WAIT)::after)
                 .flatMap(page -> page.getEventsList().stream());
     }
 

@@ -290,8 +290,8 @@ class CheckerTest {
                 new Lie("cluster-stream", "another write", s -> s.change("stream", "int:2", "int:3")),
                 new Lie(
                         "cluster-stream",
-                        "a cut left out",
-                        s -> s.change("stream", "{resolved:1}", "{resolved:1}, {resolved:3}")),
+                        "a cut twice",
+                        s -> s.change("stream", "{resolved:1}", "{resolved:1}, {resolved:1}")),
                 new Lie(
                         "expiry",
                         "no retention",

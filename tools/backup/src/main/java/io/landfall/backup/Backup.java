@@ -27,19 +27,18 @@ public final class Backup {
     private static final Duration LEAST_CHANGES_KEPT = Duration.ofHours(1);
     private static final Duration POLL = Duration.ofMillis(200);
 
-    /// Each takes a store's read thread, and a megabyte of a link that bookings use too.
-    private static final int PAGES_AT_ONCE = 12;
-
     private final ClusterAccess cluster;
     private final Manifest manifest;
     private final ChainWriter writer;
     private final Reporter reporter;
+    private final CopyPace pace;
 
     private Backup(ClusterAccess cluster, Chain chain, ChainWriter writer, Reporter reporter) {
         this.cluster = cluster;
         manifest = chain.manifest;
         this.writer = writer;
         this.reporter = reporter;
+        pace = new CopyPace(cluster);
     }
 
     /// Brings the folder up to a cut that is taken now, and verifies it.
@@ -118,12 +117,12 @@ public final class Backup {
     private void extend(Chain chain, Predicate<Chain> goesOn) {
         reporter.begin("Copied", 0);
         if (manifest.firstCut == 0) {
-            cluster.forEach(IntStream.rangeClosed(1, manifest.shards()), PAGES_AT_ONCE, this::copyRows);
+            cluster.forEach(IntStream.rangeClosed(1, manifest.shards()), CopyPace.MOST_PAGES, this::copyRows);
             manifest.catalog = cluster.describe();
             cluster.forEach(
                     manifest.collections()
                             .filter(group -> !manifest.collection(group).getUnborn()),
-                    PAGES_AT_ONCE,
+                    CopyPace.MOST_PAGES,
                     this::copyRows);
         }
         long cut = cluster.step(request(0).setTakeCut(true)).getCut();
@@ -144,11 +143,11 @@ public final class Backup {
 
     /// A cut is logged after all its outcomes, so the feeds as they are now have them.
     private void completeSeenCut() {
-        cluster.forEach(IntStream.rangeClosed(Cut.DRIVER + 1, manifest.shards()), PAGES_AT_ONCE, this::copyLog);
+        cluster.forEach(IntStream.rangeClosed(Cut.DRIVER + 1, manifest.shards()), CopyPace.MOST_PAGES, this::copyLog);
         manifest.catalog = cluster.step(request(0).setDescribe(true)).getCatalog();
         cluster.forEach(
                 manifest.collections().filter(group -> manifest.group(group).named > manifest.group(group).position),
-                PAGES_AT_ONCE,
+                CopyPace.MOST_PAGES,
                 this::copyLog);
         manifest.last = manifest.seen;
         writer.save();
@@ -161,7 +160,7 @@ public final class Backup {
     private void copyRows(int number) {
         Manifest.Group group = group(number);
         while (!group.hasAllRows) {
-            BackupResponse page = cluster.step(request(number).setRowsFrom(ByteString.copyFrom(group.nextKey.array())));
+            BackupResponse page = pace.page(request(number).setRowsFrom(ByteString.copyFrom(group.nextKey.array())));
             append(
                     new Frame(number, false, page.getEnd(), 0, page.getRecords().size()),
                     page.getRecords().toByteArray(),

@@ -40,7 +40,7 @@ public interface ClusterAccess {
         Queue<Integer> left = new ConcurrentLinkedQueue<>(groups.boxed().toList());
         Runnable worker = () -> {
             try {
-                while (left.poll() instanceof Integer group) {
+                for (Integer group = left.poll(); group != null; group = left.poll()) {
                     task.accept(group);
                 }
             } finally {

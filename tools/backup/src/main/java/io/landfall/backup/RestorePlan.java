@@ -35,7 +35,8 @@ public final class RestorePlan {
             if (chain.isFinished() && mayHave(chain, target)) {
                 reporter.begin("Verified", chain.bytes());
                 chain.verify(reporter::advance);
-                if (chain.lastCut(chain.bytes(), test(chain, target)) instanceof Cut cut) {
+                Cut cut = chain.lastCut(chain.bytes(), test(chain, target));
+                if (cut != null) {
                     return new RestorePlan(chain, cut, chain.bytes(), target);
                 }
             }

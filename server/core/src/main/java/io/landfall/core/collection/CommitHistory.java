@@ -54,6 +54,11 @@ final class CommitHistory {
         return revision;
     }
 
+    /// Whether a save that has the commit has been started.
+    boolean isTaken(long commit) {
+        return commit <= takenThrough;
+    }
+
     /// For a restored collection, which has had no commit.
     void startAt(long first) {
         revision = first;

@@ -35,11 +35,10 @@ public final class CutReplay {
         boolean isInside = cut.has(change.revision());
         for (Change.Write write : change.writes()) {
             Long delta = write.delta();
+            Long outside = addedOutside.get(write.key());
             if (!isInside) {
                 addedOutside.merge(write.key(), delta == null ? 0 : delta, Long::sum);
-            } else if (delta != null
-                    && addedOutside.get(write.key()) instanceof Long outside
-                    && write.value() instanceof Value.Int(long sum)) {
+            } else if (delta != null && outside != null && write.value() instanceof Value.Int(long sum)) {
                 keys.accept(
                         write.key(), new KeyState(patchedRevision, change.transaction(), new Value.Int(sum - outside)));
             } else {

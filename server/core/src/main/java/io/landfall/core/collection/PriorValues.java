@@ -78,7 +78,8 @@ final class PriorValues {
     void added(Decoder note, boolean created) {
         Change.Write write = writes.getLast();
         int kind = note.hasMore() ? note.integer() : created ? WAS_ABSENT : 0;
-        if (write.delta() instanceof Long delta && write.value() instanceof Value.Int(long sum)) {
+        Long delta = write.delta();
+        if (delta != null && write.value() instanceof Value.Int(long sum)) {
             set(writes.size() - 1, new Value.Int(sum - delta));
         } else if (kind == WAS_WRITTEN_AT) {
             wanted.computeIfAbsent(note.number(), _ -> new HashMap<>()).put(write.key(), writes.size() - 1);

@@ -147,6 +147,15 @@ final class ReadHandler {
         return atomics.writeOf(locks, atomics.now()) != null;
     }
 
+    void fetch(ReplyAddress from, ToCollection.FetchChanges request) {
+        var list = new ToCollection.ListChanges(request.after(), request.count(), false, true, request.detail());
+        if (request.after() + request.count() <= replica.revision()) {
+            replica.answerKnownChanges(from, list);
+        } else {
+            changes(from, list);
+        }
+    }
+
     void copy(ReplyAddress from, ToGroup.CopyRows request) {
         proposals.hold(() -> replica.answerCopy(from, request));
     }

@@ -271,7 +271,8 @@ public final class Coordinator implements LeaderRole {
     }
 
     private String restoreNote() {
-        return ledger.restoredFrom() instanceof RestoreProgress.Source source
+        RestoreProgress.Source source = ledger.restoredFrom();
+        return source != null
                 ? ". This cluster was restored to cut " + source.cut()
                         + " of a backup: the old cluster may have confirmed the ID after that backup ended, but none of it is in this data"
                 : "";

@@ -153,8 +153,8 @@ final class CutGate {
             LongStream.rangeClosed(positionBefore + 1, ledger.feed().position()).forEach(feed.also()::add);
         }
         for (TransactionOutcome.Share part : outcome.parts()) {
-            if (part.partState() instanceof PartState.Committed(long revision)
-                    && revisions.get(part.collection()) instanceof Included included) {
+            Included included = revisions.get(part.collection());
+            if (included != null && part.partState() instanceof PartState.Committed(long revision)) {
                 included.also().add(revision);
             }
         }

@@ -99,7 +99,7 @@ public final class Feed {
                                 applied.position(),
                                 replica.expired().horizonMillis()));
             } else {
-                replica.answerFromRows(from, rows -> FeedRows.page(rows, request, false, context.sizes()));
+                replica.answerFromRows(from, rows -> FeedRows.page(rows, request, context.sizes()));
             }
         });
     }
@@ -108,16 +108,16 @@ public final class Feed {
         awaitingCuts.await(
                 Math.min(request.after(), applied.lastCutAt()),
                 request.waitMillis(),
-                () -> proposals.hold(() -> answerCut(from, request.after())));
+                () -> proposals.hold(() -> answerCut(from, request)));
     }
 
-    private void answerCut(ReplyAddress to, long after) {
+    private void answerCut(ReplyAddress to, ToLedger.NextCut request) {
+        long after = request.after();
         if (applied.isOn()
                 && after >= Math.max(applied.lastCutAt(), applied.ages().prunedThrough())) {
             context.reply(to, new ToGateway.Records(new byte[0], Bytes.EMPTY, after, applied.position(), 0));
         } else {
-            replica.answerFromRows(
-                    to, rows -> FeedRows.page(rows, new ToGroup.CopyLog(after, 1), true, context.sizes()));
+            replica.answerFromRows(to, rows -> FeedRows.nextCut(rows, request, context.sizes()));
         }
     }
 

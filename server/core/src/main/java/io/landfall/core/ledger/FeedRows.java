@@ -2,7 +2,9 @@ package io.landfall.core.ledger;
 
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToGroup;
+import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Cut;
+import io.landfall.core.model.Included;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.PageBudget;
 import io.landfall.core.runtime.RevisionAges;
@@ -145,36 +147,77 @@ final class FeedRows {
         }
     }
 
-    static ToGateway page(GroupRows.View rows, ToGroup.CopyLog request, boolean onlyCuts, SizeLimits sizes) {
+    static ToGateway page(GroupRows.View rows, ToGroup.CopyLog request, SizeLimits sizes) {
+        PageBudget budget = new PageBudget(request.limit(), sizes);
+        return read(rows, request.after(), sizes, (position, entry, page) -> {
+            budget.spend(entry.remaining());
+            page.add(position, entry);
+            return !budget.isSpent();
+        });
+    }
+
+    static ToGateway nextCut(GroupRows.View rows, ToLedger.NextCut request, SizeLimits sizes) {
+        List<Long> entriesHeld = new ArrayList<>();
+        return read(rows, request.after(), sizes, (position, entry, page) -> {
+            if (entry.copy().bytes().equals(LedgerRecords.CUT_KEY)
+                    && LedgerRecords.readEntry(entry.copy()) instanceof LedgerRecords.CutKept(Cut cut)) {
+                entriesHeld.add(cut.feeds().stream().mapToLong(Included::last).sum());
+                if (entriesHeld.getLast() - entriesHeld.getFirst() > request.span()) {
+                    return false;
+                }
+                page.records.clear();
+                page.add(position, entry);
+            }
+            return entriesHeld.isEmpty() || position - page.reached < request.span();
+        });
+    }
+
+    private static final class Page {
+        final Encoder records = new Encoder();
+        long reached;
+
+        void add(long position, Decoder entry) {
+            records.rest(entry);
+            reached = position;
+        }
+    }
+
+    private interface Visitor {
+        /// Says whether it wants more.
+        boolean visit(long position, Decoder entry, Page page);
+    }
+
+    private static ToGateway read(GroupRows.View rows, long after, SizeLimits sizes, Visitor visitor) {
         FeedRows feed = new FeedRows(rows, sizes);
         if (!feed.isOn) {
             return LedgerRecords.NO_FEED;
         }
-        if (request.after() < feed.ages.prunedThrough()) {
+        if (after < feed.ages.prunedThrough()) {
             return new ToGateway.Pruned(feed.ages.prunedThrough());
         }
-        Encoder page = new Encoder();
-        PageBudget budget = new PageBudget(request.limit(), sizes);
-        long[] reached = {request.after()};
-        rows.scan(GroupRows.Table.KEYS, key(request.after() + 1), (key, row) -> {
+        Page page = new Page();
+        page.reached = after;
+        rows.scan(GroupRows.Table.KEYS, key(after + 1), (key, row) -> {
             if (key[0] != PREFIX) {
                 return false;
             }
             Decoder in = new Decoder(row);
-            for (long at = in.number(); in.hasMore() && !budget.isSpent(); at++) {
+            for (long at = in.number(); in.hasMore(); at++) {
                 int start = in.position();
-                boolean isCut = in.skipArray() == 1 && row[in.position() - 1] == PREFIX;
                 in.skipArray();
-                if (at > request.after() && (isCut || !onlyCuts)) {
-                    page.raw(row, start, in.position() - start);
-                    budget.spend(in.position() - start);
-                    reached[0] = at;
+                in.skipArray();
+                if (at > after && !visitor.visit(at, new Decoder(row, start, in.position()), page)) {
+                    return false;
                 }
             }
-            return !budget.isSpent() && reached[0] < feed.position;
+            return true;
         });
         return new ToGateway.Records(
-                page.toArray(), Bytes.EMPTY, reached[0], feed.position, new ExpiredRows(rows).horizonMillis());
+                page.records.toArray(),
+                Bytes.EMPTY,
+                page.reached,
+                feed.position,
+                new ExpiredRows(rows).horizonMillis());
     }
 
     private static byte[] key(long position) {

@@ -68,7 +68,8 @@ public final class LedgerShard {
 
     /// Null unless the shard was loaded from a backup.
     public RestoreProgress.@Nullable Source restoredFrom() {
-        return replica.restore().progress() instanceof RestoreProgress progress ? progress.source() : null;
+        RestoreProgress progress = replica.restore().progress();
+        return progress == null ? null : progress.source();
     }
 
     public ProposalBatcher proposals() {

@@ -87,12 +87,13 @@ public final class RestoredShard {
 
     private void correct(IdRow row) {
         TransactionOutcome outcome = row.outcome;
+        TransactionOutcome loss = undoneRetries.get(row.key);
         if (outcome != null && outcome.landed()) {
             if (!LedgerRecords.isLanding(row)) {
                 return;
             }
             undo(row, outcome);
-        } else if (undoneRetries.get(row.key) instanceof TransactionOutcome loss) {
+        } else if (loss != null) {
             row.laterLosses = row.laterLosses.withLater(row.landedAttempt, loss);
             row.landedAttempt = 0;
             row.closure = null;

@@ -144,8 +144,16 @@ public abstract class Replica {
 
     /// Reads rows that hold all that has been applied so far, and sends the result.
     public final void answerFromRows(ReplyAddress to, Function<GroupRows.View, Message> reader) {
-        save(() ->
-                read(to, rows -> Optional.of(reader.apply(rows)), answer -> context.reply(to, answer.orElseThrow())));
+        save(() -> answerNow(to, reader));
+    }
+
+    /// The same, with only what the saves that have been started hold.
+    protected final void answerFromStartedSaves(ReplyAddress to, Function<GroupRows.View, Message> reader) {
+        afterSaves(() -> answerNow(to, reader));
+    }
+
+    private void answerNow(ReplyAddress to, Function<GroupRows.View, Message> reader) {
+        read(to, rows -> Optional.of(reader.apply(rows)), answer -> context.reply(to, answer.orElseThrow()));
     }
 
     /// Reads the rows on another thread. If this member closes meanwhile there is no result, since the rows that

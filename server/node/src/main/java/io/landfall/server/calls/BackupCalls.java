@@ -142,7 +142,8 @@ public final class BackupCalls {
     }
 
     private static ApiException silent(String lead, int group, Catalog known) {
-        String name = known.group(group) instanceof Catalog.Group named ? named.name() : "group/" + group;
+        Catalog.Group named = known.group(group);
+        String name = named != null ? named.name() : "group/" + group;
         return new ApiException(
                 Status.Code.UNAVAILABLE,
                 lead + "'" + name
@@ -233,6 +234,8 @@ public final class BackupCalls {
                             .setNext(ResponseMapper.wrap(page.next()))
                             .setReached(page.reached())
                             .setEnd(page.end())
+                            .setBusy(gateway.congestion()
+                                    .isDelaying(gateway.loop().nanoTime()))
                             .setHorizonMillis(page.horizonMillis());
                 case ToGateway.CutTaken cut -> response.setCut(cut.number());
                 case ToGateway.Declined declined -> throw GatewayCall.refusalOf(declined);

@@ -32,6 +32,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// One page of the cluster's stream. It takes outcomes that the next cut holds, and the last did not, from the shards'
@@ -48,6 +49,7 @@ final class ClusterPage {
     private static final int ITEM_BYTES = 48;
 
     private static final int HEAP_PER_BYTE = 4;
+    private static final int MOST_AHEAD = 7;
 
     private record Found(int shard, long position, Landed landed) {}
 
@@ -97,12 +99,13 @@ final class ClusterPage {
                 : cursor.passedAt() > 0 ? cursor.passedAt() : cursor.positions().getFirst();
         asks.ask(
                 Cut.DRIVER,
-                new ToLedger.NextCut(after, wait.nextMillis()),
+                new ToLedger.NextCut(after, cursor.nextAt() > 0 ? 0 : limit / 2, wait.nextMillis()),
                 ToGateway.Records.class,
                 found -> asks.then(() -> {
+                    Cut next = cutIn(found);
                     if (found.end() < after) {
                         asks.fail(ClusterCursor.unknown());
-                    } else if (cutIn(found) instanceof Cut next) {
+                    } else if (next != null) {
                         readPassedCut(cursor, found.reached(), next);
                     } else if (wait.nextMillis() > 0) {
                         findNextCut(cursor);
@@ -115,18 +118,23 @@ final class ClusterPage {
     }
 
     private void readPassedCut(ClusterCursor cursor, long nextAt, Cut next) {
-        int most = cursor.fitting() == 0 ? limit : Math.min(limit, cursor.fitting());
+        int most = pageSize(cursor.fitting());
         if (cursor.passedAt() == 0) {
             new Attempt(cursor, null, nextAt, next, most).readOutcomes();
             return;
         }
         asks.ask(Cut.DRIVER, new ToGroup.CopyLog(cursor.passedAt() - 1, 1), ToGateway.Records.class, found -> {
-            if (cutIn(found) instanceof Cut passed) {
+            Cut passed = cutIn(found);
+            if (passed != null) {
                 new Attempt(cursor, passed, nextAt, next, most).readOutcomes();
             } else {
                 asks.fail(ClusterCursor.unknown());
             }
         });
+    }
+
+    private int pageSize(int fitting) {
+        return fitting == 0 ? limit : Math.min(limit, fitting);
     }
 
     private static @Nullable Cut cutIn(ToGateway.Records page) {
@@ -177,13 +185,10 @@ final class ClusterPage {
         }
 
         void readOutcomes() {
-            long left = IntStream.rangeClosed(1, positions.size())
-                    .mapToLong(this::leftIn)
-                    .sum();
-            double share = Math.min(1, (double) most / left);
+            List<Long> ends = endsOfPage(positions, most);
             for (int shard = 1; shard <= positions.size(); shard++) {
                 outcomes.add(new ArrayDeque<>());
-                int count = (int) Math.min(most - entries, (long) Math.ceil(share * leftIn(shard)));
+                int count = (int) (ends.get(shard - 1) - positions.get(shard - 1));
                 entries += count;
                 if (count > 0) {
                     readOutcomes(shard, count);
@@ -192,8 +197,26 @@ final class ClusterPage {
             asks.then(this::readChanges);
         }
 
-        private long leftIn(int shard) {
-            return Math.max(0, next.feedOf(shard).last() - reached.get(shard - 1));
+        private List<Long> endsOfPage(List<Long> starts, int size) {
+            double share = Math.min(1, (double) size / leftAfter(starts));
+            List<Long> ends = new ArrayList<>();
+            long room = size;
+            for (int shard = 1; shard <= starts.size(); shard++) {
+                long count = Math.min(room, (long) Math.ceil(share * leftIn(shard, starts)));
+                room -= count;
+                ends.add(starts.get(shard - 1) + count);
+            }
+            return ends;
+        }
+
+        private long leftAfter(List<Long> places) {
+            return IntStream.rangeClosed(1, places.size())
+                    .mapToLong(shard -> leftIn(shard, places))
+                    .sum();
+        }
+
+        private long leftIn(int shard, List<Long> places) {
+            return Math.max(0, next.feedOf(shard).last() - places.get(shard - 1));
         }
 
         private void readOutcomes(int shard, int count) {
@@ -272,14 +295,13 @@ final class ClusterPage {
 
         /// A shard's outcomes stay in its order, so that each event can have a cursor.
         private void describe(Catalog known) {
-            int fitting = bytes < AIMED_BYTES / 16 && entries < most
-                    ? cursor.fitting()
-                    : Math.clamp(entries * AIMED_BYTES / Math.max(1, bytes), 1, RequestLimits.PAGE);
+            int fitting = fitting();
             ClusterChangesResponse.Builder page = ClusterChangesResponse.newBuilder();
             Queue<Queue<Found>> byTime = new PriorityQueue<>(Comparator.comparingLong(
                     shard -> shard.element().landed.outcome().stamp().millis()));
             outcomes.stream().filter(shard -> !shard.isEmpty()).forEach(byTime::add);
-            while (byTime.poll() instanceof Queue<Found> shard) {
+            while (!byTime.isEmpty()) {
+                Queue<Found> shard = byTime.remove();
                 Found found = shard.remove();
                 positions.set(found.shard - 1, found.position);
                 page.addEvents(event(found.landed, known).setCursor(cursorAt(positions, fitting)));
@@ -287,7 +309,14 @@ final class ClusterPage {
                     byTime.add(shard);
                 }
             }
-            if (IntStream.rangeClosed(1, positions.size()).anyMatch(shard -> leftIn(shard) > 0)) {
+            if (leftAfter(reached) > 0) {
+                int size = pageSize(fitting);
+                Stream.iterate(
+                                endsOfPage(reached, size),
+                                places -> leftAfter(places) > 0,
+                                places -> endsOfPage(places, size))
+                        .limit(MOST_AHEAD)
+                        .forEach(places -> page.addAhead(cursorAt(places, fitting)));
                 answer(page.setCursor(cursorAt(reached, fitting)));
                 return;
             }
@@ -298,6 +327,15 @@ final class ClusterPage {
                     .setTime(OutcomeMapper.time(next.millis()))
                     .setCursor(atCut));
             answer(page.setCursor(atCut));
+        }
+
+        /// It changes only on a cut's first page, or after a page that was too large, so that later cursors can be
+        /// foreseen.
+        private int fitting() {
+            boolean isSettled = cursor.nextAt() > 0 && most == pageSize(cursor.fitting());
+            return isSettled || (bytes < AIMED_BYTES / 16 && entries < most)
+                    ? cursor.fitting()
+                    : Math.clamp(entries * AIMED_BYTES / Math.max(1, bytes), 1, RequestLimits.PAGE);
         }
 
         private String cursorAt(List<Long> places, int fitting) {

@@ -30,8 +30,21 @@ final class FanOut {
 
     /// `next` may ask again.
     <T extends ToGateway> void ask(int group, Message request, Class<T> expected, Consumer<T> next) {
-        queued.add(() -> exchange.ask(
-                group, request, answer -> answered(answer, expected, next), () -> fail(ApiException.noMajority())));
+        ask(group, request, expected, () -> true, next);
+    }
+
+    private <T extends ToGateway> void ask(
+            int group, Message request, Class<T> expected, BooleanSupplier isWanted, Consumer<T> next) {
+        queued.add(() -> {
+            if (isWanted.getAsBoolean()) {
+                open++;
+                exchange.ask(
+                        group,
+                        request,
+                        answer -> answered(answer, expected, next),
+                        () -> fail(ApiException.noMajority()));
+            }
+        });
         sendQueued();
     }
 
@@ -49,10 +62,10 @@ final class FanOut {
             boolean detail,
             BooleanSupplier isWanted,
             Consumer<Change> visitor) {
-        if (after < through && isWanted.getAsBoolean()) {
-            Message request = new ToCollection.ListChanges(
-                    after, (int) Math.min(through - after, RequestLimits.PAGE), false, true, detail);
-            ask(collection, request, ToGateway.Changes.class, page -> {
+        if (after < through) {
+            Message request =
+                    new ToCollection.FetchChanges(after, (int) Math.min(through - after, RequestLimits.PAGE), detail);
+            ask(collection, request, ToGateway.Changes.class, isWanted, page -> {
                 page.changes().forEach(visitor);
                 changes(
                         collection,
@@ -104,7 +117,6 @@ final class FanOut {
 
     private void sendQueued() {
         while (!failed && open < MOST_AT_ONCE && !queued.isEmpty()) {
-            open++;
             queued.remove().run();
         }
     }

@@ -54,7 +54,8 @@ public final class ResponseMapper {
         if (write.delta() != null) {
             out.setDelta(write.delta());
         }
-        if (write.before() instanceof Value before) {
+        Value before = write.before();
+        if (before != null) {
             Before.Builder held = Before.newBuilder();
             out.setBefore(
                     switch (before) {

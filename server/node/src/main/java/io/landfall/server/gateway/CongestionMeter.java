@@ -68,6 +68,9 @@ public final class CongestionMeter {
     private int mostOpen;
     private int busiestClient;
 
+    /// Whether over a tenth of the answers before the last review were slow.
+    private boolean wasDelaying;
+
     /// Reviews in which most answers were far too late, less those in which they were not. Refusals begin once this
     /// passes [#REVIEWS_BEFORE_REFUSING].
     private int pressure;
@@ -146,7 +149,13 @@ public final class CongestionMeter {
         return refused;
     }
 
+    /// Whether work that nobody waits for should give way.
+    public boolean isDelaying(long nowNanos) {
+        return wasDelaying && nowNanos - reviewedNanos < REVIEWS_BEFORE_REFUSING * REVIEW_NANOS;
+    }
+
     private void review(long nowNanos) {
+        wasDelaying = 10 * slow > samples;
         if (2 * ignored > samples && open >= REFUSABLE_CALLS) {
             pressure = Math.min(pressure + 1, REVIEWS_BEFORE_REFUSING + STEPS);
         } else {

@@ -34,7 +34,8 @@ final class CutsInOrder {
             for (Change change : facts.order(collection.getCollection()).changes()) {
                 boolean isInside =
                         change.getRevision() <= collection.getThrough() || also.contains(change.getRevision());
-                if (nodes.get(change.getTransaction()) instanceof Integer writer) {
+                Integer writer = nodes.get(change.getTransaction());
+                if (writer != null) {
                     graph.addEdge(isInside ? writer : node, isInside ? node : writer);
                 }
             }
@@ -49,11 +50,12 @@ final class CutsInOrder {
         int next = graph.addNode("(a cut of the stream)");
         for (ClusterEvent event : reader.events()) {
             String id = event.getTransaction().getOutcome().getId();
+            Integer node = nodes.get(id);
             if (event.hasResolved()) {
                 graph.addEdge(passed, next);
                 passed = next;
                 next = graph.addNode("(the cut after " + event.getResolved() + ")");
-            } else if (nodes.get(id) instanceof Integer node) {
+            } else if (node != null) {
                 graph.addEdge(passed, node);
                 graph.addEdge(node, next);
                 unshown.remove(id);

@@ -54,7 +54,7 @@ final class StreamHasEachLandingOnce extends Promise {
             long cut = 0;
             for (ClusterEvent event : reader.events) {
                 if (event.hasResolved()) {
-                    findings.require(cut == 0 || event.getResolved() == cut + 1, "%s follows cut %s", event, cut);
+                    findings.require(event.getResolved() > cut, "%s follows cut %s", event, cut);
                     cut = event.getResolved();
                 } else {
                     String id = event.getTransaction().getOutcome().getId();

@@ -1,0 +1,56 @@
+package io.landfall.backup;
+
+import io.landfall.api.BackupRequest;
+import io.landfall.api.BackupResponse;
+import java.time.Duration;
+
+/// Keeps a full backup from slowing applications. It asks for more pages at once for as long as no node is busy, and
+/// for fewer when one is. It never stops, so a cluster that is always busy is still backed up.
+final class CopyPace {
+    /// Each takes a store's read thread, and a megabyte of a link that bookings use too.
+    static final int MOST_PAGES = 12;
+
+    private static final Duration REST = Duration.ofMillis(50);
+
+    private final ClusterAccess cluster;
+    private double allowed = 2;
+    private int open;
+
+    CopyPace(ClusterAccess cluster) {
+        this.cluster = cluster;
+    }
+
+    /// Any thread may call.
+    BackupResponse page(BackupRequest.Builder request) {
+        enter();
+        boolean isBusy = false;
+        try {
+            BackupResponse page = cluster.step(request);
+            isBusy = page.getBusy();
+            if (isBusy) {
+                cluster.sleep(REST);
+            }
+            return page;
+        } finally {
+            leave(isBusy);
+        }
+    }
+
+    private synchronized void enter() {
+        try {
+            while (open + 1 > allowed) {
+                wait();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new BackupException("the backup was interrupted; the same command goes on with it");
+        }
+        open++;
+    }
+
+    private synchronized void leave(boolean isBusy) {
+        open--;
+        allowed = Math.clamp(isBusy ? allowed / 2 : allowed + 1 / allowed, 1, MOST_PAGES);
+        notifyAll();
+    }
+}
