@@ -779,7 +779,7 @@ class Route(_message.Message):
     def __init__(self, node: _Optional[int] = ..., ledger_shards: _Optional[int] = ..., wall_micros: _Optional[int] = ..., unfit: bool = ..., queued_micros: _Optional[int] = ..., nodes: _Optional[_Union[ClusterNodes, _Mapping]] = ...) -> None: ...
 
 class ClusterNodes(_message.Message):
-    __slots__ = ("nodes", "founding", "digest")
+    __slots__ = ("nodes", "founding", "digest", "catalog_version")
     class Node(_message.Message):
         __slots__ = ("id", "api", "zone")
         ID_FIELD_NUMBER: _ClassVar[int]
@@ -792,10 +792,12 @@ class ClusterNodes(_message.Message):
     NODES_FIELD_NUMBER: _ClassVar[int]
     FOUNDING_FIELD_NUMBER: _ClassVar[int]
     DIGEST_FIELD_NUMBER: _ClassVar[int]
+    CATALOG_VERSION_FIELD_NUMBER: _ClassVar[int]
     nodes: _containers.RepeatedCompositeFieldContainer[ClusterNodes.Node]
     founding: str
     digest: int
-    def __init__(self, nodes: _Optional[_Iterable[_Union[ClusterNodes.Node, _Mapping]]] = ..., founding: _Optional[str] = ..., digest: _Optional[int] = ...) -> None: ...
+    catalog_version: int
+    def __init__(self, nodes: _Optional[_Iterable[_Union[ClusterNodes.Node, _Mapping]]] = ..., founding: _Optional[str] = ..., digest: _Optional[int] = ..., catalog_version: _Optional[int] = ...) -> None: ...
 
 class Failure(_message.Message):
     __slots__ = ("code", "message", "retry_after_millis", "first", "pruned_through", "fate", "other_request", "saturated_key", "locked")

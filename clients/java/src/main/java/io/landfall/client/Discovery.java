@@ -47,6 +47,7 @@ final class Discovery {
 
     private final Map<Integer, ClusterNodes.Node> opened = new HashMap<>();
     private String founding = "";
+    private int catalogVersion;
     private long shortestTripNanos = Long.MAX_VALUE;
     private String nearestZone = "";
     private volatile int digest;
@@ -61,6 +62,10 @@ final class Discovery {
     }
 
     synchronized void learn(ClusterNodes news) {
+        if (founding.equals(news.getFounding()) && news.getCatalogVersion() < catalogVersion) {
+            return;
+        }
+        catalogVersion = news.getCatalogVersion();
         List<ClusterNodes.Node> shuffled = new ArrayList<>(news.getNodesList());
         Collections.shuffle(shuffled);
         nodes = new LinkedHashMap<>();

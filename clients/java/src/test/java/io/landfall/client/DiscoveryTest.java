@@ -37,6 +37,14 @@ class DiscoveryTest implements Discovery.Host {
     }
 
     @Test
+    void aNodeThatIsBehindTakesNoLinkAway() {
+        discovery.learn(nodes("a", 0, 10).toBuilder().setCatalogVersion(5).build());
+        discovery.leads(9);
+        discovery.learn(nodes("a", 0, 5));
+        assertThat(open).contains("z0:9");
+    }
+
+    @Test
     void inAVeryLargeClusterItCallsAFewNodesOfTheNearestZone() {
         discovery.learn(nodes("a", 0, 1_000));
         assertThat(discovery.timed(0, 2_000)).isTrue();

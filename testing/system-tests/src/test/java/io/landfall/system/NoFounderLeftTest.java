@@ -66,6 +66,8 @@ class NoFounderLeftTest {
                                 status -> status.getState() == NodeStatus.State.SERVING || status.getGroupsHeld() > 0));
         write.assertNotDenied(cluster.clientOf(founders.getFirst()), Duration.ofSeconds(1));
         write.assertServed(cluster.clientOf(victim));
+        // This one was given only the founders.
+        write.assertServed(cluster.client());
         cluster.awaitFullStrength();
         assertThat(cluster.status(victim).getSelf().getId()).isEqualTo(id);
     }

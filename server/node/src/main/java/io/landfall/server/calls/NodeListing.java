@@ -41,6 +41,7 @@ final class NodeListing {
                                 .hashBytes(nodes.build().toByteArray())
                                 .asInt()
                         | 1)
+                .setCatalogVersion(known.version())
                 .build();
     }
 }
