@@ -57,4 +57,4 @@ A cold start that was overloaded for 15 s, with waits of 9 s, shunned nobody and
 
 - One or two running nodes that move far away are shunned until they restart. A node that is late from its first second is taken for far.
 - Injected losses imitate TCP. The kernel has dropped packets only for a lone connection, by a socket filter: at 5%, `PacketCounter` gave 44 resends in 1,461 packets, and over 1% in every period. No cluster has run on such a link.
-- Where other nodes pause for 200 ms or more, a node that is under 250 ms late is not found.
+- Where other nodes pause for 200 ms or more, a node that is under 250 ms late is found only if [all its answers are 30 ms late](failover-time.md).

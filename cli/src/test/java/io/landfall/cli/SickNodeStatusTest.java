@@ -70,7 +70,24 @@ class SickNodeStatusTest {
         assertThat(ifNodeOne(_ -> {}).text()).doesNotContain("builds");
     }
 
+    @Test
+    void aLeaderThatIsTooBusyToAnswerIsNoOutageUntilItsFollowersGiveUp() {
+        Map<String, NodeStatus> answers = answersIfNodeOne(_ -> {});
+        answers.remove("node1");
+        assertThat(new StatusReport(new Health(answers)).text()).contains("Cannot tell: 1 of 1 groups");
+        assertThat(new Health(answers).isServing()).isFalse();
+
+        answers.replaceAll((_, status) -> status.toBuilder()
+                .setGroups(0, status.getGroups(0).toBuilder().clearLeader())
+                .build());
+        assertThat(new StatusReport(new Health(answers)).text()).contains("Not serving: 1 of 1 groups");
+    }
+
     private static StatusReport ifNodeOne(Consumer<NodeStatus.Builder> says) {
+        return new StatusReport(new Health(answersIfNodeOne(says)));
+    }
+
+    private static Map<String, NodeStatus> answersIfNodeOne(Consumer<NodeStatus.Builder> says) {
         Map<String, NodeStatus> answers = new HashMap<>();
         for (int self = 0; self < 6; self++) {
             NodeStatus.Builder status =
@@ -85,6 +102,6 @@ class SickNodeStatusTest {
             }
             answers.put("node" + self, status.build());
         }
-        return new StatusReport(new Health(answers));
+        return answers;
     }
 }

@@ -126,6 +126,12 @@ public record NodeJvm(int machineCores, long machineMiB, int jvms) {
             // First touching memory can take a virtual machine milliseconds, which a collection would add to its pause.
             flags.add("-XX:+AlwaysPreTouch");
         }
+        if (cores() == 1) {
+            // The serial collector would stop for half a second to move the row cache, and to unload code whenever much
+            // is new, as it is just after a first fault. Peers take that for a failure. See journal/failover-time.md.
+            flags.addAll(
+                    List.of("-XX:PretenureSizeThreshold=32m", "-XX:MetaspaceSize=128m", "-XX:SweeperThreshold=80"));
+        }
         if (isCrowded()) {
             // With less than a core each, the optimising compilers would starve the nodes.
             flags.add("-XX:TieredStopAtLevel=1");

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,7 @@ public final class HealthMonitor {
 
     private static final int IDLE_TICKS_PER_PROBE = 40;
 
-    /// After a long pause a node has a backlog of messages, and what it knows of leaders is out of date.
+    /// After a long pause or a cut a node has much to catch up on, and what it knows of leaders is out of date.
     private static final int WAKING_TICKS = 40;
 
     private final int self;
@@ -154,14 +155,12 @@ public final class HealthMonitor {
     }
 
     private void findSilent() {
-        double usualGap = Math.max(
-                ownGap,
-                peers.values().stream()
-                        .mapToDouble(PeerHealth::longestGap)
-                        .max()
-                        .orElse(0));
+        double[] gaps = DoubleStream.concat(
+                        DoubleStream.of(0, ownGap), peers.values().stream().mapToDouble(PeerHealth::longestGap))
+                .sorted()
+                .toArray();
         silent = peers.entrySet().stream()
-                .filter(peer -> peer.getValue().isSilent(SILENT_PROBES, usualGap))
+                .filter(peer -> peer.getValue().isSilent(SILENT_PROBES, gaps[gaps.length - 1], gaps[gaps.length - 2]))
                 .map(Map.Entry::getKey)
                 .toList();
         boolean wasCutOff = isCutOff;
@@ -169,6 +168,8 @@ public final class HealthMonitor {
         if (wasCutOff && !isCutOff) {
             peers.values().forEach(PeerHealth::forgetSilence);
             silent = List.of();
+            wakingUntil = now + WAKING_TICKS;
+            hasJustWoken = true;
         }
     }
 

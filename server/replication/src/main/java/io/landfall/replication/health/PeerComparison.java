@@ -60,6 +60,7 @@ final class PeerComparison {
     private final List<Measure> measures = List.of(
             new Measure(Symptom.LOSSY, PeerHealth::loss, (_, share, _) -> share >= 0.01),
             new Measure(Symptom.LATE, PeerHealth::lateMillis, Harm.fromMillis(10)),
+            new Measure(Symptom.LATE, PeerHealth::alwaysLateMillis, (_, millis, _) -> millis >= 30),
             new Measure(
                     Symptom.PAUSES,
                     PeerHealth::pausesWhileWarm,

@@ -17,6 +17,9 @@ final class PeerHealth {
     /// A gap this long was a failure, and says nothing of how uneven a sound node is.
     static final int FAILURE_PROBES = 25;
 
+    /// One node's pause makes this node wait no longer than this for anybody.
+    private static final int MOST_PROBES_AFTER_ONE_PAUSE = 10;
+
     /// A process compiles its code at first. It is accused of nothing for this long, and its gaps may be long.
     private static final int WARM_UP_TICKS = 100;
 
@@ -27,6 +30,7 @@ final class PeerHealth {
     private static final int REPORT_LASTS_TICKS = 60;
 
     private final List<RecentMedian> lateness = List.of(new RecentMedian(), new RecentMedian());
+    private final RecentMedian leastLateness = new RecentMedian();
     private final RecentMedian lossTo = new RecentMedian();
     private Network.@Nullable Packets packets;
     private Probe.@Nullable Ping latest;
@@ -38,7 +42,8 @@ final class PeerHealth {
     private long probesPerTrip;
     private int unanswered;
     private double longestGap;
-    private double allowedGap = FAILURE_PROBES / 2.0;
+    private double coldGap = FAILURE_PROBES / 2.0;
+    private long bestTripOfPeriodNanos = Long.MAX_VALUE;
     private double pauses;
     private double pausesWhileWarm;
 
@@ -46,7 +51,7 @@ final class PeerHealth {
         ageTicks++;
         ticksSincePing = Math.min(ticksSincePing + 1, REPORT_LASTS_TICKS);
         longestGap *= FADE;
-        allowedGap *= FADE * FADE;
+        coldGap *= FADE * FADE;
         pauses *= FADE;
         pausesWhileWarm *= FADE;
     }
@@ -58,7 +63,7 @@ final class PeerHealth {
     void answered(int loop, long tripNanos, long tickNanos) {
         long gap = gap();
         if (gap < FAILURE_PROBES) {
-            allowedGap = Math.max(allowedGap, (double) gap);
+            coldGap = isWarm() ? coldGap : Math.max(coldGap, (double) gap);
             longestGap = isWarm() ? Math.max(longestGap, (double) gap) : 0;
         }
         if (gap >= PAUSE_PROBES) {
@@ -68,6 +73,7 @@ final class PeerHealth {
         unanswered = 0;
         probesPerTrip = Math.min(tripNanos / tickNanos, FAILURE_PROBES);
         bestTripNanos = Math.min(bestTripNanos, tripNanos);
+        bestTripOfPeriodNanos = Math.min(bestTripOfPeriodNanos, tripNanos);
         lateness.get(loop % LOOPS).add((tripNanos - bestTripNanos) / 1e6);
     }
 
@@ -92,6 +98,11 @@ final class PeerHealth {
     /// @param now all that has been sent to it so far
     void endPeriod(Network.Packets now) {
         lateness.forEach(RecentMedian::endPeriod);
+        if (bestTripOfPeriodNanos != Long.MAX_VALUE) {
+            leastLateness.add((bestTripOfPeriodNanos - bestTripNanos) / 1e6);
+            bestTripOfPeriodNanos = Long.MAX_VALUE;
+        }
+        leastLateness.endPeriod();
         if (packets != null && now.sent() > packets.sent()) {
             lossTo.add((double) (now.resent() - packets.resent()) / (now.sent() - packets.sent()));
         }
@@ -99,9 +110,12 @@ final class PeerHealth {
         lossTo.endPeriod();
     }
 
-    /// @param usualGap the longest that any sound node has lately been silent for, in probes
-    boolean isSilent(int leastProbes, double usualGap) {
-        return gap() >= Math.clamp(2 * Math.max(usualGap, allowedGap), leastProbes, FAILURE_PROBES);
+    /// @param gapOfAny the longest that any sound node has lately been silent for, in probes
+    /// @param gapOfSeveral the longest that two of them have, as on a busy machine that they share
+    boolean isSilent(int leastProbes, double gapOfAny, double gapOfSeveral) {
+        double borne =
+                Math.max(Math.min(2 * gapOfAny, MOST_PROBES_AFTER_ONE_PAUSE), 2 * Math.max(gapOfSeveral, coldGap));
+        return gap() >= Math.clamp(borne, leastProbes, FAILURE_PROBES);
     }
 
     /// The probes that should have been answered by now.
@@ -138,6 +152,11 @@ final class PeerHealth {
 
     double lateMillis() {
         return Math.min(lateness.getFirst().get(), lateness.getLast().get());
+    }
+
+    /// How late even its quickest answers are, which no pause explains.
+    double alwaysLateMillis() {
+        return leastLateness.get();
     }
 
     double pausesWhileWarm() {

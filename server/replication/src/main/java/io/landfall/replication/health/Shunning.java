@@ -26,11 +26,15 @@ final class Shunning {
     /// A symptom that returns within this many rests after one has ended is a relapse.
     private static final int RELAPSE_RESTS = 12;
 
+    /// How long a node is sick for before it takes the place of one that rests. After a relapse it is a rest's length.
+    private static final int TICKS_BEFORE_DISPLACING = 30;
+
     private final int self;
     private final Runnable begun;
     private @Nullable Symptom shunned;
     private boolean isResting;
     private int doublings;
+    private long sickTicks;
     private long restsUntil;
     private long relapsesUntil;
 
@@ -43,7 +47,8 @@ final class Shunning {
     void review(long now, boolean isStalled, Map<Integer, PeerHealth> peers) {
         Symptom symptom = isStalled ? Symptom.STALLED : accusation(peers);
         isResting = symptom == null;
-        if (symptom == null && shunned == null) {
+        sickTicks = isResting ? 0 : sickTicks + 1;
+        if (shunned == null && !isStalled && (isResting || !findsAPlace(now, peers))) {
             return;
         }
         if (isOutranked(peers) || (symptom == null && now >= restsUntil)) {
@@ -71,7 +76,17 @@ final class Shunning {
         return accusers > (peers.size() + 1) / 2 ? named : null;
     }
 
-    /// A node that is sick takes the place of one that only rests. Among equals the lower ID does.
+    /// An overload makes several nodes of a large cluster look sick by turns, and moving their leaders adds to it.
+    private boolean findsAPlace(long now, Map<Integer, PeerHealth> peers) {
+        boolean displaces = sickTicks >= (now < relapsesUntil ? REST_TICKS : TICKS_BEFORE_DISPLACING);
+        return peers.values().stream()
+                        .map(PeerHealth::report)
+                        .filter(report -> report.shunned() != null && !(displaces && report.isResting()))
+                        .count()
+                < MOST_SHUNNED;
+    }
+
+    /// If too many are shunned, those that are sick stay before those that rest, and then the lower IDs.
     private boolean isOutranked(Map<Integer, PeerHealth> peers) {
         return peers.entrySet().stream()
                         .filter(peer -> peer.getValue().report().shunned() != null)

@@ -15,7 +15,7 @@ import java.util.List;
 
 /// Decides when a member stands for election, and keeps it from helping any candidate below its floor.
 ///
-/// Members stand one after another, the home member first, so that votes are seldom split.
+/// Members stand one after another, the home member first, so that votes are seldom split. See also [#meet].
 ///
 /// A vote waits for its voter's log, which may be far slower than the candidate's. Until it has been sent, that voter
 /// tells its candidate to wait and helps nobody else to stand. So an election that needs the vote is not cut short, and
@@ -38,6 +38,7 @@ final class Elections {
     private long heardAt;
     private long leaderlessSince;
     private long standAt;
+    private long stoodAt;
     private int lastLeader = Peer.NOBODY;
     private int failedElections;
     private int awaitedTerm;
@@ -48,6 +49,8 @@ final class Elections {
     private long lateVoteCountsUntil;
     /// Until this tick, this candidate waits for a vote that it has been told is coming.
     private long voteDueUntil;
+    /// Whether it has let another go first since it last stood.
+    private boolean hasYielded;
     /// MicroRaft stands as soon as it starts. Its requests are dropped until it is really this member's turn.
     private boolean hasStood;
 
@@ -126,6 +129,8 @@ final class Elections {
         }
         if (mayStand()) {
             hasStood = true;
+            hasYielded = false;
+            stoodAt = worker.now();
             node.runPreVote();
         }
     }
@@ -157,6 +162,7 @@ final class Elections {
         if (leader != Peer.NOBODY) {
             lastLeader = leader;
             failedElections = 0;
+            hasYielded = false;
             votedAt = NEVER;
             return;
         }
@@ -175,20 +181,43 @@ final class Elections {
                 }
                 yield true;
             }
-            case PreVoteRequest request ->
-                !isVoteLate()
-                        && worker.now() >= lateVoteCountsUntil
-                        && takesEntries()
-                        && clearsFloor(new LogEnd(request.getLastLogTerm(), request.getLastLogIndex()));
+            case PreVoteRequest request -> {
+                LogEnd theirs = new LogEnd(request.getLastLogTerm(), request.getLastLogIndex());
+                meet(Peer.nodeOf(request.getSender()), theirs);
+                yield !isVoteLate() && worker.now() >= lateVoteCountsUntil && takesEntries() && clearsFloor(theirs);
+            }
             case VoteRequest request -> {
                 askingCandidacy = candidacy;
                 yield takesEntries() && clearsFloor(new LogEnd(request.getLastLogTerm(), request.getLastLogIndex()));
             }
             case VoteResponse _ -> candidacy == ownCandidacy;
             // Only these two make a candidate, which votes for itself.
-            case PreVoteResponse _, TriggerLeaderElectionRequest _ -> mayStand();
+            case PreVoteResponse _ -> !hasYielded && mayStand();
+            case TriggerLeaderElectionRequest _ -> mayStand();
             default -> true;
         };
+    }
+
+    /// Settles which of two members without a leader goes first. With a bare majority only the longest log can win, so
+    /// that does not wait for its turn. And a split vote costs a second, so of two that ask together one yields.
+    ///
+    /// The other may be unable to win for reasons that do not show here, so this holds only at first.
+    private void meet(int rival, LogEnd theirs) {
+        if (state.leader() != null
+                || state.role() == RaftRole.CANDIDATE
+                || votedAt != NEVER
+                || leaderlessTicks() >= TimeoutTicks.LEADER_TIMEOUT
+                || worker.health().silentTo().containsKey(rival)) {
+            return;
+        }
+        LogEnd own = new LogEnd(state.log().lastLogOrSnapshotTerm(), state.log().lastLogOrSnapshotIndex());
+        boolean isAsking = hasStood && !hasYielded && state.preCandidateState() != null && worker.now() - stoodAt <= 1;
+        if (theirs.isBelow(own)) {
+            standAt = isAsking || hasYielded ? standAt : Math.min(standAt, worker.now());
+        } else if (!isAsking || own.isBelow(theirs) || rival < worker.self()) {
+            hasYielded = true;
+            standAt = Math.max(standAt, worker.now() + TICKS_BETWEEN_RANKS);
+        }
     }
 
     /// Whether MicroRaft may send the message.
@@ -261,6 +290,7 @@ final class Elections {
         List<Integer> rivals = member.log().latestMembers().voters().stream()
                 .filter(voter -> voter == worker.self()
                         || (voter != lastLeader
+                                && worker.reaches(voter)
                                 && !health.shunned().contains(voter)
                                 && !health.silentTo().containsKey(voter)))
                 .toList();

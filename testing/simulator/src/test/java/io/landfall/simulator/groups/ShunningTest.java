@@ -97,6 +97,30 @@ class ShunningTest {
         assertThat(shunned()).containsExactly(0, 4);
     }
 
+    /// In a large cluster an overload makes several look sick, and each exchange would move two nodes' leaders.
+    @Test
+    void aThirdWaitsWhileTwoAreSick() {
+        start();
+        strike(Ailment.SLOW_LOG, 3);
+        strike(Ailment.SLOW_LOG, 4);
+        run(3);
+        strike(Ailment.LATE, 0);
+        run(10);
+        assertThat(shunned()).containsExactly(3, 4);
+        assertThat(cluster.count("shunnings")).isEqualTo(2);
+    }
+
+    @Test
+    void nodesThatAreSickByTurnsDoNotKeepChangingPlaces() {
+        start();
+        for (int turn = 0; turn < 15; turn++) {
+            strike(Ailment.LATE, turn % 3);
+            run(4);
+            cure(turn % 3);
+        }
+        assertThat(cluster.count("shunnings")).isBetween(2L, 6L);
+    }
+
     @ParameterizedTest
     @EnumSource
     void nobodyIsShunnedForWhatAilsThemAll(Ailment ailment) {

@@ -1,0 +1,110 @@
+package io.landfall.simulator.groups;
+
+import static io.landfall.simulator.groups.Cluster.FOUNDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.replication.RaftSettings;
+import io.landfall.simulator.world.Ailment;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/// How long the last of many busy groups takes to commit again after a fault. All times are simulated.
+class FailoverTimeTest {
+    private static final int GROUPS = 60;
+    private static final int SEEDS = Integer.getInteger("groups.seeds", 24);
+
+    @Test
+    void twoNodesAreCutOff() {
+        assertThat(millisAfter(cluster -> List.of(0, 1).forEach(cluster.world.wires()::isolate)))
+                .allMatch(millis -> millis < 850);
+    }
+
+    @Test
+    void twoNodesAreKilled() {
+        assertThat(millisAfter(cluster ->
+                        List.of(0, 1).forEach(node -> cluster.machine(node).crash())))
+                .allMatch(millis -> millis < 850);
+    }
+
+    @Test
+    void aNodeIsCutOffJustAfterAnotherHasPaused() {
+        List<Long> millis = millisAfter(cluster -> {
+            pause(cluster, 3, 700);
+            cluster.world.runFor(Duration.ofSeconds(1));
+            cluster.world.wires().isolate(0);
+        });
+        assertThat(millis).allMatch(each -> each < 1_000);
+    }
+
+    @Test
+    void aNodeThatIsAlwaysLateIsShunnedThoughAllHavePaused() {
+        List<Long> millis = LongStream.rangeClosed(1, 3)
+                .mapToObj(seed -> {
+                    Cluster cluster = start(seed);
+                    for (int turn = 0; turn < 15; turn++) {
+                        pause(cluster, turn % FOUNDERS.size(), 240);
+                        cluster.world.runFor(Duration.ofMillis(200));
+                    }
+                    long since = cluster.world.nowNanos();
+                    Ailment.LATE.strike(cluster.world, cluster.machine(0), FOUNDERS);
+                    cluster.await(
+                            "it is shunned",
+                            Duration.ofSeconds(60),
+                            () -> cluster.node(0).isShunned());
+                    return Duration.ofNanos(cluster.world.nowNanos() - since).toMillis();
+                })
+                .toList();
+        assertThat(millis).allMatch(each -> each < 2_500);
+    }
+
+    private static List<Long> millisAfter(Consumer<Cluster> fault) {
+        return LongStream.rangeClosed(1, SEEDS)
+                .parallel()
+                .mapToObj(seed -> millisAfter(start(seed), fault))
+                .toList();
+    }
+
+    private static long millisAfter(Cluster cluster, Consumer<Cluster> fault) {
+        fault.accept(cluster);
+        long since = cluster.world.nowNanos();
+        // What was on its way has arrived by then.
+        cluster.world.runFor(Duration.ofMillis(20));
+        long[] before = IntStream.range(0, GROUPS)
+                .mapToLong(group -> cluster.truth(group).last())
+                .toArray();
+        cluster.world.runUntil(
+                () -> IntStream.range(0, GROUPS)
+                        .allMatch(group -> cluster.truth(group).last() > before[group]),
+                Duration.ofSeconds(10));
+        return Duration.ofNanos(cluster.world.nowNanos() - since).toMillis();
+    }
+
+    /// Its links differ in length, so a fault leaves logs that do too.
+    private static Cluster start(long seed) {
+        Cluster cluster = new Cluster(seed, GROUPS, RaftSettings.defaults());
+        for (int from : FOUNDERS) {
+            FOUNDERS.stream()
+                    .filter(to -> to != from)
+                    .forEach(to -> cluster.world
+                            .wires()
+                            .delay(
+                                    from,
+                                    to,
+                                    Duration.ofMillis(1 + cluster.world.random().nextInt(10))));
+        }
+        cluster.evenlyBusy = true;
+        cluster.bootAll().await("formed", Duration.ofSeconds(20), cluster::isSettled);
+        cluster.world.runFor(Duration.ofSeconds(15));
+        return cluster;
+    }
+
+    private static void pause(Cluster cluster, int node, int millis) {
+        cluster.machine(node).process().pause();
+        cluster.world.runFor(Duration.ofMillis(millis));
+        cluster.machine(node).process().resume();
+    }
+}
