@@ -93,7 +93,9 @@ async function perform(client: Landfall, call: string, [first = "", ...rest]: st
       return ids;
     }
     case "firstChangeIn":
-      return (await until(client.followChanges(first, 0n, second || (await client.clusterId())), () => true)).map(showChange);
+      return (await until(client.followChanges(first, 0n, second || (await client.clusterId())), () => true)).map(
+        showChange,
+      );
     case "partials":
       return (await until(client.partials())).map(({ id }) => id);
     case "followPartials": {
@@ -107,13 +109,13 @@ async function perform(client: Landfall, call: string, [first = "", ...rest]: st
 
 async function run(tx: Tx, steps: string[], partial?: Outcome): Promise<void> {
   for (const step of steps) {
-    const [verb, collection = "", key = "", value = "", min = ""] = step.split(" ");
+    const [verb, collection = "", key = "", value = "", fourth = "", fifth = "", sixth = ""] = step.split(" ");
     if (verb === "put" || verb === "insert") {
       tx[verb](collection, key, parse(value));
     } else if (verb === "delete") {
       tx.delete(collection, key);
     } else if (verb === "add") {
-      tx.add(collection, key, BigInt(value), BigInt(min));
+      tx.add(collection, key, BigInt(value), BigInt(fourth));
     } else if (verb === "take") {
       const left = (await tx.readInt(collection, key)) - BigInt(value);
       if (left < 0n) {
@@ -122,6 +124,13 @@ async function run(tx: Tx, steps: string[], partial?: Outcome): Promise<void> {
       tx.put(collection, key, left);
     } else if (verb === "atomic") {
       tx.atomic();
+    } else if (verb === "expire") {
+      const onExpiry = [{ collection: fourth, key: fifth, delta: BigInt(sixth) }];
+      tx.put(collection, key, 1n, { ttlMs: Number(value), onExpiry });
+    } else if (verb === "reserve") {
+      tx.reserve(collection, key, value, BigInt(fourth), Number(fifth));
+    } else if (verb === "confirm" || verb === "release") {
+      await tx[verb](collection, key);
     } else if (verb === "redo") {
       partial!.parts.filter((part) => part.state !== State.LANDED).forEach((part) => tx.redo(part));
     } else {

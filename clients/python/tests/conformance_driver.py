@@ -67,6 +67,12 @@ def function(steps, partial=None):
                     tx.put(collection, key, left)
                 case ["atomic"]:
                     tx.atomic()
+                case ["expire", collection, key, millis, other, counter, delta]:
+                    tx.put(collection, key, 1, ttl=int(millis) / 1000, on_expiry=[(other, counter, int(delta))])
+                case ["reserve", collection, key, counter, amount, millis]:
+                    tx.reserve(collection, key, counter, int(amount), int(millis) / 1000)
+                case ["confirm" | "release" as verb, collection, key]:
+                    await done(getattr(tx, verb)(collection, key))
                 case ["redo"]:
                     for part in partial.missing:
                         tx.redo(part)

@@ -30,6 +30,12 @@ class AsyncTx(BaseTx):
     def read_many(self, collection: str, keys: Iterable[str]) -> Coroutine[Any, Any, list[Value | None]]:
         return self._read(collection, keys, lambda values: values)
 
+    def confirm(self, collection: str, key: str) -> Coroutine[Any, Any, int]:
+        return self._confirm(collection, key)
+
+    def release(self, collection: str, key: str) -> Coroutine[Any, Any, int]:
+        return self._release(collection, key)
+
 
 class AsyncLandfall(BaseClient):
     """As `Landfall`, but calls are awaited, and streams are for `async for`.

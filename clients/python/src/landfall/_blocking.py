@@ -39,6 +39,17 @@ class Tx(BaseTx):
         """Reads several keys in one call."""
         return finish(self._read(collection, keys, lambda values: values))
 
+    def confirm(self, collection: str, key: str) -> int:
+        """Ends a reservation, so that its amount stays taken, and returns that amount.
+
+        If it is gone, this returns 0 and gives up, so nothing else that the function writes lands either.
+        """
+        return finish(self._confirm(collection, key))
+
+    def release(self, collection: str, key: str) -> int:
+        """Ends a reservation, gives its amount back, and returns that. If it is gone, this only returns 0."""
+        return finish(self._release(collection, key))
+
 
 class Landfall(BaseClient):
     """A client of a Landfall cluster. Make one, and share it between threads.

@@ -1,7 +1,8 @@
 """The writes and checks of one transaction, as they are gathered."""
 
+from landfall._expiry import ExpiryAdds, Reservation, Ttl, checked_put, encode_expiry
 from landfall._outcomes import Action, Add, Delete, PartOutcome, Put
-from landfall._values import Value, require_integer, require_revision, require_text, require_value
+from landfall._values import Value, require_integer, require_revision, require_text
 from landfall.v1 import landfall_pb2 as pb
 
 
@@ -32,13 +33,18 @@ class Writes:
         """
         self._atomic = True
 
-    def put(self, collection: str, key: str, value: Value) -> None:
-        action = Put(require_text("The key", key), require_value(value))
+    def put(
+        self, collection: str, key: str, value: Value, *, ttl: Ttl | None = None, on_expiry: ExpiryAdds = ()
+    ) -> None:
+        """With a `ttl` the key expires, and the adds are then made exactly once. Any later write cancels that."""
+        action = checked_put(key, value, ttl, on_expiry)
         self._part(collection).actions[key] = action
 
-    def insert(self, collection: str, key: str, value: Value) -> None:
+    def insert(
+        self, collection: str, key: str, value: Value, *, ttl: Ttl | None = None, on_expiry: ExpiryAdds = ()
+    ) -> None:
         """A put that is valid only if the key is absent, or this transaction has deleted it."""
-        action = Put(require_text("The key", key), require_value(value))
+        action = checked_put(key, value, ttl, on_expiry)
         part = self._part(collection)
         earlier = part.actions.get(key)
         if earlier is None:
@@ -64,6 +70,17 @@ class Writes:
             raise ValueError(f"This transaction already writes {key}. Make it one action.")
         actions[key] = action
 
+    def reserve(self, collection: str, key: str, counter: str, amount: int, ttl: Ttl) -> None:
+        """Takes an amount from a counter, if it has that much, and records that under a new key of its collection.
+
+        Unless that key is confirmed or released in time, it expires, and the counter gets the amount back.
+        """
+        if require_integer("The amount", amount) <= 0:
+            raise ValueError("The amount must be more than 0.")
+        put = checked_put(key, Reservation(amount, counter).text(), ttl, [(collection, counter, amount)])
+        self._add_to(collection, counter, -amount, 0)
+        self.insert(collection, key, put.value, ttl=put.ttl, on_expiry=put.on_expiry)
+
     def redo(self, missing: PartOutcome) -> None:
         """Takes on the adds of a partial's part that did not land. Their bounds apply again, but not its checks.
 
@@ -77,6 +94,15 @@ class Writes:
         for action in missing.actions:
             if isinstance(action, Add):
                 self.add(missing.collection, action.key, action.delta, min=action.min, max=action.max)
+
+    def _add_to(self, collection: str, counter: str, delta: int, least: int | None) -> None:
+        """Several reservations of one counter make one add, whose bounds hold for their sum."""
+        actions = self._part(collection).actions
+        if isinstance(earlier := actions.get(counter), Add):
+            least = max((bound for bound in (least, earlier.min) if bound is not None), default=None)
+            actions[counter] = Add(counter, require_integer("The sum", earlier.delta + delta), least, earlier.max)
+        else:
+            self.add(collection, counter, delta, min=least)
 
     def _expect_absent(self, collection: str, part: PartDraft, key: str) -> None:
         raise NotImplementedError
@@ -121,7 +147,9 @@ def encode(writes: Writes, transaction: pb.Transaction) -> None:
         for action in draft.actions.values():
             if isinstance(action, Put):
                 put = new_action().put
-                put.key, value = action
+                put.key, value, ttl, on_expiry = action
+                if ttl is not None:
+                    encode_expiry(ttl, on_expiry, put)
                 if isinstance(value, str):
                     put.text = value
                 elif isinstance(value, int):

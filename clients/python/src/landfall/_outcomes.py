@@ -64,9 +64,20 @@ class FateState(_OpenEnum):
     WITHHELD = pb.Fate.WITHHELD
 
 
+class ExpiryAdd(NamedTuple):
+    """What is added to another key when one expires."""
+
+    collection: str
+    key: str
+    delta: int
+
+
 class Put(NamedTuple):
     key: str
     value: Value
+    ttl: float | None = None
+    """In seconds."""
+    on_expiry: tuple[ExpiryAdd, ...] = ()
 
 
 class Delete(NamedTuple):
@@ -292,5 +303,8 @@ def _action_of(action: pb.Action) -> Action:
         return Add(
             add.key, add.delta, add.min if add.HasField("min") else None, add.max if add.HasField("max") else None
         )
-    value = value_of(action.put)
-    return Delete(action.delete.key) if value is None else Put(action.put.key, value)
+    put = action.put
+    if (value := value_of(put)) is None:
+        return Delete(action.delete.key)
+    ttl = put.ttl.ToMilliseconds() / 1000 if put.HasField("ttl") else None
+    return Put(put.key, value, ttl, tuple(ExpiryAdd(add.collection, add.key, add.delta) for add in put.on_expiry))

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeAlias, TypeVar
 
 from landfall._draft import PartDraft, Writes
+from landfall._expiry import reservation_of
 from landfall._ledger import shortened
 from landfall._outcomes import Action, Add, Put
 from landfall._values import Value, as_int, require_keys, require_text, value_of
@@ -58,6 +59,28 @@ class BaseTx(Writes):
         name has landed, that is the outcome. To leave the name open, raise. A repair is never declined.
         """
         self._refuse(pb.Declined(note=shortened(require_text("The reason", why))))
+
+    def _confirm(self, collection: str, key: str) -> Coroutine[Any, Any, int]:
+        def confirm(values: list[Value | None]) -> int:
+            if values[0] is None:
+                self.give_up(f"{key} is not reserved. It may have expired.")
+                return 0
+            amount, _ = reservation_of(key, values[0])
+            self.delete(collection, key)
+            return amount
+
+        return self._read(collection, (key,), confirm)
+
+    def _release(self, collection: str, key: str) -> Coroutine[Any, Any, int]:
+        def release(values: list[Value | None]) -> int:
+            if values[0] is None:
+                return 0
+            amount, counter = reservation_of(key, values[0])
+            self._add_to(collection, counter, amount, None)
+            self.delete(collection, key)
+            return amount
+
+        return self._read(collection, (key,), release)
 
     def _read(
         self, collection: str, keys: Iterable[str], shape: Callable[[list[Value | None]], T]

@@ -317,14 +317,16 @@ class ClusterChangesRequest(_message.Message):
     def __init__(self, cursor: _Optional[str] = ..., limit: _Optional[int] = ..., wait: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
 
 class ClusterChangesResponse(_message.Message):
-    __slots__ = ("events", "cursor", "caught_up")
+    __slots__ = ("events", "cursor", "caught_up", "ahead")
     EVENTS_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
+    AHEAD_FIELD_NUMBER: _ClassVar[int]
     events: _containers.RepeatedCompositeFieldContainer[ClusterEvent]
     cursor: str
     caught_up: bool
-    def __init__(self, events: _Optional[_Iterable[_Union[ClusterEvent, _Mapping]]] = ..., cursor: _Optional[str] = ..., caught_up: bool = ...) -> None: ...
+    ahead: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, events: _Optional[_Iterable[_Union[ClusterEvent, _Mapping]]] = ..., cursor: _Optional[str] = ..., caught_up: bool = ..., ahead: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ClusterEvent(_message.Message):
     __slots__ = ("transaction", "resolved", "time", "cursor")
@@ -411,16 +413,30 @@ class Action(_message.Message):
     def __init__(self, put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ...) -> None: ...
 
 class Put(_message.Message):
-    __slots__ = ("key", "text", "bytes", "int")
+    __slots__ = ("key", "text", "bytes", "int", "ttl", "on_expiry")
     KEY_FIELD_NUMBER: _ClassVar[int]
     TEXT_FIELD_NUMBER: _ClassVar[int]
     BYTES_FIELD_NUMBER: _ClassVar[int]
     INT_FIELD_NUMBER: _ClassVar[int]
+    TTL_FIELD_NUMBER: _ClassVar[int]
+    ON_EXPIRY_FIELD_NUMBER: _ClassVar[int]
     key: str
     text: str
     bytes: bytes
     int: int
-    def __init__(self, key: _Optional[str] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ...) -> None: ...
+    ttl: _duration_pb2.Duration
+    on_expiry: _containers.RepeatedCompositeFieldContainer[ExpiryAdd]
+    def __init__(self, key: _Optional[str] = ..., text: _Optional[str] = ..., bytes: _Optional[bytes] = ..., int: _Optional[int] = ..., ttl: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., on_expiry: _Optional[_Iterable[_Union[ExpiryAdd, _Mapping]]] = ...) -> None: ...
+
+class ExpiryAdd(_message.Message):
+    __slots__ = ("collection", "key", "delta")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    DELTA_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    key: str
+    delta: int
+    def __init__(self, collection: _Optional[str] = ..., key: _Optional[str] = ..., delta: _Optional[int] = ...) -> None: ...
 
 class Delete(_message.Message):
     __slots__ = ("key",)

@@ -8,7 +8,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /// Reads a time as people write it.
 final class Times implements ITypeConverter<Duration> {
-    private static final Pattern TIME = Pattern.compile("([0-9]{1,6}(?:\\.[0-9]{1,3})?)(ms|s|m)");
+    private static final Pattern TIME = Pattern.compile("([0-9]{1,6}(?:\\.[0-9]{1,3})?)(ms|s|m|h|d)");
 
     @Override
     public Duration convert(String text) {
@@ -19,7 +19,9 @@ final class Times implements ITypeConverter<Duration> {
         double millisInUnit = switch (time.group(2)) {
             case "ms" -> 1;
             case "s" -> 1_000;
-            default -> 60_000;
+            case "m" -> 60_000;
+            case "h" -> 3_600_000;
+            default -> 86_400_000;
         };
         return Duration.ofMillis(Math.round(Double.parseDouble(time.group(1)) * millisInUnit));
     }

@@ -18,6 +18,16 @@ public final class AsyncTx extends ReadingDraft {
         return fetch(collection, List.of(key), true).thenApply(entries -> entries.get(0));
     }
 
+    /** See {@link Tx#confirm}. */
+    public CompletableFuture<Long> confirm(String collection, String key) {
+        return read(collection, key).thenApply(entry -> confirm(collection, entry));
+    }
+
+    /** See {@link Tx#release}. */
+    public CompletableFuture<Long> release(String collection, String key) {
+        return read(collection, key).thenApply(entry -> release(collection, entry));
+    }
+
     /** Reads several keys in one call. */
     public CompletableFuture<List<Entry>> read(String collection, List<String> keys) {
         return fetch(collection, keys, true);

@@ -10,6 +10,7 @@ import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
 import io.landfall.api.Transaction;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,54 @@ public sealed class Draft permits ReadingDraft {
 
     public Draft insert(String collection, String key, byte[] bytes) {
         return expectAbsent(collection, key).put(collection, key, bytes);
+    }
+
+    /** Puts a key that expires, unless it is written again first. */
+    public Draft put(String collection, String key, String text, Expiry expiry) {
+        return act(
+                collection,
+                key,
+                new DraftAction.Expiring(new DraftAction.PutText(requireNonNull(text)), requireNonNull(expiry)));
+    }
+
+    public Draft put(String collection, String key, long integer, Expiry expiry) {
+        return act(collection, key, new DraftAction.Expiring(new DraftAction.PutInt(integer), requireNonNull(expiry)));
+    }
+
+    public Draft put(String collection, String key, byte[] bytes, Expiry expiry) {
+        return act(collection, key, new DraftAction.Expiring(new DraftAction.PutBytes(bytes), requireNonNull(expiry)));
+    }
+
+    public Draft insert(String collection, String key, String text, Expiry expiry) {
+        return expectAbsent(collection, key).put(collection, key, text, expiry);
+    }
+
+    public Draft insert(String collection, String key, long integer, Expiry expiry) {
+        return expectAbsent(collection, key).put(collection, key, integer, expiry);
+    }
+
+    public Draft insert(String collection, String key, byte[] bytes, Expiry expiry) {
+        return expectAbsent(collection, key).put(collection, key, bytes, expiry);
+    }
+
+    /**
+     * Takes an amount from a counter, if it has that much, and records that under a new key of the same collection.
+     * Unless that key is {@linkplain Tx#confirm confirmed} or {@linkplain Tx#release released} in time, it expires, and
+     * the counter gets the amount back.
+     */
+    public Draft reserve(String collection, String key, String counter, long amount, Duration ttl) {
+        String text = new Reservation(amount, counter).text();
+        Expiry expiry = Expiry.after(ttl).add(collection, counter, amount);
+        return addTo(collection, counter, -amount, 0).insert(collection, key, text, expiry);
+    }
+
+    /** Several reservations of one counter make one add, whose bounds hold for their sum. */
+    synchronized Draft addTo(String collection, String counter, long delta, long min) {
+        if (actionOn(collection, counter) instanceof DraftAction.AddInt earlier) {
+            long sum = Math.addExact(earlier.delta(), delta);
+            return act(collection, counter, new DraftAction.AddInt(sum, Math.max(min, earlier.min()), earlier.max()));
+        }
+        return add(collection, counter, delta, min);
     }
 
     public Draft delete(String collection, String key) {

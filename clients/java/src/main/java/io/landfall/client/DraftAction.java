@@ -85,6 +85,27 @@ sealed interface DraftAction {
         }
     }
 
+    /** Protobuf merges two messages in one field, so the expiry follows as a put of its own. */
+    record Expiring(DraftAction put, Expiry expiry) implements DraftAction {
+        @Override
+        public void write(String key, FieldWriter out) {
+            put.write(key, out);
+            int rest = out.begin(Action.PUT_FIELD_NUMBER);
+            expiry.write(out);
+            out.end(rest);
+        }
+
+        @Override
+        public Entry applyTo(Entry.Builder entry) {
+            return put.applyTo(entry);
+        }
+
+        @Override
+        public int valueBytes() {
+            return put.valueBytes();
+        }
+    }
+
     record DeleteKey() implements DraftAction {
         @Override
         public void write(String key, FieldWriter out) {

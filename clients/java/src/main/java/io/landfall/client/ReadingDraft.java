@@ -187,6 +187,26 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
         return own == null ? entry.build() : own.applyTo(entry);
     }
 
+    long confirm(String collection, Entry reservation) {
+        if (reservation.getValueCase() == Entry.ValueCase.VALUE_NOT_SET) {
+            giveUp(reservation.getKey() + " is not reserved. It may have expired.");
+            return 0;
+        }
+        long amount = Reservation.of(reservation).amount();
+        delete(collection, reservation.getKey());
+        return amount;
+    }
+
+    long release(String collection, Entry reservation) {
+        if (reservation.getValueCase() == Entry.ValueCase.VALUE_NOT_SET) {
+            return 0;
+        }
+        Reservation held = Reservation.of(reservation);
+        addTo(collection, held.counter(), held.amount(), Long.MIN_VALUE);
+        delete(collection, reservation.getKey());
+        return held.amount();
+    }
+
     static long asInt(Entry entry) {
         if (entry.hasText() || entry.hasBytes()) {
             throw new IllegalStateException(entry.getKey() + " does not hold an integer.");

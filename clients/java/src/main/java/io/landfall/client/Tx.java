@@ -59,6 +59,19 @@ public final class Tx extends ReadingDraft {
         return await(collection, List.of(key), false).get(0);
     }
 
+    /**
+     * Ends a {@linkplain #reserve reservation}, so that its amount stays taken, and returns that amount. If it is gone,
+     * this returns 0 and {@linkplain #giveUp gives up}, so nothing else that the function writes lands either.
+     */
+    public long confirm(String collection, String key) {
+        return confirm(collection, read(collection, key));
+    }
+
+    /** Ends a reservation, gives its amount back, and returns that. If it is gone, this does nothing and returns 0. */
+    public long release(String collection, String key) {
+        return release(collection, read(collection, key));
+    }
+
     private List<Entry> await(String collection, List<String> keys, boolean mayWrite) {
         cluster.requireMayBlock();
         return Landfall.await(fetch(collection, keys, mayWrite));

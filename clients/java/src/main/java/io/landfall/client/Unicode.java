@@ -52,6 +52,8 @@ final class Unicode {
                 Action action = part.getActions(j);
                 fine = isWellFormed(action.getPut().getKey())
                         && isWellFormed(action.getPut().getText())
+                        && (action.getPut().getOnExpiryCount() == 0
+                                || isWellFormedThroughout(action.getPut().getOnExpiryList()))
                         && isWellFormed(action.getDelete().getKey())
                         && isWellFormed(action.getAdd().getKey());
             }

@@ -96,16 +96,18 @@ public final class Node implements NodeService {
         // The first loop also does the node's chores.
         MessageBus first = loops.getFirst().bus();
         MedianClock clusterClock = new MedianClock(first, catalog::get, platform.wallMicros());
+        gateways = loops.stream()
+                .map(services -> new Gateway(services, platform.random().nextLong(Long.MAX_VALUE / 2)))
+                .toList();
         LocalGroups members = new LocalGroups(
                 loops,
                 platform.store(),
                 settings.protocol(),
                 settings.balancing(),
                 catalog.founded(),
-                clusterClock::nowMicros);
-        gateways = loops.stream()
-                .map(services -> new Gateway(services, platform.random().nextLong(Long.MAX_VALUE / 2)))
-                .toList();
+                clusterClock::nowMicros,
+                (loop, submit, outcome) -> gateways.get(loop)
+                        .submitOwn(catalog.get().shardOf(submit.header().id().name()), submit, outcome));
         isAlone = identity.isAlone();
         groups = isAlone
                 ? SoloGroups.start(

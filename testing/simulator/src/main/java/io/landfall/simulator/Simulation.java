@@ -13,6 +13,7 @@ import io.landfall.checker.History;
 import io.landfall.checker.Report;
 import io.landfall.checker.Verdict;
 import io.landfall.checker.facts.Facts;
+import io.landfall.checker.loads.SideLoad;
 import io.landfall.core.directory.BalancingSettings;
 import io.landfall.simulator.world.World;
 import java.io.PrintStream;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,9 @@ public final class Simulation {
 
     /// This seed and all later ones play [FormerMembers], in place of other faults.
     static final long FIRST_WITH_FORMER_MEMBERS = 1_000_000_000_000L;
+
+    /// The seeds from this one up to those add every [SideLoad], and have no disaster.
+    static final long FIRST_WITH_SIDE_LOADS = 900_000_000_000L;
 
     private static final Duration GLANCE = Duration.ofMillis(100);
 
@@ -82,6 +87,7 @@ public final class Simulation {
     private final FaultBudget budget;
     private final Outages outages;
     private final Operator operator;
+    private final List<SideLoad> sideLoads;
     private final Archive archive = new Archive();
 
     private Simulation(long seed, @Nullable PrintStream narration, Visitor visitor) {
@@ -104,7 +110,11 @@ public final class Simulation {
             workload.withEachBurst(new Auditor(world, calls, workload, diary)::burst);
         }
         retainer = new Retainer(world, cluster, diary);
-        life = hasFormerMembers ? new Life(0, null, 0.01) : Life.draw(world, plan);
+        Calls sideCalls = new Calls(world, cluster, new Diary(world, History.builder(conditions), narration));
+        sideLoads = seed >= FIRST_WITH_SIDE_LOADS && !hasFormerMembers
+                ? SideLoad.all("", sideCalls::send, new SplittableRandom(seed), skewed ? 1 / Nemesis.SLOWEST_CLOCK : 1)
+                : List.of();
+        life = hasFormerMembers || !sideLoads.isEmpty() ? new Life(0, null, 0.01) : Life.draw(world, plan);
         budget = new FaultBudget(cluster);
         outages = new Outages(world, cluster, budget, diary);
         operator = new Operator(world, plan, cluster, budget, diary);
@@ -124,7 +134,7 @@ public final class Simulation {
 
     /// Every third seed from 10,000 on, apart from those with former members.
     static boolean takesCuts(long seed) {
-        return Math.abs(seed) >= 10_000 && seed < FIRST_WITH_FORMER_MEMBERS && Math.abs(seed) % 3 == 1;
+        return Math.abs(seed) >= 10_000 && seed < FIRST_WITH_SIDE_LOADS && Math.abs(seed) % 3 == 1;
     }
 
     /// Lets the time of the faults pass. A test may use the cluster meanwhile.
@@ -209,7 +219,9 @@ public final class Simulation {
         awaitEndOfMoves();
         diary.history.healed(world.nowNanos());
         takeCensus();
-        archive.asOperations(world.nowNanos()).forEach(diary.history::add);
+        archive.asOperations(world.nowNanos()).stream()
+                .filter(rows -> sideLoads.isEmpty() || plan.collections().contains(rows.collection()))
+                .forEach(diary.history::add);
         judge();
     }
 
@@ -230,6 +242,7 @@ public final class Simulation {
         for (int i = 0; i < REPAIRERS; i++) {
             new Repairer(world, calls, workload, nemesis).start();
         }
+        sideLoads.forEach(this::keepStepping);
         visitor.spend(world, cluster, plan.length());
         nemesis.finish();
 
@@ -238,12 +251,25 @@ public final class Simulation {
         nemesis.heal();
     }
 
+    private void keepStepping(SideLoad load) {
+        if (!workload.hasStopped()) {
+            load.step();
+            world.after(world.random().nextLong(world.chance(0.7) ? 3_000_000 : 300_000_000), () -> keepStepping(load));
+        }
+    }
+
     private void awaitQuiet() {
         awaitWithOperator(
                 "every collection is made",
                 () -> workload.collections().size() == plan.collections().size());
         await("every call ends", calls::allEnded);
         world.runFor(AFTERMATH);
+        for (SideLoad load : sideLoads) {
+            awaitWithOperator(load.getClass().getSimpleName() + " settles", load::settle);
+            if (!load.verdict().kept()) {
+                throw new AssertionError(new Report(List.of(load.verdict()), Map.of()).toString());
+            }
+        }
         turnsEndNanos = world.nowNanos() + LONGEST_TURN.toNanos();
         // Before the census, whose questions could finish what must finish by itself.
         awaitWithOperator(

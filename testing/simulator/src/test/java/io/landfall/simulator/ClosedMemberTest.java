@@ -71,6 +71,7 @@ class ClosedMemberTest {
                 settings.protocol(),
                 settings.balancing(),
                 CATALOG,
-                process::wallMicros);
+                process::wallMicros,
+                (_, _, _) -> {});
     }
 }

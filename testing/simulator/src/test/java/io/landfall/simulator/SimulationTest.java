@@ -109,6 +109,16 @@ class SimulationTest {
     }
 
     @Test
+    void everyPromiseIsKeptBesideTheSideLoads() {
+        Campaign campaign = new Campaign(System.err);
+
+        campaign.run(Simulation.FIRST_WITH_SIDE_LOADS, 20, THREADS);
+
+        assertThat(campaign.failedSeeds()).isEmpty();
+        assertReached(campaign, "lapse");
+    }
+
+    @Test
     void nothingOutgrowsASmallMessage() {
         Campaign campaign = new Campaign(System.err);
         try (ExecutorService pool = Executors.newFixedThreadPool(THREADS)) {

@@ -10,6 +10,7 @@ import io.landfall.api.Change;
 import io.landfall.api.Reason;
 import io.landfall.api.Transaction;
 import io.landfall.client.Draft;
+import io.landfall.client.Expiry;
 import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
 import io.landfall.client.Outcome;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -70,6 +72,10 @@ class BackupTest {
             confirmed.addAll(transfer(accounts, 20));
             following.process().destroyForcibly().waitFor();
         }
+        // It cannot lapse while its counter holds text.
+        commit(new Draft()
+                .put(invoices, "credit", "frozen")
+                .put(invoices, "quote", 1, Expiry.after(Duration.ofMillis(1)).add(invoices, "credit", 7)));
         String cursor;
         try (Snapshot before = old.snapshotToFollow(List.of())) {
             cursor = before.cursor();
@@ -124,6 +130,12 @@ class BackupTest {
                                 .findFirst())
                         .map(Change::getRevision)
                         .contains(revision);
+
+                assertThat(restored.read(invoices, "quote").getInt()).isEqualTo(1);
+                restored.transact("thaw", tx -> tx.put(invoices, "credit", 0));
+                Await.until(
+                        "the restored key lapses",
+                        () -> restored.read(invoices, "credit").getInt() == 7);
             }
             assertThat(landfall("restore", backup, "--dir", dir).error()).contains("already been restored");
             assertThat(landfall("backup", "--to", backup, "--dir", dir).error()).contains("another cluster");

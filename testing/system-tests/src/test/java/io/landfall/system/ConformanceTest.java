@@ -182,6 +182,48 @@ class ConformanceTest {
     }
 
     @Test
+    void aReservationIsConfirmedOrReleasedByAnyClientOrElseLapses() {
+        play(clients, client -> {
+            DrivenClient other = clients.get((clients.indexOf(client) + 1) % clients.size());
+            String lane = client.language() + "/lane";
+            String hold = capacity + " " + client.language() + "/hold-";
+            cluster.client().transact(unique("stock"), tx -> tx.put(capacity, lane, 15));
+            assertThat(client.transact(
+                            unique("reserve"),
+                            "reserve " + hold + "a " + lane + " 1 3600000",
+                            "reserve " + hold + "b " + lane + " 2 3600000",
+                            "reserve " + hold + "c " + lane + " 4 3600000",
+                            "reserve " + hold + "d " + lane + " 8 1",
+                            "expire " + hold + "e 1 " + orders + " " + lane + " -7"))
+                    .startsWith("COMMITTED");
+            assertThat(client.transact(unique("more"), "reserve " + hold + "f " + lane + " 9 1"))
+                    .endsWith("OUT_OF_BOUNDS");
+            assertThat(other.transact(
+                            unique("end"), "confirm " + hold + "a", "release " + hold + "b", "release " + hold + "c"))
+                    .startsWith("COMMITTED");
+            Await.until(
+                    "the others lapse",
+                    () -> client.list("scan", capacity, client.language() + "/hold")
+                            .isEmpty());
+
+            assertThat(client.transact(unique("late"), "confirm " + hold + "d", "put " + orders + " late int:1"))
+                    .endsWith("DECLINED");
+            assertThat(client.transact(unique("late"), "release " + hold + "a", "release " + hold + "d"))
+                    .startsWith("COMMITTED");
+            assertThat(client.error("transact", unique("odd"), "", "confirm " + capacity + " " + lane))
+                    .contains("does not hold a reservation");
+            assertThat(client.error("transact", unique("odd"), "", "expire " + hold + "g 1 none k 1"))
+                    .startsWith("NOT_FOUND");
+            assertThat(client.error("transact", unique("odd"), "", "reserve " + hold + "g " + lane + " -1 1"))
+                    .contains("more than 0");
+            assertThat(cluster.client().read(capacity, lane).getInt()).isEqualTo(14);
+            assertThat(cluster.client().read(orders, lane).getInt()).isEqualTo(-7);
+            assertThat(client.list("changes", capacity, 0))
+                    .anyMatch(change -> change.matches("\\d+ expiry-.* " + client.language() + "/hold-d=absent.*"));
+        });
+    }
+
+    @Test
     void aNameThatOneClientDecidedIsReplayedByAllTheOthers() {
         String add = "add " + capacity + " count 1 0";
         for (DrivenClient first : clients) {

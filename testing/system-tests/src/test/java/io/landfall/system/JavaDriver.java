@@ -13,6 +13,7 @@ import io.landfall.api.Entry;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.SnapshotScan;
 import io.landfall.client.Credentials;
+import io.landfall.client.Expiry;
 import io.landfall.client.Landfall;
 import io.landfall.client.LandfallException;
 import io.landfall.client.Outcome;
@@ -153,6 +154,22 @@ final class JavaDriver implements ClientDriver {
                     }
                     tx.put(words[1], words[2], left);
                 }
+                case "expire" ->
+                    tx.put(
+                            words[1],
+                            words[2],
+                            1,
+                            Expiry.after(Duration.ofMillis(Long.parseLong(words[3])))
+                                    .add(words[4], words[5], Long.parseLong(words[6])));
+                case "reserve" ->
+                    tx.reserve(
+                            words[1],
+                            words[2],
+                            words[3],
+                            Long.parseLong(words[4]),
+                            Duration.ofMillis(Long.parseLong(words[5])));
+                case "confirm" -> tx.confirm(words[1], words[2]);
+                case "release" -> tx.release(words[1], words[2]);
                 case "redo" -> missing.forEach(tx::redo);
                 default -> throw new IllegalStateException("RAISED");
             }

@@ -6,6 +6,7 @@ import io.landfall.api.CreateCollectionRequest;
 import io.landfall.checker.Conditions;
 import io.landfall.checker.Findings;
 import io.landfall.checker.Report;
+import io.landfall.checker.Verdict;
 import io.landfall.local.ClusterException;
 import io.landfall.local.LocalSettings;
 import io.landfall.local.Poll;
@@ -19,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// One torture: its history, and what it finds beside the history.
 final class Run implements AutoCloseable {
@@ -32,6 +34,7 @@ final class Run implements AutoCloseable {
     private final Recorder recorder;
     private final List<String> collections = new CopyOnWriteArrayList<>();
     private final List<Findings> findings = new ArrayList<>();
+    private final List<Verdict> verdicts = new ArrayList<>();
     private final Map<String, Long> figures = new TreeMap<>();
 
     Run(TorturePlan plan, List<String> addresses, Conditions conditions, Consumer<String> progress) {
@@ -143,12 +146,19 @@ final class Run implements AutoCloseable {
         return findings.getLast();
     }
 
+    synchronized void add(Verdict verdict) {
+        verdicts.add(verdict);
+    }
+
     synchronized void count(String figure, long amount) {
         figures.merge(figure, amount, Long::sum);
     }
 
     synchronized Report report() {
-        return new Report(findings.stream().map(Findings::verdict).toList(), new TreeMap<>(figures));
+        return new Report(
+                Stream.concat(findings.stream().map(Findings::verdict), verdicts.stream())
+                        .toList(),
+                new TreeMap<>(figures));
     }
 
     @Override

@@ -17,6 +17,8 @@ public enum Scenario {
     /// One at a time, since a cut needs every shard, with snapshots, the cluster's stream and a backup, which is then
     /// restored.
     BACKUPS,
+    /// The same, beside keys that expire and the other loads that judge themselves.
+    SIDE_LOADS,
     /// Kills alone, which must make no partial at the default hold.
     CRASHES,
     /// Spoiled files, together with the network's faults.
@@ -91,6 +93,14 @@ public enum Scenario {
                                             network.apply(random).stream())
                                     .toList());
                 }
+            }
+            case SIDE_LOADS -> {
+                SideLoads loads = new SideLoads(run);
+                try (var _ = loads.start()) {
+                    MIXED.play(run, nodes);
+                }
+                nodes.heal();
+                loads.judge();
             }
             case CRASHES -> deal(run, random -> new ProcessFaults(run, nodes, random).crashes());
             case DAMAGED_DISKS -> deal(run, random -> new DiskDamage(run, nodes, random).all(), network);

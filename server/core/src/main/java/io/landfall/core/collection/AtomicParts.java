@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.InternalKeys;
 import io.landfall.core.model.LockedKey;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.OldestLock;
@@ -175,7 +176,7 @@ final class AtomicParts {
         }
         boolean isSilent = staging.unanswered && now - staging.unansweredSinceNanos >= SILENT_NANOS;
         int group = isSilent ? part.ticket.shard() : staging.awaitedGroup;
-        return new LockedKey(context.group(), holder.lock.key, part.header.id(), group);
+        return new LockedKey(context.group(), InternalKeys.shown(holder.lock.key), part.header.id(), group);
     }
 
     /// Null unless one has been staged for long.

@@ -5,6 +5,7 @@ import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToGroup;
 import io.landfall.core.model.Change;
 import io.landfall.core.model.KeyState;
+import io.landfall.core.model.Timer;
 import io.landfall.core.model.Value;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.SizeLimits;
@@ -81,6 +82,22 @@ public final class CollectionRecords {
         changes.forEach(change -> writeChange(change, page));
         long reached = changes.isEmpty() ? request.after() : changes.getLast().revision();
         return new ToGateway.Records(page.toArray(), Bytes.EMPTY, reached, found.revision(), 0);
+    }
+
+    /// The latest time at which a timer of a restore's batch was set, or 0 if it has none.
+    static long timerClockMillis(Decoder batch) {
+        long latest = 0;
+        while (batch.hasMore()) {
+            Bytes key = batch.bytes();
+            var _ = batch.number();
+            batch.skipArray();
+            if (!Timer.isRow(key)) {
+                Value.skip(batch);
+            } else if (Value.read(batch) instanceof Value.Binary timer) {
+                latest = Math.max(latest, Timer.deadlineMillis(key) - TimerClock.spanMillis(Timer.of(timer)));
+            }
+        }
+        return latest;
     }
 
     /// Writes the rows of a restore's batch. They have no history.

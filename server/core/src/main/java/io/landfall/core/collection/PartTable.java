@@ -9,6 +9,7 @@ import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Ticket;
+import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.model.Value;
 import io.landfall.core.model.Watermark;
@@ -50,6 +51,7 @@ final class PartTable {
     private final NewestTickets newest = new NewestTickets();
 
     private final RecentDeletions deletions;
+    private final TimerSweeper timers;
     private final AtomicParts atomics;
 
     /// Parts that were finished before their keys had been fetched.
@@ -72,6 +74,7 @@ final class PartTable {
         this.proposals = proposals;
         this.cache = cache;
         this.whole = whole;
+        timers = new TimerSweeper(context, proposals, replica, cache);
         deletions = new RecentDeletions(replica.revision());
         atomics = new AtomicParts(context);
         replica.receipts().watermarks().forEach(this::raise);
@@ -102,6 +105,10 @@ final class PartTable {
         } else if (part.overtakenAt == null) {
             revoked.add(part);
         }
+    }
+
+    TimerSweeper timers() {
+        return timers;
     }
 
     AtomicParts atomics() {
@@ -195,7 +202,7 @@ final class PartTable {
     /// Nothing is logged until the part is staged or refused. The caller charges for its memory, and finishing it
     /// releases that.
     LivePart add(Ticket ticket, TransactionHeader header, byte[] body) {
-        LivePart part = new LivePart(ticket, header, body, cache);
+        LivePart part = new LivePart(ticket, header, body, cache, timers.clock());
         if (part.checksWhole()) {
             lockWholeFromNowOn();
         }
@@ -236,7 +243,7 @@ final class PartTable {
                         .number(part.place);
                 context.mark(Metric.STAGED_BEHIND);
             }
-            takeRealRevisions(part);
+            takeBodyToLog(part);
             LoggedStage.write(part.header, part.body, decision);
         } else {
             CollectionReplica.Decision.RESTAGE.of(part.ticket, proposals);
@@ -248,10 +255,10 @@ final class PartTable {
     }
 
     /// Every leader then gives back the same body if the part is dropped.
-    private void takeRealRevisions(LivePart part) {
-        if (part.checksProvisionally()) {
+    private void takeBodyToLog(LivePart part) {
+        if (part.isRewritten()) {
             releaseMemory(part);
-            part.body = part.bodyWithRealRevisions();
+            part.body = part.bodyToLog();
             charge(part);
         }
     }
@@ -304,6 +311,9 @@ final class PartTable {
         for (LockRequest lockRequest : part.lockRequests) {
             if (lockRequest.touch.action() instanceof Action.Put(Value value)) {
                 notes.put(lockRequest.lock, value);
+                if (part.hasTimers && value instanceof Value.Binary && Timer.isRow(lockRequest.lock.key)) {
+                    timers.written(lockRequest.lock.key);
+                }
                 if (value instanceof Value.Absent && lockRequest.lock.state.revision() != 0) {
                     deletions.add(lockRequest.lock.key, revision);
                     lockRequest.lock.deletedAt = revision;

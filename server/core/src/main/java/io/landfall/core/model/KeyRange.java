@@ -4,8 +4,7 @@ import io.landfall.core.wire.Bytes;
 
 /// The keys from `start` up to but not including `end`. It is empty unless `start` is below `end`.
 public record KeyRange(Bytes start, Bytes end) {
-    /// Keys are UTF-8, which never has this byte.
-    public static final Bytes AFTER_ALL_KEYS = new Bytes(new byte[] {(byte) 0xFF});
+    private static final Bytes AFTER_ALL_KEYS = new Bytes(new byte[] {InternalKeys.MARK});
 
     /// The keys that meet all three conditions. An empty one is no condition.
     public static KeyRange of(Bytes prefix, Bytes start, Bytes end) {

@@ -27,6 +27,10 @@ public record Part(long revision, List<Touch> touches) {
             return !(action instanceof Action.None);
         }
 
+        public void write(Encoder out) {
+            action.write(out.bytes(key).signed(revision));
+        }
+
         public static Touch read(Decoder in) {
             return new Touch(in.bytes(), in.signed(), Action.read(in));
         }
@@ -61,10 +65,7 @@ public record Part(long revision, List<Touch> touches) {
     }
 
     public void write(Encoder out) {
-        out.signed(revision)
-                .list(
-                        touches,
-                        (touch, o) -> touch.action.write(o.bytes(touch.key).signed(touch.revision)));
+        out.signed(revision).list(touches, Touch::write);
     }
 
     /// How many keys a body has, without decoding it.

@@ -2,6 +2,8 @@ package io.landfall.core.runtime;
 
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.wire.Bytes;
 import java.util.function.Consumer;
 
@@ -62,6 +64,12 @@ public interface GroupContext {
     void send(int group, Message message);
 
     void reply(ReplyAddress to, Message message);
+
+    /// Submits a transaction of the group's own, as a gateway would. The outcome is pending if none comes within its
+    /// wait.
+    default void submit(ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {
+        throw new UnsupportedOperationException("this group is in no cluster");
+    }
 
     /// Changes whenever the group's leader may have, so that what was sent to it should be sent again.
     int route(int group);

@@ -69,6 +69,9 @@ public interface GroupRows {
     /// @param mostBytes a longer row may be cut to this length
     void lookUp(Bytes key, int mostBytes, Consumer<byte @Nullable []> found);
 
+    /// Reads for the group's own work. `reader` runs on another thread, and must bound what it reads.
+    <T> void read(Function<View, T> reader, Consumer<T> result);
+
     /// Reads the answer to a request. `reader` runs on another thread, and may be stopped and run again. There is no
     /// result if the asker has gone, or has been told that there is no room for the answer.
     void read(ReplyAddress asker, Function<View, Optional<Message>> reader, Consumer<Optional<Message>> result);

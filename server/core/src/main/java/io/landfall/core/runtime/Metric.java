@@ -59,6 +59,10 @@ public enum Metric {
     /// A request for an ID behind the horizon, and one for changes that are no longer kept.
     EXPIRED,
     FELL_BEHIND,
+    /// A key has expired, and how long after its deadline. One could not, because an add of its timer cannot apply.
+    LAPSE,
+    LAPSE_MICROS,
+    LAPSE_STUCK,
     /// A large value was overwritten between finding its key and fetching it.
     READ_AGAIN,
     OVERLOADED,

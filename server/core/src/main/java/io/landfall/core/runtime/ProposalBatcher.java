@@ -9,6 +9,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Packs a leader's decisions into log entries, and holds its answers until they are true.
@@ -160,6 +162,21 @@ public final class ProposalBatcher {
         holdsTask = true;
     }
 
+    /// Reads rows that hold all that has been decided so far, and perhaps more. `reader` runs on another thread. There
+    /// is
+    /// no result if the term ends first.
+    public <T> void readRows(Function<GroupRows.View, T> reader, Consumer<T> result) {
+        hold(() -> replica.save(() -> {
+            if (!ended) {
+                context.rows().read(reader, found -> {
+                    if (!ended) {
+                        result.accept(found);
+                    }
+                });
+            }
+        }));
+    }
+
     public void answer(ReplyAddress to, Message message) {
         add(new HeldAnswer(to, message));
         request();
@@ -227,7 +244,8 @@ public final class ProposalBatcher {
         beforeEach = task;
     }
 
-    void atEnd(Runnable task) {
+    /// Runs the task when the term ends.
+    public void atEnd(Runnable task) {
         atEnd.add(task);
     }
 

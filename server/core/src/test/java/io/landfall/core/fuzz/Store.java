@@ -71,6 +71,11 @@ final class Store implements GroupRows {
     }
 
     @Override
+    public <T> void read(Function<View, T> reader, Consumer<T> result) {
+        member.schedule(dice.below(dice.pick(1, 300) * MILLI), () -> result.accept(reader.apply(tables)));
+    }
+
+    @Override
     public void read(ReplyAddress asker, Function<View, Optional<Message>> reader, Consumer<Optional<Message>> result) {
         if (member.owesAnAnswerTo(asker)) {
             member.schedule(dice.below(dice.pick(1, 300) * MILLI), () -> result.accept(reader.apply(tables)));

@@ -61,6 +61,15 @@ final class PrometheusMetrics {
 
     private void addTransactions(MetricsSnapshot readings) {
         events("outcomes", "Attempts that this node's coordinators ran to an outcome.", "outcome", OUTCOMES);
+        counter("expired_keys", "Keys that have expired, in the collections that it leads.", count("lapse"));
+        counter(
+                "expiry_delay_seconds",
+                "How long after their deadlines those were deleted, in all.",
+                count("lapse_micros") / 1e6);
+        counter(
+                "expiry_failures",
+                "Times that a key could not expire, because an add could not apply.",
+                count("lapse_stuck"));
         events("conflicts", "Times that a transaction met a rival.", "kind", CONFLICTS);
         counter("overloads", "Calls that were refused for overload.", count("overloaded"));
         counter(

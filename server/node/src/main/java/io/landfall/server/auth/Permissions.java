@@ -100,6 +100,7 @@ final class Permissions implements Caller {
             for (int i = 0; i < transaction.partCount(); i++) {
                 require(WRITE, transaction.collection(i));
             }
+            transaction.forEachCollectionOnExpiry(collection -> require(WRITE, collection));
             requireOwn(transaction.id());
         } else if (call.kind() == Call.RequestCase.READ) {
             // A turn keeps writers waiting.

@@ -351,7 +351,8 @@ final class ClusterPage {
                             .setCollection(requireNonNull(known.group(part.collection()))
                                     .name())
                             .setRevision(revision);
-                    requireNonNull(requireNonNull(writes.get(part.collection())).get(revision))
+                    ResponseMapper.shown(requireNonNull(requireNonNull(writes.get(part.collection()))
+                                    .get(revision)))
                             .forEach(write -> change.addWrites(ResponseMapper.inDetail(write)));
                     transaction.addChanges(change);
                 }

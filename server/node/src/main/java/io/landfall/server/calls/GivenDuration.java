@@ -31,10 +31,14 @@ record GivenDuration(long seconds, int nanos) {
 
     /// Rounds up, so that a tiny duration does not become none.
     int millis(String what, java.time.Duration most) {
+        return Math.toIntExact(longMillis(what, most));
+    }
+
+    long longMillis(String what, java.time.Duration most) {
         long millis = Math.clamp(seconds, -1, Integer.MAX_VALUE) * 1000L + Math.ceilDiv(nanos, 1_000_000);
         if (seconds < 0 || nanos < 0 || millis > most.toMillis()) {
             throw ApiException.invalid("the " + what + " must be between 0 and " + most.toSeconds() + " s");
         }
-        return (int) millis;
+        return millis;
     }
 }

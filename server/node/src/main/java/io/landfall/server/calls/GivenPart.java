@@ -8,9 +8,11 @@ import io.landfall.api.Add;
 import io.landfall.api.Check;
 import io.landfall.api.Delete;
 import io.landfall.api.Put;
+import io.landfall.core.directory.Catalog;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.Value;
+import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Encoder;
 import io.landfall.server.common.ApiException;
 import java.io.IOException;
@@ -19,12 +21,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// One part of a transaction as a client gave it, with its keys and values left in the request.
 ///
 /// Invariant: [#body] gives what [Part#write] would, with the actions in their order and then the keys that are only
-/// checked. Stored fingerprints are of those bytes.
+/// checked, and then the timers. Stored fingerprints are of those bytes.
 final class GivenPart {
     private static final int PUT = io.landfall.api.Action.PUT_FIELD_NUMBER << FIELD | SIZED;
     private static final int DELETE = io.landfall.api.Action.DELETE_FIELD_NUMBER << FIELD | SIZED;
@@ -52,6 +55,14 @@ final class GivenPart {
         long min = Long.MIN_VALUE;
         long max = Long.MAX_VALUE;
 
+        @Nullable
+        GivenTimer timer;
+
+        GivenTimer timer() {
+            timer = timer == null ? new GivenTimer() : timer;
+            return timer;
+        }
+
         void readKey(ProtoReader fields) throws IOException {
             keyAt = fields.text().at;
             keyLength = fields.length;
@@ -67,6 +78,9 @@ final class GivenPart {
     private final byte[] request;
     private final List<Touch> checks = new ArrayList<>(4);
     private final List<Touch> actions = new ArrayList<>(4);
+    /// Those of the actions whose keys expire.
+    private List<Touch> expiring = List.of();
+
     private String collection = "";
     private boolean hasRevision;
     private long revision;
@@ -83,11 +97,35 @@ final class GivenPart {
                     revision = fields.in.readUInt64();
                 }
                 case io.landfall.api.Part.CHECKS_FIELD_NUMBER << FIELD | SIZED -> checks.add(readCheck(fields));
-                case io.landfall.api.Part.ACTIONS_FIELD_NUMBER << FIELD | SIZED -> actions.add(readAction(fields));
+                case io.landfall.api.Part.ACTIONS_FIELD_NUMBER << FIELD | SIZED -> add(readAction(fields));
                 default -> throw ProtoReader.unknown(tag, io.landfall.api.Part.getDescriptor());
             }
         }
         fields.leave(outer);
+    }
+
+    private void add(Touch action) {
+        actions.add(action);
+        if (action.timer != null) {
+            expiring = expiring.isEmpty() ? new ArrayList<>() : expiring;
+            expiring.add(action);
+        }
+    }
+
+    /// Names each collection that it writes when its keys expire.
+    void forEachCollectionOnExpiry(Consumer<String> visitor) {
+        for (int i = 0; i < expiring.size(); i++) {
+            expiring.get(i).timer().forEachCollection(collection, visitor);
+        }
+    }
+
+    /// What the rows of its timers repeat of the request.
+    int repeatedBytes() {
+        int bytes = 0;
+        for (int i = 0; i < expiring.size(); i++) {
+            bytes += expiring.get(i).keyLength;
+        }
+        return bytes;
     }
 
     String collection() {
@@ -95,11 +133,11 @@ final class GivenPart {
     }
 
     int checksAndActions() {
-        return checks.size() + actions.size();
+        return checks.size() + actions.size() + expiring.size();
     }
 
     /// Checks the part, and encodes it for its collection.
-    byte[] body(Encoder scratch) {
+    byte[] body(Encoder scratch, Catalog catalog) {
         if (checksAndActions() == 0 && !hasRevision) {
             throw ApiException.invalid(
                     "the part for '" + collection + "' is empty; give it checks or actions, or leave it out");
@@ -107,9 +145,13 @@ final class GivenPart {
         List<Touch> touches = eachKeyOnce();
         scratch.clear()
                 .signed(hasRevision ? RequestMapper.revision(revision) : Part.UNCHECKED)
-                .number(touches.size());
+                .number(touches.size() + expiring.size());
         for (int i = 0; i < touches.size(); i++) {
             write(touches.get(i), scratch);
+        }
+        for (int i = 0; i < expiring.size(); i++) {
+            Touch put = expiring.get(i);
+            put.timer().touch(collection, Bytes.of(keyOf(put)), catalog).write(scratch);
         }
         return scratch.toArray();
     }
@@ -237,6 +279,8 @@ final class GivenPart {
                     put.value = Value.INT;
                     put.number = fields.in.readSInt64();
                 }
+                case Put.TTL_FIELD_NUMBER << FIELD | SIZED -> put.timer().readTtl(fields);
+                case Put.ON_EXPIRY_FIELD_NUMBER << FIELD | SIZED -> put.timer().readAdd(fields);
                 default -> throw ProtoReader.unknown(tag, Put.getDescriptor());
             }
         }

@@ -12,6 +12,7 @@ import io.landfall.server.common.RequestLimits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// A [Transaction] as a client gave it, read from its encoding. It is well formed and has no unknown field. All other
@@ -91,6 +92,11 @@ public final class GivenTransaction {
 
     public String collection(int part) {
         return parts.get(part).collection();
+    }
+
+    /// Names each collection that a part writes when its keys expire.
+    public void forEachCollectionOnExpiry(Consumer<String> visitor) {
+        parts.forEach(part -> part.forEachCollectionOnExpiry(visitor));
     }
 
     /// Goes by the shortest encoding, since some libraries also send the fields that are at their defaults.

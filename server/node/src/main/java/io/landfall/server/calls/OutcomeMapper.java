@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
+import com.google.protobuf.util.Durations;
 import io.landfall.api.Add;
 import io.landfall.api.Delete;
 import io.landfall.api.PartOutcome;
@@ -11,14 +12,19 @@ import io.landfall.api.Put;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.Closure;
+import io.landfall.core.model.InternalKeys;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
+import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// Turns a [TransactionOutcome] into the API's form.
 final class OutcomeMapper {
@@ -27,7 +33,7 @@ final class OutcomeMapper {
     /// Whether the catalog can name every collection in it.
     static boolean canName(TransactionOutcome outcome, Catalog catalog) {
         for (TransactionOutcome.Share part : outcome.parts()) {
-            if (catalog.group(part.collection()) == null) {
+            if (catalog.group(part.collection()) == null || !canNameTimers(part.partState(), catalog)) {
                 return false;
             }
         }
@@ -42,7 +48,7 @@ final class OutcomeMapper {
         for (TransactionOutcome.Share part : outcome.parts()) {
             String collection = requireNonNull(catalog.group(part.collection())).name();
             PartState shown = out.getWithoutRevisions() ? new PartState.Committed(0) : part.partState();
-            out.addParts(part(outcome.kind(), shown).setCollection(collection));
+            out.addParts(part(outcome.kind(), shown, catalog).setCollection(collection));
         }
         switch (outcome.kind()) {
             case COMMITTED -> out.setOutcome(io.landfall.api.Outcome.Kind.COMMITTED);
@@ -93,7 +99,7 @@ final class OutcomeMapper {
         return out;
     }
 
-    private static PartOutcome.Builder part(TransactionOutcome.Kind kind, PartState partState) {
+    private static PartOutcome.Builder part(TransactionOutcome.Kind kind, PartState partState, Catalog catalog) {
         PartOutcome.Builder out = PartOutcome.newBuilder().setState(PartOutcome.State.NOT_LANDED);
         return switch (partState) {
             case PartState.Committed(long revision)
@@ -106,24 +112,63 @@ final class OutcomeMapper {
                 out.setState(PartOutcome.State.LANDED).setRevision(revision);
             case PartState.Refused(Reason reason, Bytes key) ->
                 out.setReason(reason(reason))
-                        .setKeyBytes(ResponseMapper.wrap(key))
+                        .setKeyBytes(ResponseMapper.wrap(InternalKeys.shown(key)))
                         .setSaturated(reason == Reason.SATURATED);
             case PartState.Dropped(Reason reason, Bytes key, byte[] body) ->
                 out.setReason(reason(reason))
-                        .setKeyBytes(ResponseMapper.wrap(key))
+                        .setKeyBytes(ResponseMapper.wrap(InternalKeys.shown(key)))
                         .addAllActions(
-                                kind == TransactionOutcome.Kind.PARTIAL && body.length > 0 ? actions(body) : List.of());
+                                kind == TransactionOutcome.Kind.PARTIAL && body.length > 0
+                                        ? actions(body, catalog)
+                                        : List.of());
             case PartState.Staged _ -> out.setState(PartOutcome.State.STAGED);
             case PartState.Absent _, PartState.Revoked _ ->
                 kind == TransactionOutcome.Kind.PENDING ? out.setState(PartOutcome.State.UNKNOWN) : out;
         };
     }
 
-    private static List<io.landfall.api.Action> actions(byte[] body) {
-        return Part.decode(body).touches().stream()
-                .filter(Part.Touch::writes)
-                .map(OutcomeMapper::action)
+    private static List<io.landfall.api.Action> actions(byte[] body, Catalog catalog) {
+        List<Part.Touch> writes =
+                Part.decode(body).touches().stream().filter(Part.Touch::writes).toList();
+        Map<Bytes, Timer> timers = timers(writes);
+        return writes.stream()
+                .filter(touch -> !InternalKeys.contain(touch.key()))
+                .map(touch -> withTimer(action(touch), timers.get(touch.key()), catalog))
                 .toList();
+    }
+
+    /// By the keys that expire.
+    private static Map<Bytes, Timer> timers(List<Part.Touch> touches) {
+        Map<Bytes, Timer> timers = new HashMap<>();
+        for (Part.Touch touch : touches) {
+            if (Timer.isRow(touch.key()) && touch.action() instanceof Action.Put(Value.Binary value)) {
+                timers.put(Timer.keyOf(touch.key()), Timer.of(value));
+            }
+        }
+        return timers;
+    }
+
+    private static boolean canNameTimers(PartState partState, Catalog catalog) {
+        return !(partState instanceof PartState.Dropped dropped && dropped.body().length > 0)
+                || timers(Part.decode(dropped.body()).touches()).values().stream()
+                        .flatMap(timer -> timer.adds().stream())
+                        .allMatch(add -> catalog.group(add.collection()) != null);
+    }
+
+    private static io.landfall.api.Action withTimer(
+            io.landfall.api.Action action, @Nullable Timer timer, Catalog catalog) {
+        if (timer == null) {
+            return action;
+        }
+        Put.Builder put = action.getPut().toBuilder().setTtl(Durations.fromMillis(timer.ttlMillis()));
+        for (Timer.Add add : timer.adds()) {
+            put.addOnExpiryBuilder()
+                    .setCollection(
+                            requireNonNull(catalog.group(add.collection())).name())
+                    .setKeyBytes(ResponseMapper.wrap(add.key()))
+                    .setDelta(add.delta());
+        }
+        return action.toBuilder().setPut(put).build();
     }
 
     private static io.landfall.api.Action action(Part.Touch touch) {

@@ -60,7 +60,7 @@ public final class RequestMapper {
         Scratch scratch = SCRATCH.get();
         List<byte[]> bodies = new ArrayList<>(given.partCount());
         for (int i = 0; i < given.partCount(); i++) {
-            bodies.add(given.parts.get(i).body(scratch.buffer));
+            bodies.add(given.parts.get(i).body(scratch.buffer, catalog));
             scratch.buffer.recycle();
         }
         List<Integer> collections = new ArrayList<>(bodies.size());
@@ -227,12 +227,15 @@ public final class RequestMapper {
             throw given.wrongPartCount();
         }
         int keys = 0;
+        int repeatedBytes = 0;
         for (int i = 0; i < given.partCount(); i++) {
             keys += given.parts.get(i).checksAndActions();
+            repeatedBytes += given.parts.get(i).repeatedBytes();
         }
-        if (keys > RequestLimits.KEYS || given.isLongerThan(RequestLimits.TRANSACTION_BYTES)) {
+        if (keys > RequestLimits.KEYS || given.isLongerThan(RequestLimits.TRANSACTION_BYTES - repeatedBytes)) {
             throw ApiException.invalid("the transaction is too large: it may have " + RequestLimits.KEYS
-                    + " checks and actions, and 1 MiB in all; split it");
+                    + " checks and actions, and 1 MiB in all"
+                    + (repeatedBytes > 0 ? ", and a key that expires counts twice" : "") + "; split it");
         }
     }
 

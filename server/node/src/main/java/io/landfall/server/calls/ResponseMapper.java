@@ -10,8 +10,11 @@ import io.landfall.api.Write;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Change;
+import io.landfall.core.model.InternalKeys;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
+import java.util.List;
+import java.util.stream.Stream;
 
 /// Turns what collections answer into the API's form.
 public final class ResponseMapper {
@@ -32,7 +35,7 @@ public final class ResponseMapper {
             io.landfall.api.Change.Builder out = io.landfall.api.Change.newBuilder()
                     .setRevision(change.revision())
                     .setTransactionBytes(wrap(change.transaction()));
-            change.writes().forEach(write -> out.addWrites(detail ? inDetail(write) : write(write)));
+            shown(change.writes()).forEach(write -> out.addWrites(detail ? inDetail(write) : write(write)));
             response.addChanges(out);
         }
         return response.build();
@@ -47,6 +50,11 @@ public final class ResponseMapper {
 
     static ByteString wrap(Bytes bytes) {
         return UnsafeByteOperations.unsafeWrap(bytes.array());
+    }
+
+    /// Those that a client may see.
+    static Stream<Change.Write> shown(List<Change.Write> writes) {
+        return writes.stream().filter(write -> !InternalKeys.contain(write.key()));
     }
 
     static Write.Builder inDetail(Change.Write write) {

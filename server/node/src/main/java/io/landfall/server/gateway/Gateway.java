@@ -8,6 +8,7 @@ import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.LeaderRunner;
 import io.landfall.core.runtime.SequenceMap;
 import io.landfall.replication.loop.Loop;
@@ -153,6 +154,19 @@ public final class Gateway {
             Consumer<ToGateway> answered,
             Runnable timedOut) {
         ask(new SimpleErrand(requester, group, request, answered, timedOut), deadlineNanos);
+    }
+
+    /// For a transaction that no client has asked for. Any answer but its own outcome counts as pending.
+    public void submitOwn(int shard, ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {
+        TransactionOutcome unknown = TransactionOutcome.pending(List.of());
+        ask(
+                Requester.NODE,
+                shard,
+                submit,
+                loop().nanoTime() + MILLISECONDS.toNanos(submit.waitMillis()),
+                answer -> outcome.accept(
+                        answer instanceof ToGateway.OutcomeReply reply && !reply.reused() ? reply.outcome() : unknown),
+                () -> outcome.accept(unknown));
     }
 
     public void answered(long call, ToGateway answer) {

@@ -47,6 +47,7 @@ public final class LocalGroups implements StateMachine.Factory {
     private final BalancingSettings balancing;
     private final Catalog founded;
     private final LongSupplier wallMicros;
+    private final OwnSubmits submits;
 
     private final Map<Integer, GroupStateMachine> byGroup = new ConcurrentHashMap<>();
 
@@ -59,7 +60,9 @@ public final class LocalGroups implements StateMachine.Factory {
             ProtocolSettings settings,
             BalancingSettings balancing,
             Catalog founded,
-            LongSupplier wallMicros) {
+            LongSupplier wallMicros,
+            OwnSubmits submits) {
+        this.submits = submits;
         this.wallMicros = wallMicros;
         this.loops = loops;
         byLoop = loops.stream()
@@ -96,7 +99,8 @@ public final class LocalGroups implements StateMachine.Factory {
                 memories.get(loop),
                 requests,
                 settings,
-                wallMicros);
+                wallMicros,
+                submits);
         Replica replica = store.readNow(group, view -> load(host, StoredRows.view(view)));
         // A member that has left its group would otherwise keep its open parts for ever, and uncharged.
         GroupStateMachine member = new GroupStateMachine(group, services, host, replica, () -> {

@@ -2,6 +2,9 @@ package io.landfall.server.group;
 
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.InternalKeys;
+import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.MemoryAccount;
@@ -36,6 +39,7 @@ final class LoopGroupContext implements GroupContext {
     private final ProtocolSettings settings;
     private final SizeLimits sizes;
     private final LongSupplier wallMicros;
+    private final OwnSubmits submits;
     private final ReplyAddress address;
     private final ContentionStats contention = new ContentionStats();
 
@@ -52,7 +56,9 @@ final class LoopGroupContext implements GroupContext {
             LoopMemory memory,
             OpenRequests requests,
             ProtocolSettings settings,
-            LongSupplier wallMicros) {
+            LongSupplier wallMicros,
+            OwnSubmits submits) {
+        this.submits = submits;
         this.wallMicros = wallMicros;
         this.group = group;
         bus = services.bus();
@@ -166,6 +172,11 @@ final class LoopGroupContext implements GroupContext {
     }
 
     @Override
+    public void submit(ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {
+        submits.submit(bus.loop().index(), submit, outcome);
+    }
+
+    @Override
     public int route(int toGroup) {
         return leaderCache.version(toGroup);
     }
@@ -186,7 +197,7 @@ final class LoopGroupContext implements GroupContext {
     @Override
     public void conflict(Metric metric, Bytes key) {
         mark(metric);
-        contention.add(key, bus.loop());
+        contention.add(InternalKeys.shown(key), bus.loop());
     }
 
     OpenRequests requests() {

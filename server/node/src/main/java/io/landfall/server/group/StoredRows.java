@@ -48,6 +48,11 @@ public final class StoredRows implements GroupRows {
     }
 
     @Override
+    public <T> void read(Function<View, T> reader, Consumer<T> result) {
+        then(store.read(group, rows -> reader.apply(view(rows))), loop, result);
+    }
+
+    @Override
     public void read(ReplyAddress asker, Function<View, Optional<Message>> reader, Consumer<Optional<Message>> result) {
         OpenRequests.Request request = requests.find(asker);
         if (request == null) {

@@ -63,6 +63,18 @@ class PermissionsTest {
     }
 
     @Test
+    void anExpiryMayAddOnlyWhereItsTokenMayWrite() throws Exception {
+        String writer = secured.bearer("", "write:orders-");
+        String put =
+                "{'id': 'a', 'parts': [{'collection': 'orders-1', 'actions': [{'put': {'key': 'k', 'int': 1, 'ttl': '1s',"
+                        + " 'onExpiry': [{'key': 'n'}, {'collection': 'orders-2', 'key': 'n'}]}}]}]}";
+        assertThat(post("/v1/transactions", writer, put.replace("orders-2", "invoices")))
+                .isEqualTo(PERMISSION_DENIED);
+        assertThat(secured.node.calls).isEmpty();
+        assertThat(post("/v1/transactions", writer, put)).isEqualTo(OK);
+    }
+
+    @Test
     void onlyAnAdministratorOfThePrefixCreatesCollections() throws Exception {
         assertThat(send(HttpMethod.PUT, "/v1/collections/orders-1", secured.bearer("", "write"), "")
                         .code())

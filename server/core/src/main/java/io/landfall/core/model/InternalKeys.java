@@ -1,0 +1,25 @@
+package io.landfall.core.model;
+
+import io.landfall.core.wire.Bytes;
+
+/// Keys that parts touch like any other, and that no client may see. They start with a byte that UTF-8 never has, so
+/// they lie beyond every scan. The second byte is their kind.
+public final class InternalKeys {
+    static final byte MARK = (byte) 0xFF;
+    static final byte TIMER = 1;
+
+    private InternalKeys() {}
+
+    public static boolean contain(Bytes key) {
+        return !key.isEmpty() && key.array()[0] == MARK;
+    }
+
+    /// What to name to a client in place of a key, which may be internal.
+    public static Bytes shown(Bytes key) {
+        return Timer.isRow(key) ? Timer.keyOf(key) : key;
+    }
+
+    static boolean isOfKind(Bytes key, byte kind) {
+        return contain(key) && key.array().length > 1 && key.array()[1] == kind;
+    }
+}

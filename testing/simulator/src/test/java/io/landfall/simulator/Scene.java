@@ -1,0 +1,114 @@
+package io.landfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Faults;
+import io.landfall.api.Outcome;
+import io.landfall.checker.Conditions;
+import io.landfall.checker.History;
+import io.landfall.simulator.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/// An idle simulated cluster, to which a test makes calls in protobuf's text format.
+final class Scene implements AutoCloseable {
+    final World world = new World(1);
+    final SimulatedCluster cluster;
+
+    private final Calls calls;
+    private int ids;
+
+    Scene(String... collections) {
+        Plan plan = Plans.idle(2, List.of(collections));
+        cluster = new SimulatedCluster(world, plan);
+        calls = new Calls(world, cluster, new Diary(world, History.builder(Conditions.ANY_FAULTS), null));
+        cluster.members().forEach(Host::start);
+        SimulatedWorkload workload = new SimulatedWorkload(world, plan, calls);
+        plan.collections().forEach(workload::create);
+        assertThat(world.runUntil(() -> workload.collections().size() == collections.length, Simulation.PATIENCE))
+                .isTrue();
+        pass(10);
+    }
+
+    /// The result waits for the answer.
+    Supplier<Answer> start(String call) {
+        List<Answer> answers = new ArrayList<>();
+        calls.send(
+                parse(call, Call.class).toBuilder().setDeadlineMillis(30_000), result -> answers.add(result.heard()));
+        return () -> {
+            var _ = world.runUntil(() -> !answers.isEmpty(), Simulation.PATIENCE);
+            return answers.getFirst();
+        };
+    }
+
+    Answer call(String call) {
+        return start(call).get();
+    }
+
+    Supplier<Answer> startSubmit(String fields) {
+        return start("submit { id: 't" + ids++ + "' " + fields + " }");
+    }
+
+    Answer submit(String fields) {
+        return startSubmit(fields).get();
+    }
+
+    void commit(String fields) {
+        Answer answer = submit(fields);
+        assertThat(answer.getOutcome().getOutcome()).as("%s", answer).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    /// Each as `key=integer`.
+    List<String> keys(String collection) {
+        Answer answer = call("scan { limit: 10000 collection: '" + collection + "' }");
+        assertThat(answer.hasScan()).as("%s", answer).isTrue();
+        return answer.getScan().getEntriesList().stream()
+                .map(entry -> entry.getKey() + "=" + entry.getInt())
+                .toList();
+    }
+
+    void setFaults(String faults) {
+        cluster.running()
+                .forEach(host -> host.machine
+                        .process()
+                        .after(0, () -> host.nodeService().setFaults(parse(faults, Faults.class))));
+        pass(0.01);
+    }
+
+    long count(String event) {
+        return cluster.running().stream()
+                .mapToLong(host -> host.status().getCountersOrDefault(event, 0))
+                .sum();
+    }
+
+    void pass(double seconds) {
+        world.runFor(Duration.ofMillis((long) (1000 * seconds)));
+    }
+
+    static String part(String collection, String fields) {
+        return "parts { collection: '" + collection + "' " + fields + " }";
+    }
+
+    static String put(String key, long value, String more) {
+        return "actions { put { key: '" + key + "' int: " + value + " " + more + " } }";
+    }
+
+    private static <T extends Message> T parse(String text, Class<T> type) {
+        try {
+            return TextFormat.parse(text, type);
+        } catch (TextFormat.ParseException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        cluster.switchOff();
+    }
+}
