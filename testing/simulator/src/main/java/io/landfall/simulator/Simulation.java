@@ -84,6 +84,7 @@ public final class Simulation {
     private final Life life;
     private final Visitor visitor;
     private final boolean hasFormerMembers;
+    private final boolean prefersZones;
     private final FaultBudget budget;
     private final Outages outages;
     private final Operator operator;
@@ -97,6 +98,7 @@ public final class Simulation {
             world.limitMessages(SMALL_MESSAGE_BYTES);
         }
         hasFormerMembers = seed >= FIRST_WITH_FORMER_MEMBERS;
+        prefersZones = Math.abs(seed) >= 10_000 && !hasFormerMembers && Math.abs(seed) % 7 == 3;
         Plan drawn = Plan.draw(world);
         plan = seed < 0 ? drawn.relayed(20 * Math.floorMod(seed, 3)) : hasFormerMembers ? drawn.calm() : drawn;
         boolean skewed = plan.faults().contains(Fault.CLOCK_SKEW);
@@ -238,6 +240,9 @@ public final class Simulation {
         nemesis.start();
         if (plan.retention()) {
             retainer.start(workload);
+        }
+        if (prefersZones) {
+            new ZonePreferrer(world, cluster, diary).start(workload);
         }
         for (int i = 0; i < REPAIRERS; i++) {
             new Repairer(world, calls, workload, nemesis).start();

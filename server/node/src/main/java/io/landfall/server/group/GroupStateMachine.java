@@ -7,6 +7,7 @@ import io.landfall.core.ledger.LedgerReplica;
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToCollection;
+import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.Retention;
 import io.landfall.core.runtime.LeaderLog;
@@ -56,6 +57,9 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
     private int messagesLed;
     private long revisionAtLastLook = -1;
 
+    /// The last four nodes that asked this leader anything, each as its ID plus one, in 16 bits.
+    private long lastAskers;
+
     GroupStateMachine(int group, LoopServices services, LoopGroupContext host, Replica replica, Runnable whenClosed) {
         this.whenClosed = whenClosed;
         this.group = group;
@@ -94,6 +98,7 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
             keepForSuccessor(letter);
         } else if (runner != null) {
             messagesLed++;
+            noteAsker(letter.from().node());
             return runner.receive(letter.from(), letter.message());
         } else if (leader != bus.self()) {
             bus.redirect(letter, group, leader);
@@ -101,6 +106,23 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
             keepIfThereIsRoom(letter);
         }
         return false;
+    }
+
+    private void noteAsker(int node) {
+        if ((char) lastAskers != (char) (node + 1)) {
+            lastAskers = lastAskers << Character.SIZE | (char) (node + 1);
+        }
+    }
+
+    /// The end of a term drops the requests that were open. A node that is no member would find that out from its next
+    /// request, which in a large cluster may be far off, or from half a second of silence.
+    private void tellLastAskers() {
+        for (; lastAskers != 0; lastAskers >>>= Character.SIZE) {
+            int node = (char) lastAskers - 1;
+            if (node >= 0 && node != bus.self() && !leaderCache.members(group).contains(node)) {
+                bus.reply(new ReplyAddress(node, -1, 0), group, new ToGateway.NotLeader(group, leader));
+            }
+        }
     }
 
     /// Any other message finds the replica as new as all that this leader has answered.
@@ -237,6 +259,9 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
     public void leaderChanged(int node) {
         leader = node;
         leaderCache.seen(group, node);
+        if (node >= 0 && node != bus.self()) {
+            tellLastAskers();
+        }
         if (node != bus.self()) {
             receiveEarly();
         }

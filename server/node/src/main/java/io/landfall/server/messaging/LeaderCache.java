@@ -74,7 +74,7 @@ public final class LeaderCache {
         return route(group).firstHand;
     }
 
-    List<Integer> members(int group) {
+    public List<Integer> members(int group) {
         Catalog.Group placed = catalog.get().group(group);
         return placed == null ? List.of() : placed.members();
     }
