@@ -23,8 +23,6 @@ Each cell puts its shards on as few nodes as lead 16,000 messages a second on th
 
 ## What that showed to be wrong
 
-The mends in this section are written, and are not yet part of the product.
-
 **A handover kept other cells waiting.** The end of a term drops open requests, and a node that is no member learned of it only from silence. The former leader now tells its last four callers. In the simulator the longest read across a handover fell from 716 to 33 ms.
 
 **New collections went to the nodes with fewest homes.** Gathered cells always have such nodes, so they got too many, and about 600 members were copied back in the middle of the next surge. The cell is now chosen by what it holds. Among the emptiest it is the one with least on that group's loop, shards included.

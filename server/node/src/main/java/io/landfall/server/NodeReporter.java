@@ -16,6 +16,7 @@ import io.landfall.server.catalog.VersionAges;
 import io.landfall.server.group.LocalGroups;
 import io.landfall.server.messaging.MessageBus;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,8 @@ final class NodeReporter {
     private boolean moving;
     private boolean wasFull;
     private int busyGlances;
-    private Report.Condition reportedCondition = Report.Condition.SOUND;
+    private DoubleSummaryStatistics strains = new DoubleSummaryStatistics();
+    private boolean wasSound = true;
 
     NodeReporter(MessageBus bus, CatalogCache catalog, Groups groups, LocalGroups members, BalancingSettings settings) {
         this.bus = bus;
@@ -101,6 +103,7 @@ final class NodeReporter {
         ages.seen(known.version(), now);
         heardNanos = heardAPeer.getAndSet(false) ? now : heardNanos;
         boolean canHoldGroups = !groups.isStalled() && now - heardNanos < DEAF_AFTER_NANOS;
+        strains.accept(bus.loop().strain());
         busyGlances = bus.loop().strain() > STRAINED_SHARE ? busyGlances + 1 : 0;
         boolean hasNews = known.version() != seenVersion || owesWord(known, catalog.savedVersion());
         if (canHoldGroups && (moving || hasNews || isDue() || catalog.couldTakeAFirstLease())) {
@@ -167,7 +170,8 @@ final class NodeReporter {
                             describe(led),
                             mostGroups,
                             condition()));
-            reportedCondition = condition();
+            wasSound = condition().isSound();
+            strains = new DoubleSummaryStatistics();
             reportedNanos = now;
             reportedVoters = voters;
             reportedSavedVersion = savedVersion;
@@ -234,13 +238,13 @@ final class NodeReporter {
     }
 
     private Report.Condition condition() {
-        return new Report.Condition(busyGlances >= STRAINED_GLANCES, groups.isShunned());
+        return new Report.Condition(
+                busyGlances >= STRAINED_GLANCES, groups.isShunned(), (int) (100 * strains.getAverage()));
     }
 
     /// Leaders that are gathered on this node must leave it at once, if it ceases to be sound.
     private boolean isDue() {
         return bus.loop().nanoTime() - reportedNanos >= periodNanos
-                || (reportedCondition.equals(Report.Condition.SOUND)
-                        && !condition().equals(reportedCondition));
+                || (wasSound && !condition().isSound());
     }
 }

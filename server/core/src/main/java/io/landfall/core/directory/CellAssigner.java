@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /// Decides which cell each group is bound for. That moves nothing by itself: [ReplicaBalancer] then takes the group
 /// there.
@@ -81,7 +82,7 @@ final class CellAssigner {
 
     /// Pairs the hottest cells with the coolest, and passes on one collection if that helps enough. [#level] may
     /// then send a cold one back.
-    void spreadHeat(List<Integer> cells) {
+    void spreadHeat(List<Integer> cells, IntPredicate mayTake) {
         List<Integer> coolestFirst = new ArrayList<>(cells);
         Map<Integer, Double> loads = new HashMap<>();
         cells.forEach(cell -> loads.put(cell, loadPerNode(cell)));
@@ -97,7 +98,7 @@ final class CellAssigner {
                     .filter(hysteresis::mayMove)
                     .min(comparingDouble(group -> peakAfter(group, to)))
                     .filter(group -> peakAfter(group, to) < limit)
-                    .filter(_ -> hysteresis.hasLasted("cell " + from))
+                    .filter(_ -> mayTake.test(to) && hysteresis.hasLastedForACopy("cell " + from))
                     .ifPresent(group -> {
                         hysteresis.moved(group);
                         draft.set(group.boundFor(to));

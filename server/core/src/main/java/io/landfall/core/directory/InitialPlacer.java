@@ -8,6 +8,7 @@ import io.landfall.core.directory.Catalog.Group;
 import io.landfall.core.directory.Catalog.Node;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
@@ -15,8 +16,21 @@ import java.util.function.Predicate;
 
 /// Decides where new groups live. Homes go round the nodes and machines, and a group lives in its home's cell.
 final class InitialPlacer {
+    /// With fewer collections than this for each node, going round the homes is even enough for the cells too.
+    private static final int FEW_FOR_A_NODE = 2;
+
+    /// A cell may be this much fuller than the emptiest, for its loops' sake. [CellAssigner] allows more.
+    private static final double CELL_SLACK = 1.04;
+
+    /// All collections together are about this many times the work of all shards.
+    private static final double WORK_OF_COLLECTIONS = 3;
+
+    private static final Comparator<Node> ANY_CELL = (_, _) -> 0;
+
     private InitialPlacer() {}
 
+    /// Every node works this out for itself, so its result must never change.
+    ///
     /// These groups count as born at once. If the forming is cut short, it has to be done again on empty nodes.
     static List<Event> found(List<Node> founders, IntToLongFunction runOf, int ledgerShards) {
         List<Node> nodes = new CellPlanner(founders).cutAfresh();
@@ -30,7 +44,7 @@ final class InitialPlacer {
                         cells.byNumber(),
                         shards,
                         _ -> false,
-                        _ -> false,
+                        ANY_CELL,
                         runOf)
                 .born());
         for (int shard = 0; shard < ledgerShards; shard++) {
@@ -41,7 +55,7 @@ final class InitialPlacer {
                             cells.byNumber(),
                             shards,
                             _ -> false,
-                            _ -> false,
+                            ANY_CELL,
                             runOf)
                     .born();
             shards.add(group);
@@ -53,17 +67,54 @@ final class InitialPlacer {
     /// @param candidates the nodes that may be chosen, by cell
     /// @param shares of the collections
     /// @param silent the nodes to avoid
-    /// @param full those of them that cannot be founders at all, and so come last
     static Group collection(
             Catalog catalog,
             FailureDomains failureDomains,
             Map<Integer, List<Node>> candidates,
             ReplicaCounts shares,
             Predicate<Node> silent,
-            Predicate<Node> full,
             IntToLongFunction runOf,
             String name) {
-        return group(catalog.groups().size(), name, failureDomains, candidates, shares, silent, full, runOf);
+        return group(
+                catalog.groups().size(),
+                name,
+                failureDomains,
+                candidates,
+                shares,
+                silent,
+                emptiestCellFirst(catalog, candidates, shares, silent),
+                runOf);
+    }
+
+    /// Homes say little of what a cell holds, since its leaders may be gathered. Of the emptiest cells, the one comes
+    /// first that has least on the new group's loop.
+    private static Comparator<Node> emptiestCellFirst(
+            Catalog catalog, Map<Integer, List<Node>> cells, ReplicaCounts collections, Predicate<Node> avoided) {
+        int all = cells.keySet().stream().mapToInt(collections::inCell).sum();
+        if (cells.size() == 1 || all < FEW_FOR_A_NODE * catalog.nodes().size()) {
+            return ANY_CELL;
+        }
+        int id = catalog.groups().size();
+        Map<Integer, Double> fullness = new HashMap<>();
+        Map<Integer, Double> onLoop = new HashMap<>();
+        for (int shard = 1; shard <= catalog.ledgerShards(); shard++) {
+            if ((id - shard) % ReplicaCounts.USUAL_LOOPS == 0) {
+                onLoop.merge(
+                        catalog.groups().get(shard).cell(),
+                        all / WORK_OF_COLLECTIONS / catalog.ledgerShards(),
+                        Double::sum);
+            }
+        }
+        cells.forEach((cell, nodes) -> {
+            onLoop.put(cell, (onLoop.getOrDefault(cell, 0.0) + collections.inCellOnLoopOf(id, cell)) / nodes.size());
+            if (!nodes.stream().allMatch(avoided)) {
+                fullness.put(cell, (double) collections.inCell(cell) / nodes.size());
+            }
+        });
+        double limit =
+                CELL_SLACK * fullness.values().stream().min(Double::compare).orElse(0.0);
+        return comparing((Node node) -> fullness.getOrDefault(node.cell(), 0.0) > limit)
+                .thenComparingDouble(node -> onLoop.getOrDefault(node.cell(), 0.0));
     }
 
     /// Gives a node's cell and all its groups to a new one. The old one is only draining, because it may hold the
@@ -99,9 +150,10 @@ final class InitialPlacer {
             Map<Integer, List<Node>> candidates,
             ReplicaCounts shares,
             Predicate<Node> silent,
-            Predicate<Node> full,
+            Comparator<Node> byCell,
             IntToLongFunction runOf) {
         Comparator<Node> fewestHomes = comparing(silent::test)
+                .thenComparing(byCell)
                 .thenComparingInt(shares::homes)
                 .thenComparingInt(node -> shares.homesOnLoopOf(id, node))
                 .thenComparingInt(shares::held)

@@ -28,7 +28,12 @@ final class LaneLoad {
     private static final int MOST_MOVES = 16;
 
     private final ToDoubleFunction<Group> load;
+    private final NodeSpeeds speeds;
+    private final double speedOfAll;
+
+    /// Each node's load, divided by its speed.
     private final Map<Integer, Double> total = new TreeMap<>();
+
     private final List<Group> collections = new ArrayList<>();
     /// Moved only as a last resort, since a shard's hand-over holds up a share of all bookings.
     private final List<Group> shards = new ArrayList<>();
@@ -36,15 +41,17 @@ final class LaneLoad {
     private final List<Integer> nodes;
     private double average;
 
-    LaneLoad(List<Integer> nodes, ToDoubleFunction<Group> load) {
+    LaneLoad(List<Integer> nodes, NodeSpeeds speeds, ToDoubleFunction<Group> load) {
         this.load = load;
+        this.speeds = speeds;
+        speedOfAll = nodes.stream().mapToDouble(speeds::of).sum();
         this.nodes = nodes;
         nodes.forEach(node -> total.put(node, 0.0));
     }
 
     void add(Group group, PlacementDraft.Kind kind, boolean mayMove) {
-        total.merge(group.home(), load(group), Double::sum);
-        average += load(group) / nodes.size();
+        total.merge(group.home(), loadOn(group.home(), group), Double::sum);
+        average += load(group) / speedOfAll;
         if (mayMove && kind != PlacementDraft.Kind.DIRECTORY) {
             (kind == PlacementDraft.Kind.SHARD ? shards : collections).add(group);
         }
@@ -52,8 +59,8 @@ final class LaneLoad {
 
     /// Counts the move as made.
     Move count(Move move) {
-        total.merge(move.group.home(), -load(move.group), Double::sum);
-        total.merge(move.to, load(move.group), Double::sum);
+        total.merge(move.group.home(), -loadOn(move.group.home(), move.group), Double::sum);
+        total.merge(move.to, loadOn(move.to, move.group), Double::sum);
         return move;
     }
 
@@ -95,9 +102,10 @@ final class LaneLoad {
                 .filter(group -> group.home() == from && load(group) > 0)
                 .flatMap(group ->
                         group.members().stream().filter(nodes::contains).map(to -> new Move(group, to)))
-                .filter(move -> load(move.group) < CLEARLY_LESS * (totalOf(from) - totalOf(move.to)))
-                .min(comparingDouble((Move move) ->
-                                Math.max(totalOf(from) - load(move.group), totalOf(move.to) + load(move.group)))
+                .filter(move -> loadOn(move.to, move.group) < CLEARLY_LESS * (totalOf(from) - totalOf(move.to)))
+                .min(comparingDouble((Move move) -> Math.max(
+                                totalOf(from) - loadOn(from, move.group),
+                                totalOf(move.to) + loadOn(move.to, move.group)))
                         .thenComparingDouble(move -> totalOf(move.to)));
     }
 
@@ -114,5 +122,9 @@ final class LaneLoad {
 
     private double load(Group group) {
         return load.applyAsDouble(group);
+    }
+
+    private double loadOn(int node, Group group) {
+        return load(group) / speeds.of(node);
     }
 }

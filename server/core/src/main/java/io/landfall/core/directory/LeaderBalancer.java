@@ -30,12 +30,17 @@ final class LeaderBalancer {
     private final List<Integer> nodes;
 
     LeaderBalancer(
-            PlacementDraft draft, MoveHysteresis hysteresis, List<Catalog.Node> among, List<Group> groups, int loops) {
+            PlacementDraft draft,
+            MoveHysteresis hysteresis,
+            List<Catalog.Node> among,
+            NodeSpeeds speeds,
+            List<Group> groups,
+            int loops) {
         this.draft = draft;
         this.hysteresis = hysteresis;
         nodes = among.stream().map(Catalog.Node::id).toList();
         for (int loop = 0; loop < loops; loop++) {
-            lanes.add(new LaneLoad(nodes, this::load));
+            lanes.add(new LaneLoad(nodes, speeds, this::load));
         }
         double usual = groups.stream()
                 .filter(group -> draft.kindOf(group) == PlacementDraft.Kind.COLLECTION)
@@ -52,15 +57,16 @@ final class LeaderBalancer {
         }
     }
 
-    void spread() {
+    /// @param isUrgent whether a node is too full to wait and see whether that lasts
+    void spread(boolean isUrgent) {
         if (nodes.stream().noneMatch(node -> hysteresis.isBusy(totalOf(node)))) {
             return;
         }
-        makeIfLasting("heat", separateHot());
+        makeIfLasting("heat", separateHot(), false);
         for (int loop = 0; loop < lanes.size(); loop++) {
             LaneLoad lane = lanes.get(loop);
             if (hysteresis.isBusy(lane.peak() / LOOP_BUSY_AT)) {
-                makeIfLasting("loop " + loop, lane.evenOut());
+                makeIfLasting("loop " + loop, lane.evenOut(), isUrgent);
             }
         }
     }
@@ -81,10 +87,11 @@ final class LeaderBalancer {
         return moves;
     }
 
-    private void makeIfLasting(String reason, List<Move> moves) {
+    private void makeIfLasting(String reason, List<Move> moves, boolean isUrgent) {
         if (!moves.isEmpty()
-                && hysteresis.hasLasted(
-                        reason + " of node " + moves.getFirst().group().home())) {
+                && (isUrgent
+                        || hysteresis.hasLasted(
+                                reason + " of node " + moves.getFirst().group().home()))) {
             for (Move move : moves) {
                 hysteresis.moved(move.group());
                 draft.set(move.group().homedAt(move.to()));

@@ -24,6 +24,7 @@ final class LeaderPlacer {
     private static final int MOST_NODES_OF_A_USUAL_CELL = 2 * FailureDomains.MEMBERS - 1;
 
     private final int loops;
+    private final NodeSpeeds speeds = new NodeSpeeds();
     private final MoveHysteresis hysteresis;
     private final Map<Integer, Condition> conditions = new HashMap<>();
     private final Map<Integer, Gathering> gatherings = new HashMap<>();
@@ -40,7 +41,7 @@ final class LeaderPlacer {
     boolean reported(int node, Condition condition) {
         Condition before = conditionOf(node);
         conditions.put(node, condition);
-        return !condition.equals(before);
+        return condition.isStrained() != before.isStrained() || condition.isShunned() != before.isShunned();
     }
 
     void place(PlacementDraft draft) {
@@ -85,12 +86,23 @@ final class LeaderPlacer {
             LeaderNodes nodes = chosen.getOrDefault(cell, LeaderNodes.among(draft.nodesOf(cell), Widths.SPREAD));
             if (nodes.areGathered()) {
                 for (Kind kind : List.of(Kind.SHARD, Kind.COLLECTION)) {
-                    new LeaderBalancer(draft, hysteresis, nodes.of(kind), draft.groupsOf(cell, kind), loops).spread();
+                    balance(draft, nodes.of(kind), draft.groupsOf(cell, kind));
                 }
             } else {
-                new LeaderBalancer(draft, hysteresis, nodes.ofCollections(), draft.groupsOf(cell), loops).spread();
+                balance(draft, nodes.ofCollections(), draft.groupsOf(cell));
             }
         }
+    }
+
+    private void balance(PlacementDraft draft, List<Node> among, List<Group> groups) {
+        Map<Integer, Integer> busyPercents = new HashMap<>();
+        for (Node node : among) {
+            if (!conditionOf(node.id()).isShunned()) {
+                busyPercents.put(node.id(), conditionOf(node.id()).busyPercent());
+            }
+        }
+        boolean isUrgent = speeds.weigh(busyPercents);
+        new LeaderBalancer(draft, hysteresis, among, speeds, groups, loops).spread(isUrgent);
     }
 
     private List<Integer> homesFor(PlacementDraft draft, Group group, LeaderNodes nodes) {
@@ -124,10 +136,10 @@ final class LeaderPlacer {
     }
 
     /// A node may have been shunned only for what was gathered on it, and the next would be too.
-    private boolean isStrained(PlacementDraft draft, int cell) {
+    boolean isStrained(PlacementDraft draft, int cell) {
         return draft.nodesOf(cell).stream()
                 .filter(node -> draft.liveness.isHeard(node) && draft.allHomes(node) > 0)
-                .anyMatch(node -> !conditionOf(node.id()).equals(Condition.SOUND));
+                .anyMatch(node -> !conditionOf(node.id()).isSound());
     }
 
     private Condition conditionOf(int node) {

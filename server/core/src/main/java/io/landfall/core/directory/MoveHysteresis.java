@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 /// moved for its load then stays put for a long while.
 final class MoveHysteresis {
     private static final int WEIGHINGS_IN_A_ROW = 4;
+    private static final int WEIGHINGS_BEFORE_A_COPY = 24;
     private static final int WEIGHINGS_AT_REST = 60;
 
     private final double leastLoad;
@@ -37,9 +38,17 @@ final class MoveHysteresis {
 
     /// Notes that there is this reason to move now, and says whether there has been for long enough.
     boolean hasLasted(String reason) {
+        return hasLasted(reason, WEIGHINGS_IN_A_ROW);
+    }
+
+    boolean hasLastedForACopy(String reason) {
+        return hasLasted(reason, WEIGHINGS_BEFORE_A_COPY);
+    }
+
+    private boolean hasLasted(String reason, int weighings) {
         int streak = streaksBefore.getOrDefault(reason, 0) + 1;
-        streaks.put(reason, streak % WEIGHINGS_IN_A_ROW);
-        return streak >= WEIGHINGS_IN_A_ROW;
+        streaks.put(reason, streak % weighings);
+        return streak >= weighings;
     }
 
     boolean mayMove(Group group) {

@@ -206,7 +206,7 @@ final class PlacementScheduler {
         Predicate<Node> isAvoided =
                 node -> !isAble.test(node) || isFull.test(node) || !canElect.getOrDefault(node.cell(), false);
         return InitialPlacer.collection(
-                catalog, cells.failureDomains(), candidates, collectionCounts, isAvoided, isFull, catalog::runOf, name);
+                catalog, cells.failureDomains(), candidates, collectionCounts, isAvoided, catalog::runOf, name);
     }
 
     /// Changes nodes, and with them the cells.
@@ -312,7 +312,8 @@ final class PlacementScheduler {
     private void spreadLoad(PlacementDraft draft, CellAssigner cellAssigner, List<Integer> healthy) {
         List<Integer> atRest = healthy.stream().filter(draft::isAtRest).toList();
         leaders.weigh(draft, atRest);
-        cellAssigner.spreadHeat(atRest);
+        // A copy costs both cells much, and helps only if the one that takes it has time to spare.
+        cellAssigner.spreadHeat(atRest, cell -> !leaders.isStrained(draft, cell));
     }
 
     /// From then on, a cold start need not wait for the nodes that these groups have left.

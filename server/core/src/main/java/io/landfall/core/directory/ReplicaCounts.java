@@ -2,6 +2,7 @@ package io.landfall.core.directory;
 
 import io.landfall.core.directory.Catalog.Group;
 import io.landfall.core.directory.Catalog.Node;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ final class ReplicaCounts {
     private final int[] machineOf;
     private final int[] homesOnMachine;
     private final int[] homesOnLoop;
+    private final Map<Integer, int[]> onLoopByCell = new HashMap<>();
 
     ReplicaCounts(List<Node> nodes, List<Group> groups) {
         held = new int[nodes.size()];
@@ -54,7 +56,21 @@ final class ReplicaCounts {
         return homesOnMachine[machineOf[node.id()]];
     }
 
+    int inCell(int cell) {
+        return Arrays.stream(onLoop(cell)).sum();
+    }
+
+    /// Those of the cell's groups that run on the same loop as that group would.
+    int inCellOnLoopOf(int group, int cell) {
+        return onLoop(cell)[group % USUAL_LOOPS];
+    }
+
+    private int[] onLoop(int cell) {
+        return onLoopByCell.computeIfAbsent(cell, _ -> new int[USUAL_LOOPS]);
+    }
+
     private void count(Group group, int change) {
+        onLoop(group.cell())[group.id() % USUAL_LOOPS] += change;
         for (int member : group.members()) {
             held[member] += change;
         }

@@ -58,7 +58,7 @@ class LeaderPlacerTest {
 
     @Test
     void aNodeThatIsStrainedOrShunnedSpreadsOnlyItsOwnCell() {
-        for (Condition condition : List.of(new Condition(true, false), new Condition(false, true))) {
+        for (Condition condition : List.of(new Condition(true, false, 65), new Condition(false, true, 0))) {
             Fleet fleet = gathered();
             Set<Integer> before = homes(fleet);
             fleet.conditions.put(fleet.catalog().groups().getLast().home(), condition);
@@ -68,6 +68,44 @@ class LeaderPlacerTest {
             fleet.runMinutes(3);
             assertThat(homes(fleet)).isEqualTo(before);
         }
+    }
+
+    @Test
+    void collectionsThatAreCreatedWhileSomeCellsAreGatheredNeedNoCopy() {
+        Fleet fleet = gathered();
+        fleet.conditions.put(fleet.catalog().groups().getLast().home(), new Condition(true, false, 65));
+        for (int batch = 0; batch < 6; batch++) {
+            fleet.runPeriods(1);
+            fleet.createUpTo(200);
+        }
+        offer(fleet, 200_000);
+        fleet.runMinutes(1);
+        assertThat(fleet.swaps).isZero();
+    }
+
+    @Test
+    void aNodeWithHalfOfItsCoresSoonLeadsLessAndKeepsThatShare() {
+        Fleet fleet = fleet(5, 20);
+        offer(fleet, 50_000);
+        fleet.afterEachPeriod = () -> IntStream.range(0, 5)
+                .forEach(node -> fleet.conditions.put(
+                        node, new Condition(false, false, Math.min(100, busyPercent(fleet, node)))));
+        assertThat(busyPercent(fleet, 0)).isGreaterThan(105);
+        fleet.runPeriods(8);
+        assertThat(busyPercent(fleet, 0)).isLessThan(85);
+        fleet.runMinutes(6);
+        int moves = fleet.homeChanges;
+        fleet.runMinutes(10);
+        assertThat(fleet.homeChanges).isEqualTo(moves);
+    }
+
+    /// Following takes a sound node 15% of its time, and an even share of the leading 40%. Node 0 is half as fast.
+    private static int busyPercent(Fleet fleet, int node) {
+        double led = fleet.catalog().groups().stream()
+                .filter(group -> group.home() == node)
+                .mapToDouble(fleet.load)
+                .sum();
+        return (int) (15 + 40 * led / 190_000) * (node == 0 ? 2 : 1);
     }
 
     @Test
@@ -129,7 +167,7 @@ class LeaderPlacerTest {
     void aPreferredNodeThatIsUnfitGivesWayToTheOtherUntilItIsBack() {
         Fleet fleet = fleet(5, 20);
         fleet.prefer("z0");
-        fleet.conditions.put(3, new Condition(false, true));
+        fleet.conditions.put(3, new Condition(false, true, 0));
         fleet.runPeriods(2);
         assertThat(homes(fleet)).containsExactly(0);
         fleet.conditions.clear();

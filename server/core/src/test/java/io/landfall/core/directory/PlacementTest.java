@@ -58,7 +58,7 @@ class PlacementTest {
         ReplicaCounts shares = new ReplicaCounts(catalog.nodes(), List.of());
         for (int i = 0; i < collections; i++) {
             Group group = InitialPlacer.collection(
-                    catalog, cells.failureDomains(), cells.byNumber(), shares, _ -> false, _ -> false, _ -> 1, "c" + i);
+                    catalog, cells.failureDomains(), cells.byNumber(), shares, _ -> false, _ -> 1, "c" + i);
             shares.add(group);
             catalog = catalog.with(List.of(group));
         }
