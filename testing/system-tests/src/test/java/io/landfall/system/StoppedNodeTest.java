@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.client.Draft;
+import io.landfall.client.Expiry;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
 import io.landfall.core.directory.Catalog;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -70,6 +72,29 @@ class StoppedNodeTest {
         assertThat(landfall("export", data, "unheard-of").error()).contains("knows no collection");
         assertThat(landfall("export", to.resolve("typo"), orders).error()).contains("not the data folder of a node");
         assertThat(contents(data).equals(before)).as("the folder is as it was").isTrue();
+    }
+
+    @Test
+    void knownIssueAnExportLacksExpiriesAndAConfirmedAtomicWriteThatIsOnlyStaged() throws IOException {
+        var quote = new Draft().put(orders, "quote", "950", Expiry.after(Duration.ofHours(1)));
+        assertThat(landfall.submit(quote.build("quoted"))).isInstanceOf(Outcome.Committed.class);
+        cluster.setFaults(stall(orders, COMMIT));
+        var order = new Draft().put(orders, "order", "was confirmed").atomic();
+        assertThat(landfall.submit(order.build("ordered"))).isInstanceOf(Outcome.Committed.class);
+        int leader = cluster.leaderOf(orders);
+        Await.until(
+                "its log has the staged part", () -> holds(nodes.data(leader).resolve("log"), "was confirmed"));
+        nodes.kill(leader);
+
+        Command.Result listed =
+                landfall("export", nodes.data(leader), orders, "--json").succeeded();
+
+        assertThat(listed.out()).contains("950");
+        assertThat(listed.err()).contains("'ordered' is only staged", "confirmed");
+        KnownIssue.stillBreaks(
+                "An export is not a backup", () -> assertThat(listed.out()).contains("was confirmed"));
+        KnownIssue.stillBreaks(
+                "An export is not a backup", () -> assertThat(listed.out()).containsPattern("ttl|xpir"));
     }
 
     /// A node flushes its catalog after it changes, so a crash can leave the writes of a collection without its name.
