@@ -31,6 +31,7 @@ Decomposed accents, no-break spaces inside a text and an ID saved as `17.0` stil
 | --- | --- | --- | --- |
 | CSV, whole rows as JSON, one collection: first version, under a profiler | 8 s | 29 s | 35 s |
 | The same, with text encoded once and no `Draft` in between | 6 s | 28 s | 25 s |
+| The same again, beside a build and its tests | 9 s | 46 s | 31 s |
 | JSON Lines, one integer each, 100 uneven collections | 8 s | 22 s | 25 s |
 | The first version, with everything on two hyperthreads | 10 s | 85 s | 31 s |
 

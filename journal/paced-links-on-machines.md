@@ -55,3 +55,19 @@ No setting could be told from another. Several causes came together, and this ru
 | A booking in a cold collection batches with no other | 0.42 ms of CPU, against 0.31 for the headline |
 
 Creating 2,700 collections and loading 12 million keys took under a minute. During the overload, `status` got no answer from two nodes, and said that 537 groups had no leader.
+
+## Five machines, with default settings
+
+**The question.** With shared connections and no beat, is p99 under 50 ms at 30,000 a second, for either kind of transaction, and under 100 with one machine late?
+
+Four runs on one cluster, with `fa230e5b`'s code and three generators. Every answer was right, and nothing was shed.
+
+| Run | p50 | p99 | Steal of each server |
+| --- | --- | --- | --- |
+| Default, 30 s counted | 48 | 134 | 1.7, 1.2, 0.5, 0.3, 0.3 |
+| Atomic, 25 s | 26 | 51 | 1.2, 1.2, 0.3, 0.3, 0.2 |
+| Default, 25 s | 46 | 103 | 1.4, 0.9, 0.8, 0.7, 0.2 |
+| One node 100 ms late from second 17: seconds 20 to 54 | 31 to 49 | 46 to 109 | 1.2, 0.8, 0.5, 0.1, 0.1 |
+
+**No gain shows for the default kind** over the 43 and 130 of [the last sitting](five-machines-again.md). The median fell from about 52 to 35 once the late node was shunned, and that was the node with the most steal in both default runs.
+So one mildly slow machine may cost a third of the median, without being slow enough to be shunned. The nodes also wrote at their budget of 9,000, with a mean gap of 0.5 ms. Both are leads, and neither was tested.
