@@ -19,6 +19,7 @@ import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.model.Value;
 import io.landfall.core.wire.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -214,6 +215,30 @@ class AtomicTest {
         trio.submit("debit", new Part.Touch(KEY, Part.UNCHECKED, new Action.Add(-1, 0, Long.MAX_VALUE)), null);
         deliverAll();
         assertThat(kind(trio.lookUp("debit"))).isEqualTo(COMMITTED);
+    }
+
+    @Test
+    void norIsADebitThatWasRevoked() {
+        trio.submit("stock", Rivals.addOne(KEY), null);
+        deliverAll();
+        List<Ticket> held = new ArrayList<>();
+        trio.heldUp =
+                (_, message) -> Trio.isStep(message, Verb.COMMIT) && held.add(((ToCollection.Step) message).ticket());
+        trio.submit("credit", Rivals.addOne(KEY), null);
+        Part.Touch debit = new Part.Touch(KEY, Part.UNCHECKED, new Action.Add(-1, 0, Long.MAX_VALUE));
+        trio.holdMillis = 0;
+        trio.submit("debit", debit, null);
+        trio.heldUp = (_, message) -> message instanceof ToCollection.Step step && held.contains(step.ticket());
+        trio.submit("rival", debit, null);
+        trio.pass(1);
+        assertThat(kind(trio.lookUp("rival"))).isEqualTo(COMMITTED);
+
+        trio.heldUp = (_, message) ->
+                message instanceof ToCollection.Step step && step.ticket().equals(held.getFirst());
+        trio.pass(1_000);
+        assertThat(trio.lookUp("credit")).isNull();
+        deliverAll();
+        assertThat(requireNonNull(trio.lookUp("debit")).reason()).isEqualTo(Reason.OVERTAKEN);
     }
 
     @Test

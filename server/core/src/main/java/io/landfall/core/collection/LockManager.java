@@ -219,7 +219,7 @@ final class LockManager {
     /// revision need not wait, since it never comes back.
     private boolean awaitsAtomicWrite(LockRequest lockRequest) {
         LivePart part = lockRequest.part;
-        boolean awaits = part.isNew() && parts.atomics().writeOf(lockRequest.lock, part.arrival) != null;
+        boolean awaits = parts.atomics().writeOf(lockRequest.lock, part.arrival) != null;
         if (awaits && !part.blockedOnce) {
             context.mark(Metric.REFUSAL_AWAITED_ATOMIC);
         }
