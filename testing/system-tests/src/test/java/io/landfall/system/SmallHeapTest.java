@@ -82,8 +82,6 @@ class SmallHeapTest {
 
     @Test
     void anImportCanBeHandedToTheAsynchronousClientAllAtOnce() {
-        // A shard whose leader moves home may interrupt a plain submit.
-        CLUSTER.awaitEvenLeaders();
         List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
         for (int batch = 0; batch < 100; batch++) {
             Transaction.Builder transaction = Transaction.newBuilder()
