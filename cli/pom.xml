@@ -4,12 +4,16 @@
   <parent>
     <groupId>io.landfall</groupId>
     <artifactId>landfall</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>landfall-cli</artifactId>
   <description>The landfall command.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.landfall</groupId>
       <artifactId>landfall-backup</artifactId>

@@ -1,4 +1,4 @@
-# The checks in nine minutes
+# The checks in lanes
 
 **The problem.** `.ci/run` took 32 to 37 minutes on 32 cores, for about 215 minutes of CPU. The models, Error Prone and seventeen modules' tests ran in one line, and the system tests mostly wait.
 
@@ -19,3 +19,10 @@ The lanes that judge no time run at a low priority. No seed, length or bound cha
 The machine is busy throughout, so what is left is CPU: the simulator's tests, the nodes of the system tests, Spin and Error Prone.
 
 We nearly sized the test nodes for ten clusters at once. That would have made each count as short of a core, and so given it a longer beat than the tests were written for. Their settings are unchanged.
+
+## Two stages
+
+With 3,096 tests the lanes took 11.8 to 13.5 minutes and kept over a hundred threads runnable. Three of four such runs failed. Some failures were [real bugs](bugs/shunning-interrupts-an-import.md), and others came from pauses that no test had caused.
+Linux gives each session an equal share of the CPU, and each node has a session of its own. So all the tests' own JVMs together had the weight of one node.
+
+Now the lanes that only compute go first, for under five minutes, and the others follow. **That takes 15 minutes, where the aim was 12.** No test changed, but those that use real time meet less load by accident, and so will find fewer bugs by it.

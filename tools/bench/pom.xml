@@ -4,13 +4,17 @@
   <parent>
     <groupId>io.landfall</groupId>
     <artifactId>landfall</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>landfall-bench</artifactId>
   <description>The open-loop benchmark.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.landfall</groupId>
       <artifactId>landfall-client</artifactId>

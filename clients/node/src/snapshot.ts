@@ -49,7 +49,10 @@ export async function takeSnapshot(ranges: SnapshotRange[], follow: boolean, ask
   for (const included of cut.collections) {
     const written = await writtenSince(earliest.get(included.collection)!, included, ask);
     for (const scan of scans.filter(({ range }) => range.collection === included.collection)) {
-      scan.entries = merge(scan.entries, written.filter(({ key }) => covers(scan.range, key)));
+      scan.entries = merge(
+        scan.entries,
+        written.filter(({ key }) => covers(scan.range, key)),
+      );
     }
   }
   return { scans: scans.map(({ entries }) => entries), time: timestampDate(cut.time!), cursor: cut.cursor };
@@ -74,7 +77,10 @@ async function writtenSince(after: bigint, { collection, through, also }: Collec
           const patched = { case: "int" as const, value: value.value - outside };
           written.set(key, create(EntrySchema, { key, revision: NO_REVISION, transaction, value: patched }));
         } else {
-          written.set(key, create(EntrySchema, value.case === "deleted" ? { key } : { key, revision, transaction, value }));
+          written.set(
+            key,
+            create(EntrySchema, value.case === "deleted" ? { key } : { key, revision, transaction, value }),
+          );
         }
       }
     }

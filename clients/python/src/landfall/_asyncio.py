@@ -8,6 +8,7 @@ from landfall._client import BaseClient, Pages
 from landfall._cuts import Landed, Range, Resolved, Snapshot
 from landfall._draft import Draft
 from landfall._outcomes import Fate, FollowedPartial, Outcome, Partial
+from landfall._ranges import checked_bounds
 from landfall._run import BaseTx
 from landfall._values import Change, Entry, Reading, Value, as_int, as_text
 from landfall._waiting import AsyncioMailboxes, Mailboxes
@@ -29,6 +30,18 @@ class AsyncTx(BaseTx):
 
     def read_many(self, collection: str, keys: Iterable[str]) -> Coroutine[Any, Any, list[Value | None]]:
         return self._read(collection, keys, lambda values: values)
+
+    def scan(
+        self,
+        collection: str,
+        *,
+        prefix: str = "",
+        start: str = "",
+        end: str = "",
+        reverse: bool = False,
+        limit: int | None = None,
+    ) -> Coroutine[Any, Any, dict[str, Value]]:
+        return self._scan(collection, checked_bounds(prefix, start, end), reverse=reverse, limit=limit)
 
     def confirm(self, collection: str, key: str) -> Coroutine[Any, Any, int]:
         return self._confirm(collection, key)
@@ -120,6 +133,12 @@ class AsyncLandfall(BaseClient):
 
     async def create_collection(self, name: str) -> None:
         await self._create_collection(name)
+
+    async def drop_collection(self, name: str) -> bool:
+        return await self._drop_collection(name)
+
+    async def erase(self, collection: str, prefixes: Iterable[str]) -> int:
+        return await self._erase(collection, prefixes)
 
     async def list_collections(self) -> list[str]:
         return await self._list_collections()

@@ -2,12 +2,13 @@
 
 from landfall._expiry import ExpiryAdds, Reservation, Ttl, checked_put, encode_expiry
 from landfall._outcomes import Action, Add, Delete, PartOutcome, Put
+from landfall._ranges import Bounds, checked_bounds
 from landfall._values import Value, require_integer, require_revision, require_text
 from landfall.v1 import landfall_pb2 as pb
 
 
 class PartDraft:
-    __slots__ = ("actions", "checks", "inserts", "revision")
+    __slots__ = ("actions", "checks", "deleted_ranges", "inserts", "range_checks", "revision")
 
     def __init__(self) -> None:
         self.actions: dict[str, Action] = {}
@@ -15,6 +16,14 @@ class PartDraft:
         self.inserts: dict[str, int] = {}
         """The checks that inserts imply. Each is 0."""
         self.revision: int | None = None
+        self.range_checks: list[pb.RangeCheck] = []
+        self.deleted_ranges: list[Bounds] = []
+
+    def action_on(self, key: str) -> Action | None:
+        action = self.actions.get(key)
+        if action is None and self.deleted_ranges and any(gone.contain(key) for gone in self.deleted_ranges):
+            return Delete(key)
+        return action
 
 
 class Writes:
@@ -23,6 +32,11 @@ class Writes:
     def __init__(self) -> None:
         self._parts: dict[str, PartDraft] = {}
         self._atomic = False
+        self._traceparent = ""
+
+    def traceparent(self, header: str | None) -> None:
+        """Puts the transaction, and the reads that follow, in the trace that this W3C `traceparent` names."""
+        self._traceparent = "" if header is None else require_text("The traceparent", header)
 
     def atomic(self) -> None:
         """It is then never partial, and is answered after one round instead of two, without revisions.
@@ -46,7 +60,7 @@ class Writes:
         """A put that is valid only if the key is absent, or this transaction has deleted it."""
         action = checked_put(key, value, ttl, on_expiry)
         part = self._part(collection)
-        earlier = part.actions.get(key)
+        earlier = part.action_on(key)
         if earlier is None:
             self._expect_absent(collection, part, key)
         elif not isinstance(earlier, Delete):
@@ -57,6 +71,16 @@ class Writes:
         action = Delete(require_text("The key", key))
         self._part(collection).actions[key] = action
 
+    def delete_range(self, collection: str, *, prefix: str = "", start: str = "", end: str = "") -> None:
+        """Deletes every key that is in a range when the transaction lands, and replaces the earlier actions there.
+
+        Later puts stay. With more than about 10,000 keys, the transaction is lost as `TOO_MANY`.
+        """
+        bounds = checked_bounds(prefix, start, end)
+        part = self._part(collection)
+        part.actions = {key: action for key, action in part.actions.items() if not bounds.contain(key)}
+        part.deleted_ranges.append(bounds)
+
     def add(self, collection: str, key: str, delta: int, *, min: int | None = None, max: int | None = None) -> None:
         """Adds to an integer, or to 0, if the sum stays within the bounds. It needs no read, so rivals do not queue."""
         action = Add(
@@ -65,10 +89,10 @@ class Writes:
             None if min is None else require_integer("The min", min),
             None if max is None else require_integer("The max", max),
         )
-        actions = self._part(collection).actions
-        if key in actions:
+        part = self._part(collection)
+        if part.action_on(key) is not None:
             raise ValueError(f"This transaction already writes {key}. Make it one action.")
-        actions[key] = action
+        part.actions[key] = action
 
     def reserve(self, collection: str, key: str, counter: str, amount: int, ttl: Ttl) -> None:
         """Takes an amount from a counter, if it has that much, and records that under a new key of its collection.
@@ -139,10 +163,16 @@ class Draft(Writes):
 def encode(writes: Writes, transaction: pb.Transaction) -> None:
     """Fills the message in place: building its pieces apart would copy each of them once for every level."""
     transaction.atomic |= writes._atomic
+    if writes._traceparent:
+        transaction.traceparent = writes._traceparent
     for collection, draft in writes._parts.items():
         part = transaction.parts.add(collection=collection, revision=draft.revision)
         for key, revision in (draft.inserts | draft.checks).items():
             part.checks.add(key=key, revision=revision)
+        for check in draft.range_checks:
+            part.range_checks.append(check)
+        for prefix, start, end in draft.deleted_ranges:
+            part.delete_ranges.add(prefix=prefix, start=start, end=end)
         new_action = part.actions.add
         for action in draft.actions.values():
             if isinstance(action, Put):

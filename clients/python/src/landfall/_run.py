@@ -7,16 +7,21 @@ from landfall._draft import PartDraft, Writes
 from landfall._expiry import reservation_of
 from landfall._ledger import shortened
 from landfall._outcomes import Action, Add, Put
+from landfall._ranges import Bounds, Scan
 from landfall._values import Value, as_int, require_keys, require_text, value_of
 from landfall.v1 import landfall_pb2 as pb
 
 T = TypeVar("T")
 Fetch: TypeAlias = Callable[[str, list[str]], Awaitable[pb.ReadResponse]]
+FetchPage: TypeAlias = Callable[[pb.ScanRequest], Awaitable[pb.ScanResponse]]
 
 
 class Run:
-    def __init__(self, fetch: Fetch) -> None:
+    def __init__(self, fetch: Fetch, fetch_page: FetchPage) -> None:
         self._fetch = fetch
+        self._fetch_page = fetch_page
+        self.scanned: dict[str, list[pb.RangeCheck]] = {}
+        """The check of each page that it has scanned, by collection."""
         self.seen: dict[str, dict[str, tuple[int, Value | None]]] = {}
         """The revision and the value of each key that it has read, by collection."""
         self.turns: dict[str, list[str]] = {}
@@ -31,6 +36,22 @@ class Run:
     def require_open(self) -> None:
         if self.ended:
             raise RuntimeError("This run has ended, so this would be no part of it. Finish all work before returning.")
+
+    def read_anything(self) -> bool:
+        return bool(self.seen or self.scanned)
+
+    async def scan(self, collection: str, scan: Scan) -> dict[str, Value]:
+        async def checked_page(request: pb.ScanRequest) -> pb.ScanResponse:
+            request.collection = collection
+            page = await self._fetch_page(request)
+            self.require_open()
+            self.scanned.setdefault(collection, []).append(page.check)
+            return page
+
+        try:
+            return await scan.run(checked_page)
+        finally:
+            self.open_reads -= 1
 
     async def load(self, collection: str, keys: list[str]) -> dict[str, tuple[int, Value | None]]:
         """If two reads of one key overlap, the first answer stands, since a key has only one check."""
@@ -89,9 +110,18 @@ class BaseTx(Writes):
         self._run.require_open()
         listed = require_keys(keys)
         part = self._parts.get(require_text("The collection", collection))
-        own = [(key, part.actions.get(key) if part else None) for key in listed]
+        own = [(key, part.action_on(key) if part else None) for key in listed]
         self._run.open_reads += 1
         return self._values(collection, own, shape)
+
+    def _scan(
+        self, collection: str, bounds: Bounds, *, reverse: bool, limit: int | None
+    ) -> Coroutine[Any, Any, dict[str, Value]]:
+        self._run.require_open()
+        part = self._parts.get(require_text("The collection", collection)) or PartDraft()
+        scan = Scan(bounds, part.actions, part.deleted_ranges, reverse=reverse, limit=limit)
+        self._run.open_reads += 1
+        return self._run.scan(collection, scan)
 
     async def _values(
         self, collection: str, own: list[tuple[str, Action | None]], shape: Callable[[list[Value | None]], T]
@@ -126,6 +156,8 @@ class BaseTx(Writes):
     def _finish(self) -> None:
         """The function has returned, so its reads become checks. An insert of a key that it saw can never pass."""
         run = self._run
+        for collection, checks in run.scanned.items():
+            self._part(collection).range_checks = checks
         for collection, seen in run.seen.items():
             part = self._part(collection)
             for key, (revision, _) in seen.items():

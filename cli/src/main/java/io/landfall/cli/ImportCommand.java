@@ -1,26 +1,27 @@
 package io.landfall.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import io.landfall.api.Collection;
 import io.landfall.api.Entry;
 import io.landfall.client.Landfall;
+import io.landfall.server.process.StagedVerdicts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,10 +41,6 @@ import picocli.CommandLine.Parameters;
         })
 final class ImportCommand implements Callable<Integer> {
     private static final int CREATED_TOGETHER = 32;
-    /// Raft's own rule for which of two logs is the more up to date.
-    private static final Comparator<ExportFile> BY_LOG_END = Comparator.comparing(
-            ExportFile::origin,
-            Comparator.comparingInt(ExportFile.Origin::term).thenComparingLong(ExportFile.Origin::index));
 
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "CSV with a header, JSON Lines, or an export.")
     List<Path> paths = new ArrayList<>();
@@ -66,6 +63,10 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--dry-run", description = "Checks the rows, and lists the keys instead of loading them.")
     boolean dryRun;
 
+    /// Off, because such keys are nearly always a spreadsheet's doing. See journal/import.md.
+    @Option(names = "--as-written", description = "Takes keys that all end in .0, or a last key like Total.")
+    boolean asWritten;
+
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
@@ -78,7 +79,7 @@ final class ImportCommand implements Callable<Integer> {
         }
         List<RowFile> files = paths.stream().map(rows::file).toList();
         System.err.println("Checking every row");
-        Map<String, RowCheck.Share> shares = RowCheck.run(files, mapping);
+        Map<String, RowCheck.Share> shares = RowCheck.run(files, mapping, asWritten);
         if (shares.isEmpty()) {
             System.err.println("There are no rows to load.");
         } else if (dryRun) {
@@ -108,12 +109,12 @@ final class ImportCommand implements Callable<Integer> {
         String source = paths.size() == 1 ? paths.getFirst().toString() : paths.size() + " files";
         String changed = source + " changed while it was being loaded. Run the command again with --overwrite";
         try (Landfall landfall = connection.open()) {
-            createCollections(landfall, shares.keySet());
+            Map<String, Collection> collections = createCollections(landfall, shares.keySet());
             long keys = shares.values().stream().mapToLong(RowCheck.Share::keys).sum();
             Importer importer = new Importer(landfall, connection.deadline, overwrite, source, keys);
             Map<String, Importer.Target> targets = new LinkedHashMap<>();
-            shares.forEach((collection, share) ->
-                    targets.put(collection, importer.into(collection, labelled(share.digest()))));
+            shares.forEach((collection, share) -> targets.put(
+                    collection, importer.into(collection, labelled(share.digest(), collections, collection))));
             RowCheck.Shares loaded = new RowCheck.Shares();
             try {
                 read(files, mapping, (collection, entry) -> {
@@ -130,6 +131,7 @@ final class ImportCommand implements Callable<Integer> {
                 throw new IOException(changed);
             }
             importer.finish();
+            requireNoneDropped(landfall, collections);
             targets.values().forEach(target -> report(source, target));
         }
     }
@@ -144,56 +146,118 @@ final class ImportCommand implements Callable<Integer> {
     }
 
     private void loadExports() throws IOException {
-        Map<String, ExportFile> files = checkAndChoose();
-        List<String> leftOut = new ArrayList<>();
+        ExportSet exports = new ExportSet(paths);
+        List<String> tooLarge = new ArrayList<>();
         try (Landfall landfall = connection.open()) {
-            createCollections(landfall, files.keySet());
-            for (ExportFile file : files.values()) {
-                String collection = file.origin().collection();
-                Importer importer = new Importer(landfall, connection.deadline, overwrite, collection, file.keys());
-                Importer.Target target = importer.into(collection, labelled(file.sha256()));
-                if (!ExportFile.read(file.path(), target::add).equals(file)) {
-                    throw new IOException(file.path() + " was changed while it was being loaded");
-                }
-                importer.finish();
-                report(file.path().toString(), target);
-                target.tooLarge.forEach(key -> leftOut.add("'" + Words.printable(key) + "' in " + collection));
+            requireTargetsOfExpiries(landfall, exports);
+            Map<String, Collection> collections = createCollections(landfall, exports.collections());
+            for (ExportFile file : exports.files()) {
+                tooLarge.addAll(load(landfall, collections, exports, file, false));
             }
+            for (ExportFile file : exports.files()) {
+                if (!exports.addedToBy(file).isEmpty()) {
+                    tooLarge.addAll(load(landfall, collections, exports, file, true));
+                }
+            }
+            requireNoneDropped(landfall, collections);
         }
-        if (!leftOut.isEmpty()) {
-            throw new IOException("all is loaded but " + String.join(", ", leftOut) + ", too large for a transaction"
+        boolean anyInDoubt = false;
+        for (ExportFile file : exports.files()) {
+            var verdicts = exports.verdicts(file);
+            StagedWrites.report(verdicts);
+            anyInDoubt |= verdicts.containsValue(StagedVerdicts.Verdict.IN_DOUBT);
+        }
+        if (!tooLarge.isEmpty()) {
+            throw new IOException("all is loaded but " + String.join(", ", tooLarge) + ", too large for a transaction"
                     + " with an import's name and check: put each with `landfall submit`, under a short ID");
         }
+        if (anyInDoubt) {
+            throw new IOException("all is loaded but the atomic transactions above that may have been confirmed."
+                    + " Check each against your application's records, and submit it again if it was");
+        }
     }
 
-    private String labelled(String digest) {
-        return again.isEmpty()
+    private static void requireTargetsOfExpiries(Landfall landfall, ExportSet exports) throws IOException {
+        Set<String> known = new TreeSet<>(exports.collections());
+        landfall.listCollections().forEach(collection -> known.add(collection.getName()));
+        for (ExportFile file : exports.files()) {
+            for (String target : exports.addedToBy(file)) {
+                if (!known.contains(target)) {
+                    throw new IOException(
+                            "keys of " + file.path() + " add to " + target + " when they expire, so nothing was loaded:"
+                                    + " name that collection's export too, or create it if you have none");
+                }
+            }
+        }
+    }
+
+    /// Returns the keys that were too large.
+    ///
+    /// @param adding whether to load the keys that add when they expire, or all the others. The former come
+    ///     last, since they may lapse at once, and what they add to must be there
+    private List<String> load(
+            Landfall landfall, Map<String, Collection> collections, ExportSet exports, ExportFile file, boolean adding)
+            throws IOException {
+        String collection = file.origin().collection();
+        Importer importer = new Importer(landfall, connection.deadline, overwrite, collection, file.keys());
+        String digest = adding
+                ? Hashing.sha256().hashString(exports.digest(file), UTF_8).toString()
+                : exports.digest(file);
+        Importer.Target target = importer.into(collection, labelled(digest, collections, collection));
+        exports.read(file, key -> {
+            if (adding == (key.expiry().getOnExpiryCount() > 0)) {
+                target.add(key.entry(), key.expiry());
+            }
+        });
+        importer.finish();
+        report(file.path().toString(), target);
+        return target.tooLarge.stream()
+                .map(key -> "'" + Words.printable(key) + "' in " + collection)
+                .toList();
+    }
+
+    /// What was loaded into a dropped collection does not count for the next one of its name.
+    private String labelled(String digest, Map<String, Collection> collections, String name) {
+        Collection collection = requireNonNull(collections.get(name));
+        String label = collection.getReusesName() ? "\0" + collection.getId() + "\0" + again : again;
+        return label.isEmpty()
                 ? digest
-                : Hashing.sha256().hashString(digest + again, UTF_8).toString();
+                : Hashing.sha256().hashString(digest + label, UTF_8).toString();
     }
 
-    private static void createCollections(Landfall landfall, Set<String> names) {
+    private static Map<String, Collection> createCollections(Landfall landfall, Set<String> names) {
         Set<String> missing = new TreeSet<>(names);
-        landfall.listCollections().forEach(collection -> missing.remove(collection.getName()));
+        missing.removeAll(existing(landfall, names).keySet());
         for (List<String> some : Iterables.partition(missing, CREATED_TOGETHER)) {
             some.stream().map(landfall.async()::createCollection).toList().forEach(CompletableFuture::join);
         }
+        Map<String, Collection> collections = existing(landfall, names);
+        for (String name : names) {
+            if (!collections.containsKey(name)) {
+                throw dropped(name);
+            }
+        }
+        return collections;
     }
 
-    /// The file to load for each collection.
-    private Map<String, ExportFile> checkAndChoose() throws IOException {
-        Map<String, ExportFile> best = new TreeMap<>();
-        for (Path path : paths) {
-            System.err.println("Checking " + path);
-            ExportFile file = ExportFile.read(path, _ -> {});
-            ExportFile other = best.get(file.origin().collection());
-            if (other != null && !other.origin().cluster().equals(file.origin().cluster())) {
-                throw new IOException("%s and %s are both %s, but from different clusters: name only one"
-                        .formatted(other.path(), path, file.origin().collection()));
+    private static void requireNoneDropped(Landfall landfall, Map<String, Collection> collections) {
+        Map<String, Collection> now = existing(landfall, collections.keySet());
+        collections.forEach((name, collection) -> {
+            if (now.getOrDefault(name, Collection.getDefaultInstance()).getId() != collection.getId()) {
+                throw dropped(name);
             }
-            best.merge(file.origin().collection(), file, BinaryOperator.maxBy(BY_LOG_END));
-        }
-        return best;
+        });
+    }
+
+    private static IllegalStateException dropped(String name) {
+        return new IllegalStateException(name + " was dropped during the import, so it lacks what was loaded before."
+                + " Run the same command again, with --overwrite");
+    }
+
+    private static Map<String, Collection> existing(Landfall landfall, Set<String> names) {
+        return landfall.listCollections().stream()
+                .filter(collection -> names.contains(collection.getName()))
+                .collect(Collectors.toMap(Collection::getName, collection -> collection));
     }
 
     private void report(String source, Importer.Target result) {

@@ -12,6 +12,7 @@ import io.landfall.api.BackupResponse;
 import io.landfall.api.CreateCollectionRequest;
 import io.landfall.api.LandfallGrpc;
 import io.landfall.api.NodeInfo;
+import io.landfall.api.PreferLeadersRequest;
 import io.landfall.api.Retention;
 import io.landfall.api.RevokeRequest;
 import io.landfall.backup.BackupException;
@@ -56,6 +57,7 @@ final class RemoteCluster implements ClusterAccess, AutoCloseable {
     private final AtomicInteger turn = new AtomicInteger();
     private final Map<String, Long> failedNanos = new ConcurrentHashMap<>();
     private final List<String> addresses;
+    private final List<NodeInfo> nodes;
     private volatile Duration patience;
     private volatile long warnedNanos = System.nanoTime();
 
@@ -65,7 +67,12 @@ final class RemoteCluster implements ClusterAccess, AutoCloseable {
         this.reporter = reporter;
         this.patience = patience;
 
-        List<NodeInfo> nodes = Health.ask(admins, seeds).newest().getNodesList();
+        Health health = Health.ask(admins, seeds);
+        if (health.cluster().isEmpty()) {
+            throw new BackupException(
+                    "these nodes are empty, and belong to no cluster yet; form one with `landfall init`");
+        }
+        nodes = health.newest().getNodesList();
         addresses = Stream.concat(
                         seeds.stream(),
                         nodes.stream().filter(node -> !node.getRetired()).map(NodeInfo::getApi))
@@ -105,6 +112,21 @@ final class RemoteCluster implements ClusterAccess, AutoCloseable {
     public void revoke(String tokenId) {
         var _ = call((address, millis) -> admin(address, millis)
                 .revoke(RevokeRequest.newBuilder().setTokenId(tokenId).build()));
+    }
+
+    @Override
+    public List<String> preferZones(List<String> zones) {
+        List<String> present = zones.stream()
+                .filter(zone -> nodes.stream()
+                        .anyMatch(node -> !node.getRetired() && node.getZone().equals(zone)))
+                .toList();
+        if (!present.isEmpty()) {
+            var _ = call((address, millis) -> admin(address, millis)
+                    .preferLeaders(PreferLeadersRequest.newBuilder()
+                            .addAllZones(present)
+                            .build()));
+        }
+        return present;
     }
 
     @Override

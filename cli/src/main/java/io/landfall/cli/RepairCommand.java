@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
             "  landfall partials repair booking-81 --add invoices/owed/17=-950"
         })
 final class RepairCommand extends OutcomeReport implements Callable<Integer> {
-    @Parameters(paramLabel = "ID", description = "The partial's ID, or its name.")
+    @Parameters(paramLabel = "ID", converter = NotEmpty.class, description = "The partial's ID, or its name.")
     String id = "";
 
     /// Saves typing the adds that did not land. There is no gain to measure. Off, because only the application
@@ -47,6 +47,13 @@ final class RepairCommand extends OutcomeReport implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (Landfall landfall = connection.open()) {
+            // A repair's outcome lasts, while a closed partial may expire or lose its actions.
+            Optional<Outcome> landed = landfall.fate(id.replaceFirst("~[0-9]+$", "") + "~repair")
+                    .filter(Fate::landed)
+                    .flatMap(fate -> earlier(landfall, fate.answer().getAttempt()));
+            if (landed.isPresent()) {
+                return report(landed.get());
+            }
             if (!(landfall.fate(id).flatMap(Fate::outcome).orElse(null) instanceof Outcome.Partial partial)) {
                 throw new IllegalStateException(
                         "'" + id + "' is not a partial; `landfall partials` lists those that are");

@@ -3,6 +3,7 @@ package io.landfall.cli;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.landfall.backup.BackupFolder;
+import io.landfall.backup.LandedTransaction;
 import io.landfall.backup.Restore;
 import io.landfall.backup.RestorePlan;
 import io.landfall.backup.RestorePoint;
@@ -84,6 +85,16 @@ final class RestoreOptions {
         }
     }
 
+    static String asJson(LandedTransaction landed) {
+        ObjectNode line = JsonNodeFactory.instance
+                .objectNode()
+                .put("id", landed.id())
+                .put("time", landed.time().toString())
+                .put("outcome", landed.partial() ? "PARTIAL" : "COMMITTED");
+        landed.collections().forEach(line.putArray("collections")::add);
+        return line.toString();
+    }
+
     private static final class UndoneList implements AutoCloseable {
         private final Path file;
         private @Nullable BufferedWriter out;
@@ -93,16 +104,10 @@ final class RestoreOptions {
             this.file = file;
         }
 
-        void add(Restore.Undone undone) {
-            ObjectNode line = JsonNodeFactory.instance
-                    .objectNode()
-                    .put("id", undone.id())
-                    .put("time", undone.time().toString())
-                    .put("outcome", undone.partial() ? "PARTIAL" : "COMMITTED");
-            undone.collections().forEach(line.putArray("collections")::add);
+        void add(LandedTransaction undone) {
             try {
                 out = out == null ? Files.newBufferedWriter(file) : out;
-                out.append(line.toString()).append('\n');
+                out.append(asJson(undone)).append('\n');
                 count++;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

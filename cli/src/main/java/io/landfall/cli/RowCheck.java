@@ -71,15 +71,20 @@ final class RowCheck {
     }
 
     /// @throws IOException if any row is bad
-    static Map<String, Share> run(List<RowFile> files, RowMapping mapping) throws IOException {
+    static Map<String, Share> run(List<RowFile> files, RowMapping mapping, boolean asWritten) throws IOException {
+        DoubtfulKeys doubts = new DoubtfulKeys(mapping.key().columns());
         RowCheck check = new RowCheck(files, mapping);
         Shares shares = new Shares();
         LongStream.Builder hashes = LongStream.builder();
-        check.eachRow((_, _, collection, entry) -> {
+        check.eachRow((file, row, collection, entry) -> {
+            doubts.add(file, row);
             shares.add(collection, entry);
             hashes.add(hash(collection, entry));
         });
         check.requireEachKeyOnce(hashes.build().toArray());
+        if (!asWritten) {
+            doubts.requireNone();
+        }
         return shares.finish();
     }
 

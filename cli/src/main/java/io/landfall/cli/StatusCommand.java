@@ -19,8 +19,9 @@ final class StatusCommand implements Callable<Integer> {
     public Integer call() {
         try (Admins admins = new Admins()) {
             Health health = Health.pastHandovers(() -> Health.ask(admins, cluster.addresses()));
-            new StatusReport(health).print(json);
-            return health.isServing() ? 0 : 1;
+            StatusReport report = new StatusReport(health);
+            report.print(json);
+            return report.isServing() ? 0 : 1;
         }
     }
 }

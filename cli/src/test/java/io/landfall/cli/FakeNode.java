@@ -24,6 +24,7 @@ final class FakeNode extends AdminGrpc.AdminImplBase {
     final Server server;
 
     volatile boolean isCutOff;
+    volatile boolean refusesTheToken;
 
     /// That round alone asks for no groups.
     volatile boolean missesTheRoundForTheVersion;
@@ -44,7 +45,11 @@ final class FakeNode extends AdminGrpc.AdminImplBase {
 
     @Override
     public void status(StatusRequest request, StreamObserver<NodeStatus> answer) {
-        if (missesTheRoundForTheVersion && !request.getGroups()) {
+        if (refusesTheToken) {
+            answer.onError(Status.UNAUTHENTICATED
+                    .withDescription("the token is not this cluster's")
+                    .asException());
+        } else if (missesTheRoundForTheVersion && !request.getGroups()) {
             answer.onError(Status.UNAVAILABLE.asException());
         } else {
             answerWithStatus(answer);

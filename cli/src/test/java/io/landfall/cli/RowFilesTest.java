@@ -109,6 +109,18 @@ class RowFilesTest {
         assertThat(dryRun("\n").getFirst()).contains("is empty");
     }
 
+    @Test
+    void keysThatASpreadsheetMadeAreRefusedUnlessTheyAreMeant() throws IOException {
+        String points = "key,int\n17.0,1\n23.0,2\n";
+        String total = "key,int\n17,1\n23,2\nTotal,3\n";
+
+        assertThat(dryRun(points).getFirst()).contains("'23.0'", "line 3", "--as-written");
+        assertThat(dryRun(total).getFirst()).contains("line 4 looks like a row of totals");
+        assertThat(dryRun(points, "--as-written")).hasSize(2);
+        assertThat(dryRun(total, "--as-written")).hasSize(3);
+        assertThat(dryRun("key,int\nTotal,1\n1.1,2\n2.0,3\n")).hasSize(3);
+    }
+
     private String textOf(String file) throws IOException {
         return new ObjectMapper().readTree(dryRun(file).getFirst()).path("text").asText();
     }

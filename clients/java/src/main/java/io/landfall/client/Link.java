@@ -208,7 +208,7 @@ final class Link implements Session.Listener {
         long now = System.nanoTime();
         unanswered.forEach((tag, exchange) -> {
             if (tag > answeredTag && exchange.isBulk()) {
-                exchange.onProgress(now);
+                exchange.restartTry(now);
             }
         });
     }
@@ -456,6 +456,10 @@ final class Link implements Session.Listener {
         return up && fitness.isFit();
     }
 
+    boolean isBehind() {
+        return up && fitness.isBehind();
+    }
+
     /** Whether its latest ping waited long inside the node. Distance, disks and keys do not count towards that. */
     boolean isSwamped() {
         return up && queuedMicros > SWAMPED_MICROS;
@@ -479,6 +483,10 @@ final class Link implements Session.Listener {
     /** Whether a message has lately taken long to cross it. */
     boolean isSlow() {
         return avoidedTicks > 0;
+    }
+
+    boolean saysUnfit() {
+        return fitness.saysUnfit();
     }
 
     /** The node's ID, or -1 until it has answered a ping. */

@@ -62,6 +62,7 @@ final class NodeReporter {
     private boolean wasFull;
     private int busyGlances;
     private DoubleSummaryStatistics strains = new DoubleSummaryStatistics();
+    private DoubleSummaryStatistics lateMicros = new DoubleSummaryStatistics();
     private boolean wasSound = true;
 
     NodeReporter(MessageBus bus, CatalogCache catalog, Groups groups, LocalGroups members, BalancingSettings settings) {
@@ -104,6 +105,7 @@ final class NodeReporter {
         heardNanos = heardAPeer.getAndSet(false) ? now : heardNanos;
         boolean canHoldGroups = !groups.isStalled() && now - heardNanos < DEAF_AFTER_NANOS;
         strains.accept(bus.loop().strain());
+        lateMicros.accept(groups.lateNanos() / 1e3);
         busyGlances = bus.loop().strain() > STRAINED_SHARE ? busyGlances + 1 : 0;
         boolean hasNews = known.version() != seenVersion || owesWord(known, catalog.savedVersion());
         if (canHoldGroups && (moving || hasNews || isDue() || catalog.couldTakeAFirstLease())) {
@@ -172,6 +174,7 @@ final class NodeReporter {
                             condition()));
             wasSound = condition().isSound();
             strains = new DoubleSummaryStatistics();
+            lateMicros = new DoubleSummaryStatistics();
             reportedNanos = now;
             reportedVoters = voters;
             reportedSavedVersion = savedVersion;
@@ -239,7 +242,8 @@ final class NodeReporter {
 
     private Report.Condition condition() {
         return new Report.Condition(
-                busyGlances >= STRAINED_GLANCES, groups.isShunned(), (int) (100 * strains.getAverage()));
+                busyGlances >= STRAINED_GLANCES, groups.isShunned(), (int) (100 * strains.getAverage()), (int)
+                        lateMicros.getAverage());
     }
 
     /// Leaders that are gathered on this node must leave it at once, if it ceases to be sound.

@@ -66,8 +66,9 @@ final class Database implements AutoCloseable {
     private final Path folder;
     private volatile Consumer<StoreFailure> stop = _ -> {};
     private final RocksOptions tuning = new RocksOptions();
-    private final WriteOptions unlogged =
-            tuning.own(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+    /// Never with `memtableInsertHintPerBatch`, which loses rows: see `journal/bugs/shared-insert-hint.md`.
+    private final WriteOptions unlogged = tuning.own(new WriteOptions()).setDisableWAL(true);
+
     private final ReadOptions latest = tuning.own(new ReadOptions());
     private final FlushOptions waiting =
             tuning.own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
@@ -75,6 +76,7 @@ final class Database implements AutoCloseable {
     private final CompactRangeOptions compacting = tuning.own(new CompactRangeOptions());
     private final DeadSpace deadSpace = new DeadSpace(this);
     private final BackgroundRate backgroundRate = new BackgroundRate(this, tuning.limiter());
+    private final DiskRoom room = new DiskRoom(() -> folder().toFile().getUsableSpace());
     private final RocksDB rocks;
     private final ReadWriteLock closing = new ReentrantReadWriteLock();
     private volatile boolean closed;
@@ -126,6 +128,10 @@ final class Database implements AutoCloseable {
 
     BackgroundRate backgroundRate() {
         return backgroundRate;
+    }
+
+    DiskRoom room() {
+        return room;
     }
 
     DeadSpace deadSpace() {
@@ -245,6 +251,7 @@ final class Database implements AutoCloseable {
 
     void flush() {
         awaitSpareBuffer();
+        backgroundRate.beforeFlush();
         run(open -> {
             long sequence = open.getLatestSequenceNumber();
             open.flush(waiting, families.all());
@@ -260,6 +267,19 @@ final class Database implements AutoCloseable {
                     && open.getLongProperty(family, "rocksdb.num-immutable-mem-table") >= RocksOptions.BUFFERS - 1)) {
                 LockSupport.parkNanos(MILLISECONDS.toNanos(20));
             }
+        }
+    }
+
+    /// Ends the compactions that are running, and any later one. It works after a failure too.
+    void abortMerges() {
+        closing.readLock().lock();
+        try {
+            if (!closed) {
+                tuning.limiter().setBytesPerSecond(BackgroundRate.LEAST_BYTES_PER_SECOND);
+                rocks.abortAllCompactions();
+            }
+        } finally {
+            closing.readLock().unlock();
         }
     }
 

@@ -35,6 +35,9 @@ final class Host {
 
     /// Hears what happens to a host.
     interface Observer {
+        /// The highest cluster version of the process that is about to start.
+        int nextBuild();
+
         /// A process has started, but not yet a node.
         void launched();
 
@@ -118,8 +121,11 @@ final class Host {
     }
 
     /// How the empty process describes itself to `init`.
-    NodeInfo asFounder() {
-        return info.toBuilder().setRun(Objects.requireNonNull(node).drawnRun()).build();
+    NodeInfo asFounder(int version) {
+        return info.toBuilder()
+                .setRun(Objects.requireNonNull(node).drawnRun())
+                .setHighestVersion(version)
+                .build();
     }
 
     void init(FormRequest request) {
@@ -145,6 +151,7 @@ final class Host {
                         process,
                         info.toBuilder().clearId().build(),
                         settings,
+                        observer.nextBuild(),
                         started -> run(process, started),
                         reason -> observer.stopped(this, reason)));
         observer.launched();

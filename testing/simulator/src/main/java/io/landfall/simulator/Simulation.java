@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -85,6 +86,7 @@ public final class Simulation {
     private final Visitor visitor;
     private final boolean hasFormerMembers;
     private final boolean prefersZones;
+    private final Optional<Upgrader> upgrader;
     private final FaultBudget budget;
     private final Outages outages;
     private final Operator operator;
@@ -105,6 +107,7 @@ public final class Simulation {
         Conditions conditions = skewed ? Conditions.ANY_FAULTS_AND_SKEWED_CLOCKS : Conditions.ANY_FAULTS;
         diary = new Diary(world, History.builder(conditions.withRetention(plan.retention())), narration);
         cluster = new SimulatedCluster(world, plan);
+        upgrader = upgrades(seed) ? Optional.of(new Upgrader(world, cluster, diary)) : Optional.empty();
         calls = new Calls(world, cluster, diary);
         workload = new SimulatedWorkload(world, plan, calls);
         workload.mixInAtomic(atomicShare(seed));
@@ -139,6 +142,11 @@ public final class Simulation {
         return Math.abs(seed) >= 10_000 && seed < FIRST_WITH_SIDE_LOADS && Math.abs(seed) % 3 == 1;
     }
 
+    /// Every eleventh seed from 20,000 on, apart from those with side loads or former members.
+    static boolean upgrades(long seed) {
+        return Math.abs(seed) >= 20_000 && seed < FIRST_WITH_SIDE_LOADS && Math.abs(seed) % 11 == 0;
+    }
+
     /// Lets the time of the faults pass. A test may use the cluster meanwhile.
     interface Visitor {
         void spend(World world, SimulatedCluster cluster, Duration time);
@@ -151,7 +159,17 @@ public final class Simulation {
     }
 
     static Result run(long seed, @Nullable PrintStream narration, Visitor visitor) {
-        Simulation simulation = new Simulation(seed, narration, visitor);
+        return run(seed, new Simulation(seed, narration, visitor));
+    }
+
+    /// On a cluster that stays at an earlier version than its nodes know.
+    static Result runAt(int clusterVersion, long seed) {
+        Simulation simulation = new Simulation(seed, null, (world, _, time) -> world.runFor(time));
+        simulation.cluster.formAt(clusterVersion);
+        return run(seed, simulation);
+    }
+
+    private static Result run(long seed, Simulation simulation) {
         Throwable failure = null;
         try {
             simulation.play();
@@ -161,6 +179,7 @@ public final class Simulation {
         }
         Diary diary = simulation.diary;
         simulation.cluster.addCountsTo(diary.counts);
+        diary.counts.put(seed % 3 == 0 ? "relayed" : "relayed_on_demand", simulation.world.relayedMessages());
         simulation.cluster.switchOff();
         return new Result(seed, simulation.world.trace(), diary.counts, diary.history.build(), failure);
     }
@@ -202,8 +221,10 @@ public final class Simulation {
             }
             awaitQuiet();
         }
+        upgrader.ifPresent(operator -> operator.start(workload, plan));
         bookThroughFaults();
         awaitQuiet();
+        upgrader.ifPresent(operator -> operator.finish(this::awaitWithOperator));
         if (hasFormerMembers) {
             new FormerMembers(world, plan, cluster, workload, operator, budget, diary).play();
             awaitQuiet();

@@ -63,6 +63,12 @@ final class SimulatedAccess implements ClusterAccess {
         var _ = ask(node -> node.revoke(tokenId));
     }
 
+    /// The clusters that are restored into have no zones.
+    @Override
+    public List<String> preferZones(List<String> zones) {
+        return List.of();
+    }
+
     @Override
     public Executor executor() {
         return Runnable::run;

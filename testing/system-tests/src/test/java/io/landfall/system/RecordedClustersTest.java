@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.landfall.local.LocalCluster;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -20,7 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /// Starts this build on the folders of five nodes that an earlier build was killed on, which `formats/record` made.
-/// They hold staged parts and open partials. It must answer as that build did when it was started on them again.
+/// They hold staged parts and open partials, and from format 9 on staged atomic parts, running expiries and a feed with
+/// cuts. It must answer as that build did when it was started on them again.
 class RecordedClustersTest {
     @ParameterizedTest
     @MethodSource("archives")
@@ -28,7 +30,10 @@ class RecordedClustersTest {
         Command.run(Map.of(), "tar", "-xzf", archive.toString(), "-C", dir.toString())
                 .succeeded();
         Command.Result export = Command.landfall("export", dir.resolve("node-0"), "orders", "--json");
-        assertThat(export.succeeded().out()).isEqualTo(Files.readString(dir.resolve("export.jsonl")));
+        assertThat(export.succeeded().out().lines().map(Http::json))
+                .containsExactlyElementsOf(Files.readAllLines(dir.resolve("export.jsonl")).stream()
+                        .map(Http::json)
+                        .toList());
         List<JsonNode> recorded = Files.readAllLines(dir.resolve("answers.jsonl")).stream()
                 .map(Http::json)
                 .toList();
@@ -61,12 +66,39 @@ class RecordedClustersTest {
             if (path.startsWith("/v1/transactions/")) {
                 Await.until(path + " has ended", () -> !node.get(path).body().contains("PENDING"));
             }
+            if (path.equals("/v1/collections/quotes/scan")) {
+                Await.until(
+                        "the quotes have lapsed",
+                        () -> !node.post(path, body).body().contains("-quote"));
+            }
             JsonNode answer = (body.isEmpty() ? node.get(path) : node.post(path, body)).ok();
             if (path.endsWith("/feed")) {
                 assertHas(path, partialsById(answer), partialsById(call.path("answer")));
+            } else if (path.startsWith("/v1/changes?")) {
+                assertHas(path, changesById(node, path), call.path("answer"));
             } else {
                 assertHas(path, answer, call.path("answer"));
             }
+        }
+    }
+
+    /// Follows the cluster's stream from a cursor to its end. Pages differ from one start to the next.
+    private static JsonNode changesById(Http node, String path) {
+        node.post("/v1/cuts", "{\"follow\": true}").ok();
+        ObjectNode changes = JsonNodeFactory.instance.objectNode();
+        JsonNode page = node.get(path).ok();
+        while (true) {
+            for (JsonNode transaction : page.findValues("transaction")) {
+                String id = transaction.path("outcome").path("id").asText();
+                assertThat(changes.replace(id, transaction.path("changes")))
+                        .as("an earlier %s", id)
+                        .isNull();
+            }
+            if (page.path("caughtUp").asBoolean()) {
+                return changes;
+            }
+            page = node.get("/v1/changes?cursor=" + page.path("cursor").asText())
+                    .ok();
         }
     }
 

@@ -346,6 +346,9 @@ class StoredDataTest {
         assertThat(revision).isEqualTo(model.revision());
         List<Entry> entries = new ArrayList<>();
         for (String line : lines.subList(1, lines.size() - 1)) {
+            if (line.startsWith("{\"underWay\":")) {
+                continue;
+            }
             Entry.Builder entry = Entry.newBuilder();
             JsonFormat.parser().merge(line, entry);
             entries.add(entry.build());

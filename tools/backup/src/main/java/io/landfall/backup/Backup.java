@@ -1,5 +1,7 @@
 package io.landfall.backup;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.protobuf.ByteString;
 import io.landfall.api.BackupCatalog;
 import io.landfall.api.BackupRequest;
@@ -14,6 +16,8 @@ import io.landfall.core.wire.Decoder;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /// A full backup copies the shards' rows, then the collections', and then asks for a cut, which therefore holds all
 /// that those rows show. From then on it copies the shards' feeds, and the changes that their outcomes name. The
 /// shards go first so that every change after a collection's first page has its outcome in the copied feed.
+///
+/// Invariant: a saved catalog is newer than every saved page of a feed. A restore loads the outcomes from after its cut
+/// too, and must create each collection that they name.
 public final class Backup {
     private static final Duration LEAST_CHANGES_KEPT = Duration.ofHours(1);
     private static final Duration POLL = Duration.ofMillis(200);
@@ -48,7 +55,7 @@ public final class Backup {
     public static Chain run(
             ClusterAccess cluster, BackupFolder folder, boolean full, Reporter reporter, Predicate<Chain> goesOn)
             throws IOException {
-        BackupCatalog catalog = cluster.describe();
+        BackupCatalog catalog = Manifest.requireKnown(cluster.describe(), "the cluster");
         try (FileChannel _ = folder.lock()) {
             folder.requireOnlyOf(catalog.getCluster());
             Chain chain = toContinue(folder, full, reporter);
@@ -118,12 +125,14 @@ public final class Backup {
         reporter.begin("Copied", 0);
         if (manifest.firstCut == 0) {
             cluster.forEach(IntStream.rangeClosed(1, manifest.shards()), CopyPace.MOST_PAGES, this::copyRows);
-            manifest.catalog = cluster.describe();
+            copyCatalog();
             cluster.forEach(
                     manifest.collections()
                             .filter(group -> !manifest.collection(group).getUnborn()),
                     CopyPace.MOST_PAGES,
                     this::copyRows);
+        } else {
+            copyOutcomes();
         }
         long cut = cluster.step(request(0).setTakeCut(true)).getCut();
         manifest.firstCut = manifest.firstCut == 0 ? cut : manifest.firstCut;
@@ -141,16 +150,44 @@ public final class Backup {
         }
     }
 
+    /// Saves what the shards that still answer have decided, even if no cut can be taken any more. A restore then knows
+    /// those names, and lists their transactions as undone.
+    private void copyOutcomes() {
+        SortedMap<Integer, RuntimeException> silent = new ConcurrentSkipListMap<>();
+        cluster.forEach(IntStream.rangeClosed(1, manifest.shards()), CopyPace.MOST_PAGES, shard -> {
+            try {
+                copyLog(shard);
+            } catch (BackupException fatal) {
+                throw fatal;
+            } catch (RuntimeException unanswered) {
+                silent.put(shard, unanswered);
+            }
+        });
+        writer.save(this::copyCatalog);
+        if (!silent.isEmpty()) {
+            reporter.say("No cut can be added. The backup has the later outcomes of every ledger shard but "
+                    + silent.keySet().stream()
+                            .map(shard -> "ledger/" + (shard - 1))
+                            .collect(joining(", ")) + ".");
+            throw silent.values().iterator().next();
+        }
+    }
+
     /// A cut is logged after all its outcomes, so the feeds as they are now have them.
     private void completeSeenCut() {
         cluster.forEach(IntStream.rangeClosed(Cut.DRIVER + 1, manifest.shards()), CopyPace.MOST_PAGES, this::copyLog);
-        manifest.catalog = cluster.step(request(0).setDescribe(true)).getCatalog();
+        copyCatalog();
         cluster.forEach(
                 manifest.collections().filter(group -> manifest.group(group).named > manifest.group(group).position),
                 CopyPace.MOST_PAGES,
                 this::copyLog);
         manifest.last = manifest.seen;
-        writer.save();
+        writer.save(() -> {});
+    }
+
+    private void copyCatalog() {
+        manifest.catalog =
+                Manifest.requireKnown(cluster.step(request(0).setDescribe(true)).getCatalog(), "the cluster");
     }
 
     private void report() {
@@ -173,12 +210,20 @@ public final class Backup {
         }
     }
 
-    /// Copies at least as far as the log goes now.
+    /// Copies a shard's feed at least as far as it goes now, and a collection's changes as far as the feeds name them.
     private void copyLog(int number) {
         Manifest.Group group = group(number);
-        for (long end = Long.MAX_VALUE; group.position < end; ) {
-            BackupResponse page = cluster.step(request(number).setLogAfter(group.position));
-            if (page.getEnd() < group.position) {
+        boolean isShard = number <= manifest.shards();
+        if (!isShard && group.position == 0) {
+            synchronized (writer) {
+                group.position = manifest.firstRevision(number);
+            }
+        }
+        for (long end = isShard ? Long.MAX_VALUE : group.named; group.position < end; ) {
+            BackupResponse page = cluster.step(request(number)
+                    .setLogAfter(group.position)
+                    .setNeeded(Math.clamp(end - group.position, 1, Integer.MAX_VALUE)));
+            if (page.getEnd() < (isShard ? group.position : end)) {
                 throw new BackupException(
                         "the cluster has less than its backup, so it must have been started from old copies of its disks; back it up to a new folder");
             }
@@ -188,7 +233,7 @@ public final class Backup {
                 append(new Frame(number, true, group.position, page.getReached(), records.length), records, () -> {
                     group.position = page.getReached();
                     group.horizonMillis = page.getHorizonMillis();
-                    if (number <= manifest.shards()) {
+                    if (isShard) {
                         note(new Decoder(records));
                     }
                 });
@@ -217,7 +262,9 @@ public final class Backup {
     }
 
     private void append(Frame frame, byte[] records, Runnable progress) {
-        writer.append(frame, records, progress);
+        if (writer.append(frame, records, progress)) {
+            writer.save(frame.isLog() && frame.group() <= manifest.shards() ? this::copyCatalog : () -> {});
+        }
         reporter.advance((long) Frame.HEAD_BYTES + records.length);
     }
 

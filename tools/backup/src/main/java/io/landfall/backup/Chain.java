@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -168,6 +169,15 @@ public final class Chain {
                         visitor.visit(frame.group(), position, LedgerRecords.readEntry(in));
                     }
                 });
+    }
+
+    /// Visits the transactions that have landed since the full backup began, in the order in which they were copied.
+    public void forEachLanded(Consumer<LandedTransaction> visitor) {
+        forEachEntry(bytes(), _ -> true, (_, _, entry) -> {
+            if (entry instanceof LedgerRecords.Landed landed) {
+                visitor.accept(LandedTransaction.of(landed, manifest));
+            }
+        });
     }
 
     /// Visits the wanted frames among its first bytes, in order, once each has passed its checksum.

@@ -37,15 +37,10 @@ final class ChainWriter implements AutoCloseable {
         file = openLast();
     }
 
-    /// @param progress notes in the manifest what the frame has added
-    void append(Frame frame, byte[] records, Runnable progress) {
-        if (appendUnsaved(frame, records, progress)) {
-            save();
-        }
-    }
-
     /// Says whether a save is due.
-    private synchronized boolean appendUnsaved(Frame frame, byte[] records, Runnable progress) {
+    ///
+    /// @param progress notes in the manifest what the frame has added
+    synchronized boolean append(Frame frame, byte[] records, Runnable progress) {
         long length = (long) Frame.HEAD_BYTES + records.length;
         try {
             if (manifest.files.getLast() >= FULL_FILE_BYTES) {
@@ -67,11 +62,13 @@ final class ChainWriter implements AutoCloseable {
         return isDue;
     }
 
-    void save() {
+    /// @param update changes the manifest, after the last frame that this saves
+    void save(Runnable update) {
         synchronized (saving) {
             byte[] encoded;
             Path last;
             synchronized (this) {
+                update.run();
                 encoded = manifest.encode();
                 last = chain.file(manifest.files.size() - 1);
             }

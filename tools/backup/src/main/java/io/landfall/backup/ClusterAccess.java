@@ -5,6 +5,7 @@ import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
 import io.landfall.api.Retention;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -25,6 +26,9 @@ public interface ClusterAccess {
     void retain(Retention retention);
 
     void revoke(String tokenId);
+
+    /// Prefers those of the zones that the cluster has, and returns them.
+    List<String> preferZones(List<String> zones);
 
     /// Runs the calls that may overlap.
     Executor executor();

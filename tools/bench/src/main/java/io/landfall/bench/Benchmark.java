@@ -32,6 +32,7 @@ final class Benchmark {
     /// @param clients 0 for open-loop
     /// @param abused the nodes that a hostile client calls meanwhile, if any
     /// @param traceEvery one booking in so many has its hops traced, or none if this is 0
+    /// @param replicasEvery one collection in so many has its replicas compared, which is five sixths of its check
     record Plan(
             double seconds,
             double warmup,
@@ -40,6 +41,7 @@ final class Benchmark {
             boolean timeline,
             List<String> abused,
             int traceEvery,
+            int replicasEvery,
             Demand.@Nullable Summary drawn) {}
 
     private static final long SECOND = 1_000_000_000;
@@ -175,8 +177,10 @@ final class Benchmark {
             }
         });
         Map<String, Landfall> direct = new ConcurrentHashMap<>();
+        Map<String, List<String>> voters = nodes.voters();
+        voters.keySet().removeIf(collection -> collection.hashCode() % plan.replicasEvery != 0);
         Replicas replicas = new Replicas(
-                nodes.voters(),
+                voters,
                 node -> direct.computeIfAbsent(
                         node, _ -> Landfall.connect(node, Settings.defaults().withDiscovery(false))));
         try {

@@ -115,7 +115,7 @@ public final class Resizing {
                 .toList();
     }
 
-    static ClusterException noDirectory() {
+    public static ClusterException noDirectory() {
         return new ClusterException(
                 "the directory did not answer; see status, and run this again when it has a leader");
     }

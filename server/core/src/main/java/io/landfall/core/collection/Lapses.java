@@ -8,7 +8,6 @@ import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionHeader;
-import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.Metric;
@@ -33,8 +32,6 @@ final class Lapses {
     private static final long RETRY_MILLIS = 500;
     /// For an add that cannot apply until somebody writes its key.
     private static final long STUCK_RETRY_MILLIS = 30_000;
-    /// No two of these transactions have one name, so nothing compares their content.
-    private static final long FINGERPRINT = 1;
 
     private static final class Job {
         final long heapBytes;
@@ -54,7 +51,7 @@ final class Lapses {
     private final TimerClock clock;
     private final ObjLongConsumer<Bytes> retry;
     private final Set<Job> jobs = new HashSet<>();
-    private long submitted;
+    private final OwnHeaders headers;
 
     /// @param retry takes the row of a timer that may still be there, and how long to leave it
     Lapses(
@@ -68,6 +65,7 @@ final class Lapses {
         this.cache = cache;
         this.clock = clock;
         this.retry = retry;
+        headers = new OwnHeaders(context, proposals, "expiry");
         proposals.atEnd(() -> jobs.forEach(job -> context.memory().release(NO_CLIENT, job.heapBytes)));
     }
 
@@ -80,7 +78,11 @@ final class Lapses {
         }
         Job job = new Job(page, done);
         jobs.add(job);
-        lapse(page.timers, job);
+        lapse(
+                page.timers.stream()
+                        .map(timer -> timer.withoutAddsTo(context::isDropped))
+                        .toList(),
+                job);
         return true;
     }
 
@@ -91,7 +93,7 @@ final class Lapses {
             List<LapseBatch> batches = batch(timers, keys);
             keys.forEach(cache::unpin);
             // No check covers the write that has cancelled a timer, so that write must have committed.
-            proposals.hold(() -> batches.forEach(batch -> submit(batch, job)));
+            proposals.afterCommit(() -> batches.forEach(batch -> submit(batch, job)));
         });
     }
 
@@ -124,9 +126,7 @@ final class Lapses {
         // Its age counts from the deadline, so that rivals cannot starve it.
         long lateMillis =
                 clock.nowMillis() - Timer.deadlineMillis(batch.timers.getFirst().row());
-        long sinceMicros = 1000 * Math.max(1, context.wallMillis() - lateMillis);
-        var header = new TransactionHeader(
-                new TransactionId(nextName(), 1), FINGERPRINT, sinceMicros, TransactionHeader.ATOMIC);
+        TransactionHeader header = headers.next(context.wallMillis() - lateMillis);
         context.submit(
                 new ToLedger.Submit(header, batch.collections(), batch.bodies(), TIMEOUT_MILLIS, 2 * TIMEOUT_MILLIS),
                 outcome -> {
@@ -134,15 +134,6 @@ final class Lapses {
                         answered(batch, outcome, job);
                     }
                 });
-    }
-
-    /// It ends in a UUIDv7, so that a retention covers its outcome. The group, the term and a count make it unique.
-    private Bytes nextName() {
-        long count = submitted++;
-        long origin = (long) context.group() << 38 | (proposals.term() & 0xFF_FFFFL) << 14 | (count >>> 12 & 0x3FFF);
-        long millis = context.wallMillis();
-        return Bytes.of("expiry-%08x-%04x-7%03x-%04x-%012x"
-                .formatted(millis >>> 16, millis & 0xFFFF, count & 0xFFF, 0x8000 | origin >>> 48, origin << 16 >>> 16));
     }
 
     private void answered(LapseBatch batch, TransactionOutcome outcome, Job job) {

@@ -14,9 +14,12 @@ final class RecentDeletions {
     /// Empty until the first deletion, since a node may lead thousands of collections.
     private long[] revisions = {};
 
+    private long lastRevision;
+
     /// @param firstRevision the collection's revision at the start of the term
     RecentDeletions(long firstRevision) {
         this.firstRevision = firstRevision;
+        lastRevision = firstRevision;
     }
 
     void add(Bytes key, long revision) {
@@ -25,6 +28,7 @@ final class RecentDeletions {
             Arrays.fill(revisions, firstRevision);
         }
         revisions[place(key)] = revision;
+        lastRevision = revision;
     }
 
     /// A revision after which none of the keys that the part wants absent has been deleted, or 0 if it has none.
@@ -33,6 +37,8 @@ final class RecentDeletions {
         for (LockRequest lockRequest : part.lockRequests) {
             if (lockRequest.touch.revision() == 0 && !lockRequest.lock.key.isEmpty()) {
                 since = Math.max(since, revisions.length == 0 ? firstRevision : revisions[place(lockRequest.lock.key)]);
+            } else if (lockRequest.touch.checks() && lockRequest.lock instanceof RangeLock) {
+                since = lastRevision;
             }
         }
         return since;

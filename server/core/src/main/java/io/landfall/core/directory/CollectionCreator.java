@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// Creates collections for the directory's leader, in the order in which they were asked for.
 ///
@@ -30,7 +31,8 @@ final class CollectionCreator {
     /// round trips of those before it.
     private static final int NODES_FOR_A_REQUEST = 20;
 
-    private record Request(ReplyAddress from, String name, long nanos, long mark) {}
+    /// @param from null if another name follows in its message
+    private record Request(@Nullable ReplyAddress from, String name, long nanos, long mark) {}
 
     private final PlacementScheduler scheduler;
     private final LivenessProbe livenessProbe;
@@ -48,9 +50,15 @@ final class CollectionCreator {
         this.answers = answers;
     }
 
-    void request(ReplyAddress from, String name, long nowNanos) {
+    void request(ReplyAddress from, List<String> names, long nowNanos) {
+        for (int i = 0; i < names.size(); i++) {
+            request(i == names.size() - 1 ? from : null, names.get(i), nowNanos);
+        }
+    }
+
+    void request(@Nullable ReplyAddress from, String name, long nowNanos) {
         if (scheduler.catalog().created(name) != null) {
-            answers.accept(from, new ToGateway.Done());
+            answer(from, new ToGateway.Done());
         } else if (waiting.size() < MOST_WAITING) {
             waiting.add(new Request(from, name, nowNanos, livenessProbe.mark()));
             if (waiting.size() == 1) {
@@ -83,7 +91,7 @@ final class CollectionCreator {
         Predicate<Integer> isPresent = node -> livenessProbe.isPresent(node, nowNanos);
         Optional<ToGateway> answer = answerWithoutCreating(request.name, isPresent);
         if (answer.isPresent()) {
-            answers.accept(request.from, answer.get());
+            answer(request.from, answer.get());
             return true;
         }
         List<Integer> active = scheduler.catalog().nodes().stream()
@@ -96,7 +104,7 @@ final class CollectionCreator {
                 ? scheduler.plan(request.name, isPresent).map(Group::members).orElse(List.of())
                 : active;
         if ((!hasAChoice || haveAnswered(awaited, request)) && scheduler.create(request.name, isPresent)) {
-            answers.accept(request.from, new ToGateway.Done());
+            answer(request.from, new ToGateway.Done());
             return true;
         }
         for (int node : waiting.size() * NODES_FOR_A_REQUEST >= active.size() ? active : awaited) {
@@ -105,6 +113,12 @@ final class CollectionCreator {
             }
         }
         return false;
+    }
+
+    private void answer(@Nullable ReplyAddress to, ToGateway answer) {
+        if (to != null) {
+            answers.accept(to, answer);
+        }
     }
 
     private boolean haveAnswered(List<Integer> founders, Request request) {
@@ -119,7 +133,7 @@ final class CollectionCreator {
         if (catalog.created(name) != null) {
             return Optional.of(new ToGateway.Done());
         }
-        if (catalog.collections().size() >= MAX_COLLECTIONS) {
+        if (catalog.liveCollections().size() >= MAX_COLLECTIONS) {
             return Optional.of(NodeLifecycle.invalid(
                     "the cluster already has " + MAX_COLLECTIONS + " collections; use key prefixes instead"));
         }

@@ -130,7 +130,7 @@ final class InitialPlacer {
                 fresh.inCell(dead.cell())));
         List<Node> nodes = catalog.with(events).nodes();
         boolean zonesCount = changesZone && new CellPlanner(nodes).surviveAnyZone();
-        for (Group group : catalog.groups()) {
+        for (Group group : catalog.liveGroups()) {
             if (group.members().contains(dead.id())) {
                 Group next = group.swap(dead.id(), fresh.id());
                 if (!zonesCount

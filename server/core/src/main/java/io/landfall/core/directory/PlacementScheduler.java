@@ -10,9 +10,11 @@ import io.landfall.core.message.ToDirectory;
 import io.landfall.core.runtime.Metric;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -32,6 +34,7 @@ final class PlacementScheduler {
     private final NodeLiveness liveness;
     private final GroupReports groupReports;
     private final HeapCapacity heaps;
+    private final RestartedNodes restarted;
     private final RetainedVoters retainedVoters;
     private final MoveHysteresis hysteresis;
     private final LeaderPlacer leaders;
@@ -66,11 +69,12 @@ final class PlacementScheduler {
         hysteresis = new MoveHysteresis(settings.leastLoad(), metrics);
         leaders = new LeaderPlacer(settings.loops(), hysteresis);
         cells = new CellPlanner(catalog.nodes());
-        groupCounts = new ReplicaCounts(catalog.nodes(), catalog.groups());
-        collectionCounts = new ReplicaCounts(catalog.nodes(), catalog.collections());
+        groupCounts = new ReplicaCounts(catalog.nodes(), catalog.liveGroups());
+        collectionCounts = new ReplicaCounts(catalog.nodes(), catalog.liveCollections());
         liveness = new NodeLiveness(settings, startNanos);
         groupReports = new GroupReports(settings, catalog.version());
         retainedVoters = new RetainedVoters(settings, startNanos);
+        restarted = new RestartedNodes(catalog);
         heaps = new HeapCapacity(settings);
         catalog.heaps().forEach(heaps::assume);
         nowNanos = startNanos;
@@ -193,20 +197,28 @@ final class PlacementScheduler {
     private Group placeAmong(
             Map<Integer, List<Node>> candidates, String name, Predicate<Integer> hasKnownRun, Predicate<Node> isFull) {
         Predicate<Node> isAble = node -> !liveness.isSilent(node) && hasKnownRun.test(node.id());
-        // A node that answers is no use as a home if too few of the five that its cell would give do, or one is full.
-        Map<Integer, Boolean> canElect = new HashMap<>();
+        Predicate<Node> hasItsDisk = isAble.and(node -> !restarted.mayLackItsDisk(node.id(), catalog));
+        Set<Integer> soundCells = cellsThatCanElect(candidates, hasItsDisk, isFull);
+        Predicate<Node> isWanted = soundCells.isEmpty() ? isAble : hasItsDisk;
+        Set<Integer> wantedCells = soundCells.isEmpty() ? cellsThatCanElect(candidates, isAble, isFull) : soundCells;
+        Predicate<Node> isAvoided =
+                node -> !isWanted.test(node) || isFull.test(node) || !wantedCells.contains(node.cell());
+        return InitialPlacer.collection(
+                catalog, cells.failureDomains(), candidates, collectionCounts, isAvoided, catalog::runOf, name);
+    }
+
+    /// A node that answers is no use as a home if too few of the five that its cell would give do, or one is full.
+    private Set<Integer> cellsThatCanElect(
+            Map<Integer, List<Node>> candidates, Predicate<Node> isAble, Predicate<Node> isFull) {
+        Set<Integer> able = new HashSet<>();
         candidates.forEach((number, cell) -> {
             List<Node> five =
                     cells.failureDomains().pick(cell, comparing(isFull::test).thenComparing(isAble.negate()::test));
-            canElect.put(
-                    number,
-                    five.stream().noneMatch(isFull)
-                            && five.stream().filter(isAble).count() > FailureDomains.MEMBERS / 2);
+            if (five.stream().noneMatch(isFull) && five.stream().filter(isAble).count() > FailureDomains.MEMBERS / 2) {
+                able.add(number);
+            }
         });
-        Predicate<Node> isAvoided =
-                node -> !isAble.test(node) || isFull.test(node) || !canElect.getOrDefault(node.cell(), false);
-        return InitialPlacer.collection(
-                catalog, cells.failureDomains(), candidates, collectionCounts, isAvoided, catalog::runOf, name);
+        return able;
     }
 
     /// Changes nodes, and with them the cells.
@@ -220,7 +232,7 @@ final class PlacementScheduler {
         }
     }
 
-    /// Reports are also the steward's clock: this node's own comes once a period.
+    /// Reports are also the scheduler's clock: this node's own comes once a period.
     void reported(int node, ToDirectory.Report report) {
         if (node >= catalog.nodes().size()) {
             return;
@@ -233,7 +245,10 @@ final class PlacementScheduler {
         decide(missed);
         hasNews |= !missed.isEmpty();
         hasNews |= leaders.reported(node, report.condition());
-        hasNews |= groupReports.take(report, catalog.groups().size());
+        hasNews |= groupReports.take(node, report, catalog.groups().size());
+        for (ToDirectory.Report.Led led : report.groups()) {
+            Optional.ofNullable(catalog.group(led.group())).ifPresent(restarted::reportedALeader);
+        }
         hasNews |= catalog.nodes().get(node).state() == Node.State.ABSENT;
         boolean weighs = nowNanos - weighedNanos >= settings.periodNanos() * 9 / 10;
         if (weighs || (hasNews && nowNanos - lookedNanos >= BETWEEN_LOOKS_NANOS)) {
@@ -270,7 +285,7 @@ final class PlacementScheduler {
             weighedNanos = nowNanos;
             hysteresis.nextWeighing();
         }
-        PlacementDraft draft = new PlacementDraft(catalog, cells, liveness, groupReports, heaps);
+        PlacementDraft draft = new PlacementDraft(catalog, cells, liveness, groupReports, heaps, restarted);
         CellAssigner cellAssigner = new CellAssigner(draft, hysteresis);
         ReplicaBalancer replicaBalancer = new ReplicaBalancer(draft, scanner, settings.movesPerNode());
         cellAssigner.adoptStrays();
@@ -304,7 +319,7 @@ final class PlacementScheduler {
     }
 
     private void placeLeaders() {
-        PlacementDraft draft = new PlacementDraft(catalog, cells, liveness, groupReports, heaps);
+        PlacementDraft draft = new PlacementDraft(catalog, cells, liveness, groupReports, heaps, restarted);
         leaders.place(draft);
         decide(draft.changes());
     }
@@ -328,7 +343,7 @@ final class PlacementScheduler {
     private List<Node> drained() {
         return catalog.nodes().stream()
                 .filter(node -> node.state() == Node.State.DRAINING)
-                .filter(node -> catalog.groups().stream()
+                .filter(node -> catalog.liveGroups().stream()
                         .allMatch(group ->
                                 !group.members().contains(node.id()) && groupReports.isWithout(group, node.id())))
                 .map(node -> node.as(Node.State.RETIRED))
@@ -355,6 +370,8 @@ final class PlacementScheduler {
                     && !old.members().equals(group.members())) {
                 groupReports.membersChanged(group.id(), catalog.version());
                 metrics.accept(Metric.MEMBER_SWAPPED);
+            } else if (event instanceof Catalog.Run run) {
+                restarted.beganRun(run.node(), catalog);
             }
         }
         log.accept(events);
@@ -367,8 +384,8 @@ final class PlacementScheduler {
                 counts.add(group);
             }
         } else if (!changes.stream().allMatch(event -> event instanceof Catalog.Run || event instanceof Catalog.Heap)) {
-            groupCounts = new ReplicaCounts(catalog.nodes(), catalog.groups());
-            collectionCounts = new ReplicaCounts(catalog.nodes(), catalog.collections());
+            groupCounts = new ReplicaCounts(catalog.nodes(), catalog.liveGroups());
+            collectionCounts = new ReplicaCounts(catalog.nodes(), catalog.liveCollections());
         }
     }
 }

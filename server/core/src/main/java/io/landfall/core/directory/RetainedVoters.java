@@ -64,6 +64,7 @@ final class RetainedVoters {
                     led.unaware().stream().filter(led.voters()::contains).toList();
             if (!unaware.isEmpty()
                     && catalog.group(led.group()) instanceof Group group
+                    && !catalog.isRemoved(group.id())
                     && !catalog.moves().hasRecorded(group.id(), unaware, led.voters())) {
                 List<Integer> kept = led.voters().stream()
                         .filter(id -> !unaware.contains(id))

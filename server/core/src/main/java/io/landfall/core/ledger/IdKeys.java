@@ -80,6 +80,34 @@ final class IdKeys {
         return millis;
     }
 
+    /// The time in the name of a key that is its ID, if that name ends in a UUIDv7 after a prefix, or [#UNTIMED].
+    static long prefixedMillis(Bytes key) {
+        int uuidAt = uuidAt(key.array());
+        return uuidAt <= 0 || (key.array()[0] & 0xFF) < ' ' || key.array()[uuidAt + VERSION_AT] != '7'
+                ? UNTIMED
+                : millis(of(new Bytes(Arrays.copyOfRange(key.array(), uuidAt, key.array().length))));
+    }
+
+    /// For a key with [#prefixedMillis]: that of its name.
+    static byte[] prefixedName(byte[] key) {
+        return Arrays.copyOf(key, uuidAt(key) + UUID_CHARS);
+    }
+
+    /// For the same: a key after those with its prefix whose times begin with the same four digits, which last 50 days.
+    static byte[] afterItsPeriod(byte[] key) {
+        byte[] after = Arrays.copyOf(key, uuidAt(key) + 4);
+        after[after.length - 1]++;
+        return after;
+    }
+
+    private static int uuidAt(byte[] id) {
+        int end = 0;
+        while (end < id.length && id[end] != '~') {
+            end++;
+        }
+        return end - UUID_CHARS;
+    }
+
     /// Where a partial's row can be found for ever, so that the feed of partials has no gaps. A timed row has a copy.
     static Bytes lasting(Bytes key) {
         if (millis(key) == UNTIMED) {

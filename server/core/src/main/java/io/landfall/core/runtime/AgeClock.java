@@ -46,7 +46,7 @@ public final class AgeClock {
             logging = true;
             sinceWallMillis = wallMillis;
             proposals.decide().choice(decision).number(passed).number(keptMillis);
-            proposals.hold(() -> {
+            proposals.afterCommit(() -> {
                 logging = false;
                 sinceNanos = context.nanoTime();
             });

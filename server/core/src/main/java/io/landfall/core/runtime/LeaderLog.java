@@ -19,4 +19,9 @@ public interface LeaderLog {
 
     /// Calls back when a majority has confirmed that this member still leads.
     void confirm(Runnable confirmed);
+
+    /// Whether this member is about to hand over, so that new work is better left to its successor.
+    default boolean isHandingOver() {
+        return false;
+    }
 }

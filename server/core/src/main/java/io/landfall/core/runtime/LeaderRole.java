@@ -48,11 +48,21 @@ public interface LeaderRole {
         return null;
     }
 
+    /// Null unless it leads a ledger shard.
+    default @Nullable ShardBacklog backlog() {
+        return null;
+    }
+
     /// Shows each transaction that has been open for longer than this, oldest first.
     default void forEachOpenLongerThan(long nanos, Consumer<OpenTransaction> viewer) {}
 
     /// Whether a successor might have to call a transaction lost, if the term ended now.
     default boolean isStaging() {
+        return false;
+    }
+
+    /// The same for a transaction that waits for a silent collection, which [#isStaging] leaves out.
+    default boolean isStuckStaging() {
         return false;
     }
 }

@@ -77,8 +77,16 @@ public final class LeaderRunner {
         return leader.oldestLock();
     }
 
+    public @Nullable ShardBacklog backlog() {
+        return leader.backlog();
+    }
+
     public boolean isStaging() {
         return leader.isStaging();
+    }
+
+    public boolean isStuckStaging() {
+        return leader.isStuckStaging();
     }
 
     public void end() {

@@ -153,7 +153,12 @@ public abstract class Replica {
     }
 
     private void answerNow(ReplyAddress to, Function<GroupRows.View, Message> reader) {
-        read(to, rows -> Optional.of(reader.apply(rows)), answer -> context.reply(to, answer.orElseThrow()));
+        read(to, rows -> Optional.of(reader.apply(rows)), answer -> context.reply(to, checked(answer.orElseThrow())));
+    }
+
+    /// What to send in place of an answer that has been read from the rows.
+    protected Message checked(Message answer) {
+        return answer;
     }
 
     /// Reads the rows on another thread. If this member closes meanwhile there is no result, since the rows that

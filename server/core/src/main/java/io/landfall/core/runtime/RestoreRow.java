@@ -7,14 +7,13 @@ import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// A replica's applied [RestoreProgress].
 public final class RestoreRow {
     private static final Bytes ROW = Bytes.of("restore");
 
-    private @Nullable RestoreProgress progress;
+    private volatile @Nullable RestoreProgress progress;
     private boolean changed;
 
     public RestoreRow(GroupRows.View saved) {
@@ -22,7 +21,7 @@ public final class RestoreRow {
         progress = row == null ? null : RestoreProgress.read(new Decoder(row));
     }
 
-    /// Null if the group was not restored from a backup.
+    /// Null if the group was not restored from a backup. Any thread may call.
     public @Nullable RestoreProgress progress() {
         return progress;
     }
@@ -30,14 +29,14 @@ public final class RestoreRow {
     /// Applies what a [RestoreLoader] logged.
     ///
     /// @param rows is given a reader of the batch, over bytes that never change
-    /// @param last is given the last batch's number instead
-    public void apply(Decoder entry, Consumer<Decoder> rows, LongConsumer last) {
+    /// @param last is given the last batch instead
+    public void apply(Decoder entry, Consumer<Decoder> rows, Consumer<Decoder> last) {
         progress = RestoreProgress.read(entry);
         changed = true;
         Decoder batch = new Decoder(entry.buffer());
         entry.enterArray(batch);
         if (progress.finished()) {
-            last.accept(batch.number());
+            last.accept(batch);
         } else {
             rows.accept(batch);
         }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.landfall.api.BackupCatalog;
+import io.landfall.api.BackupCollection;
 import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
 import io.landfall.api.RestoreBatch;
@@ -22,16 +23,20 @@ import io.landfall.core.model.ProvisionalRevisions;
 import io.landfall.core.model.RestoreProgress;
 import io.landfall.core.model.Retention;
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.ClusterVersion;
 import io.landfall.core.wire.Decoder;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.RequestLimits;
+import io.landfall.server.common.VersionGate;
 import io.landfall.server.gateway.Gateway;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Passes the steps of a backup or a restore to their groups' leaders. The node keeps nothing between two steps.
@@ -56,7 +61,9 @@ public final class BackupCalls {
             int millis = (int) RequestLimits.deadlineMillis(deadlineMillis);
             int group = request.hasTakeCut() || request.hasBackedUp()
                     ? Cut.DRIVER
-                    : request.hasNumberCollection() ? Catalog.DIRECTORY : request.getGroup();
+                    : request.hasNumberCollection() || request.hasMarkDropped()
+                            ? Catalog.DIRECTORY
+                            : request.getGroup();
             Step step = new Step(requester, group, request.hasDescribe() ? null : messageFor(request, millis), millis);
             step.gateway.loop().execute(step::start);
             return step.done;
@@ -72,13 +79,39 @@ public final class BackupCalls {
         return switch (request.getStepCase()) {
             case ROWS_FROM ->
                 new ToGroup.CopyRows(new Bytes(request.getRowsFrom().toByteArray()));
-            case LOG_AFTER -> new ToGroup.CopyLog(request.getLogAfter(), Integer.MAX_VALUE);
+            case LOG_AFTER ->
+                new ToGroup.CopyLog(
+                        request.getLogAfter(), request.getNeeded() > 0 ? request.getNeeded() : Integer.MAX_VALUE);
             case TAKE_CUT -> new ToLedger.TakeCut(List.of(), true, deadlineMillis * 3 / 4);
-            case NUMBER_COLLECTION -> new ToDirectory.Create(NameRules.collectionName(request.getNumberCollection()));
+            case NUMBER_COLLECTION -> number(request);
+            case MARK_DROPPED -> {
+                VersionGate.require(catalog.get(), ClusterVersion.DROPS, "restoring a dropped collection");
+                long floor = request.getRevisionFloor();
+                if (floor < 0 || floor >= ProvisionalRevisions.NONE / 2) {
+                    throw ApiException.invalid("that revision cannot exist");
+                }
+                yield new ToDirectory.RecordDrop(
+                        request.getGroup(), floor, NameRules.collectionName(request.getMarkDropped()));
+            }
             case BACKED_UP -> new ToLedger.BackedUp(request.getBackedUp());
             case LOAD -> load(request.getLoad(), catalog.get().isCollection(request.getGroup()));
             case DESCRIBE, STEP_NOT_SET -> throw ApiException.invalid("name a step; `landfall backup` sends these");
         };
+    }
+
+    private Message number(BackupRequest request) {
+        List<String> names = Stream.concat(
+                        Stream.of(request.getNumberCollection()), request.getFollowingList().stream())
+                .map(NameRules::collectionName)
+                .toList();
+        if (names.size() == 1) {
+            return new ToDirectory.Create(names.getFirst());
+        } else if (names.size() > ToDirectory.CreateInOrder.MOST_NAMES) {
+            throw ApiException.invalid(
+                    "number at most " + ToDirectory.CreateInOrder.MOST_NAMES + " collections at a time");
+        }
+        VersionGate.require(catalog.get(), ClusterVersion.NUMBERING_TOGETHER, "numbering collections together");
+        return new ToDirectory.CreateInOrder(names);
     }
 
     /// Every member will apply the batch, so it must be known to decode.
@@ -110,17 +143,24 @@ public final class BackupCalls {
     private BackupCatalog describe(Catalog known) {
         BackupCatalog.Builder described = BackupCatalog.newBuilder()
                 .setCluster(cluster)
+                .setClusterVersion(known.clusterVersion())
                 .setLedgerShards(known.ledgerShards())
                 .setOutcomesMillis(known.retention().outcomesMillis())
                 .setChangesMillis(known.retention().changesMillis())
                 .setFeedMillis(known.retention().feedMillis())
+                .addAllPreferredZones(known.preferredZones())
+                .setPartialsMillis(known.partialsMillis())
+                .setPrefixedNamesExpire(known.prefixedNamesExpire())
                 .addAllRevokedTokens(new TreeSet<>(known.revokedTokens()));
         for (Catalog.Group group :
                 known.groups().subList(1 + known.ledgerShards(), known.groups().size())) {
-            described
+            BackupCollection.Builder collection = described
                     .addCollectionsBuilder()
                     .setName(group.name())
+                    .setRevisionFloor(known.revisionFloor(group.id()))
                     .setUnborn(!group.birth().recorded());
+            known.droppedAt(group.id()).ifPresent(collection::setDroppedAt);
+            Optional.ofNullable(known.ownRetentions().get(group.id())).ifPresent(collection::setChangesMillis);
         }
         return described.build();
     }

@@ -58,6 +58,7 @@ final class ClusterPage {
     private final LongPollBudget wait;
     private final int limit;
     private long chargedBytes;
+    private boolean nextCutIsNewest;
 
     private ClusterPage(GatewayCall exchange, LedgerCalls ledger, int waitMillis, int limit) {
         asks = new FanOut(exchange);
@@ -106,6 +107,7 @@ final class ClusterPage {
                     if (found.end() < after) {
                         asks.fail(ClusterCursor.unknown());
                     } else if (next != null) {
+                        nextCutIsNewest = found.reached() == found.end();
                         readPassedCut(cursor, found.reached(), next);
                     } else if (wait.nextMillis() > 0) {
                         findNextCut(cursor);
@@ -326,7 +328,7 @@ final class ClusterPage {
                     .setResolved(next.number())
                     .setTime(OutcomeMapper.time(next.millis()))
                     .setCursor(atCut));
-            answer(page.setCursor(atCut));
+            answer(page.setCursor(atCut).setCaughtUp(nextCutIsNewest));
         }
 
         /// It changes only on a cut's first page, or after a page that was too large, so that later cursors can be
@@ -351,10 +353,10 @@ final class ClusterPage {
                             .setCollection(requireNonNull(known.group(part.collection()))
                                     .name())
                             .setRevision(revision);
-                    ResponseMapper.shown(requireNonNull(requireNonNull(writes.get(part.collection()))
-                                    .get(revision)))
-                            .forEach(write -> change.addWrites(ResponseMapper.inDetail(write)));
-                    transaction.addChanges(change);
+                    List<Change.Write> all = requireNonNull(
+                            requireNonNull(writes.get(part.collection())).get(revision));
+                    change.setDropped(new Change(revision, landed.id().bytes(), all).drops());
+                    transaction.addChanges(change.addAllWrites(ResponseMapper.shown(all, true)));
                 }
             }
             return ClusterEvent.newBuilder()

@@ -15,6 +15,7 @@ import io.landfall.core.model.Closure;
 import io.landfall.core.model.InternalKeys;
 import io.landfall.core.model.Part;
 import io.landfall.core.model.PartState;
+import io.landfall.core.model.RangeUse;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionId;
@@ -24,10 +25,12 @@ import io.landfall.core.wire.Bytes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Turns a [TransactionOutcome] into the API's form.
-final class OutcomeMapper {
+public final class OutcomeMapper {
     private OutcomeMapper() {}
 
     /// Whether the catalog can name every collection in it.
@@ -48,7 +51,9 @@ final class OutcomeMapper {
         for (TransactionOutcome.Share part : outcome.parts()) {
             String collection = requireNonNull(catalog.group(part.collection())).name();
             PartState shown = out.getWithoutRevisions() ? new PartState.Committed(0) : part.partState();
-            out.addParts(part(outcome.kind(), shown, catalog).setCollection(collection));
+            PartOutcome.Builder mapped = part(outcome.kind(), shown, catalog).setCollection(collection);
+            out.addParts(mapped.setCollectionDropped(
+                    outcome.kind() == TransactionOutcome.Kind.PARTIAL && catalog.isDropped(part.collection())));
         }
         switch (outcome.kind()) {
             case COMMITTED -> out.setOutcome(io.landfall.api.Outcome.Kind.COMMITTED);
@@ -113,13 +118,20 @@ final class OutcomeMapper {
             case PartState.Refused(Reason reason, Bytes key) ->
                 out.setReason(reason(reason))
                         .setKeyBytes(ResponseMapper.wrap(InternalKeys.shown(key)))
+                        .setInRange(RangeUse.isKey(key))
                         .setSaturated(reason == Reason.SATURATED);
             case PartState.Dropped(Reason reason, Bytes key, byte[] body) ->
                 out.setReason(reason(reason))
                         .setKeyBytes(ResponseMapper.wrap(InternalKeys.shown(key)))
+                        .setInRange(RangeUse.isKey(key))
                         .addAllActions(
                                 kind == TransactionOutcome.Kind.PARTIAL && body.length > 0
-                                        ? actions(body, catalog)
+                                        ? actions(
+                                                body,
+                                                group -> catalog.isDropped(group)
+                                                        ? ""
+                                                        : requireNonNull(catalog.group(group))
+                                                                .name())
                                         : List.of());
             case PartState.Staged _ -> out.setState(PartOutcome.State.STAGED);
             case PartState.Absent _, PartState.Revoked _ ->
@@ -127,13 +139,14 @@ final class OutcomeMapper {
         };
     }
 
-    private static List<io.landfall.api.Action> actions(byte[] body, Catalog catalog) {
+    /// @param names of collections, by group
+    public static List<io.landfall.api.Action> actions(byte[] body, IntFunction<String> names) {
         List<Part.Touch> writes =
                 Part.decode(body).touches().stream().filter(Part.Touch::writes).toList();
         Map<Bytes, Timer> timers = timers(writes);
         return writes.stream()
                 .filter(touch -> !InternalKeys.contain(touch.key()))
-                .map(touch -> withTimer(action(touch), timers.get(touch.key()), catalog))
+                .map(touch -> withTimer(action(touch), timers.get(touch.key()), names))
                 .toList();
     }
 
@@ -149,26 +162,41 @@ final class OutcomeMapper {
     }
 
     private static boolean canNameTimers(PartState partState, Catalog catalog) {
-        return !(partState instanceof PartState.Dropped dropped && dropped.body().length > 0)
-                || timers(Part.decode(dropped.body()).touches()).values().stream()
+        return !(partState instanceof PartState.Dropped dropped)
+                || addedToOnExpiry(dropped.body()).allMatch(collection -> catalog.group(collection) != null);
+    }
+
+    /// The collections that a part's keys add to when they expire.
+    static Stream<Integer> addedToOnExpiry(byte[] body) {
+        return body.length == 0
+                ? Stream.empty()
+                : timers(Part.decode(body).touches()).values().stream()
                         .flatMap(timer -> timer.adds().stream())
-                        .allMatch(add -> catalog.group(add.collection()) != null);
+                        .map(Timer.Add::collection);
     }
 
     private static io.landfall.api.Action withTimer(
-            io.landfall.api.Action action, @Nullable Timer timer, Catalog catalog) {
-        if (timer == null) {
-            return action;
-        }
-        Put.Builder put = action.getPut().toBuilder().setTtl(Durations.fromMillis(timer.ttlMillis()));
+            io.landfall.api.Action action, @Nullable Timer timer, IntFunction<String> names) {
+        return timer == null
+                ? action
+                : action.toBuilder().mergePut(expiry(timer, names)).build();
+    }
+
+    /// A put that has only the timer's `ttl` and `on_expiry`.
+    ///
+    /// @param names gives an empty one for a collection that was dropped, whose adds are left out
+    public static Put expiry(Timer timer, IntFunction<String> names) {
+        Put.Builder put = Put.newBuilder().setTtl(Durations.fromMillis(timer.ttlMillis()));
         for (Timer.Add add : timer.adds()) {
+            if (names.apply(add.collection()).isEmpty()) {
+                continue;
+            }
             put.addOnExpiryBuilder()
-                    .setCollection(
-                            requireNonNull(catalog.group(add.collection())).name())
+                    .setCollection(names.apply(add.collection()))
                     .setKeyBytes(ResponseMapper.wrap(add.key()))
                     .setDelta(add.delta());
         }
-        return action.toBuilder().setPut(put).build();
+        return put.build();
     }
 
     private static io.landfall.api.Action action(Part.Touch touch) {

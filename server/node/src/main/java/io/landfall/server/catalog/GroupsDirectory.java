@@ -3,6 +3,7 @@ package io.landfall.server.catalog;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.wire.ClusterVersion;
 import io.landfall.replication.Groups;
 import io.landfall.server.gateway.Gateway;
 import java.util.ArrayList;
@@ -77,6 +78,16 @@ final class GroupsDirectory implements Groups.Directory {
     @Override
     public boolean wouldCrowdAZone(List<Integer> voters, int newcomer) {
         return cache.get().wouldCrowdAZone(voters, newcomer);
+    }
+
+    @Override
+    public boolean mayTellLoad() {
+        return cache.get().clusterVersion() >= ClusterVersion.MACHINE_LOAD;
+    }
+
+    @Override
+    public String nameOf(int group) {
+        return cache.get().nameOf(group);
     }
 
     @Override

@@ -104,15 +104,17 @@ final class SavedCatalog {
         return switch (event) {
             case Catalog.Homes _ -> Haste.WITH_THE_NEXT_FLUSH;
             case Catalog.Revocation _ -> Haste.AT_ONCE;
-            case Catalog.Settled _, Catalog.Term _, Catalog.PreferredZones _ -> Haste.WITHIN_A_PERIOD;
+            case Catalog.Settled _, Catalog.Removed _, Catalog.Term _, Catalog.PreferredZones _ ->
+                Haste.WITHIN_A_PERIOD;
             // Witnesses stay until this node has saved a record that names it.
             case Catalog.Missed missed -> missed.keepsWitnessesFor(self) ? Haste.ONCE_QUIET : Haste.WITHIN_A_PERIOD;
             case Catalog.Group group
             when before.group(group.id()) instanceof Catalog.Group old
                     && old.birth().equals(group.birth()) ->
                 old.members().equals(group.members()) ? Haste.WITH_THE_NEXT_FLUSH : Haste.WITHIN_A_PERIOD;
-            case Catalog.Group _, Catalog.Node _, Catalog.Run _ -> Haste.ONCE_QUIET;
-            case Catalog.Retained _, Catalog.DrainOrder _, Catalog.Heap _ -> Haste.ONCE_QUIET;
+            case Catalog.Group _, Catalog.Dropped _, Catalog.Node _, Catalog.Run _ -> Haste.ONCE_QUIET;
+            case Catalog.ChangesRetained _, Catalog.PartialsRetained _ -> Haste.ONCE_QUIET;
+            case Catalog.Finalized _, Catalog.Retained _, Catalog.DrainOrder _, Catalog.Heap _ -> Haste.ONCE_QUIET;
         };
     }
 

@@ -17,6 +17,7 @@ import io.landfall.server.group.ContentionStats;
 import io.landfall.server.group.GroupActivity;
 import io.landfall.server.group.LocalGroups;
 import io.landfall.server.messaging.MessageBus;
+import io.landfall.server.metrics.Diagnostics;
 import io.landfall.server.metrics.LatencyPhase;
 import io.landfall.server.metrics.MetricsSnapshot;
 import java.util.Comparator;
@@ -40,6 +41,7 @@ public final class NodeSampler {
     private final Groups groups;
     private final LocalGroups members;
     private final CatalogCache catalog;
+    private final Diagnostics diagnostics;
     private @Nullable CompletableFuture<Survey> latest;
     private long latestNanos;
     private @Nullable MetricsSnapshot before;
@@ -47,7 +49,13 @@ public final class NodeSampler {
     private volatile boolean stopping;
 
     public NodeSampler(
-            MessageBus bus, MetricsCollector meters, Groups groups, LocalGroups members, CatalogCache catalog) {
+            MessageBus bus,
+            MetricsCollector meters,
+            Groups groups,
+            LocalGroups members,
+            CatalogCache catalog,
+            Diagnostics diagnostics) {
+        this.diagnostics = diagnostics;
         self = bus.self();
         loop = bus.loop();
         this.meters = meters;
@@ -115,7 +123,10 @@ public final class NodeSampler {
                 .limit(SurveyMerger.MOST_PENDING)
                 .map(this::describePending)
                 .forEach(survey::addLongPending);
-        return survey.setLongPendingTotal(longPending.size()).addNodes(node).build();
+        return survey.setLongPendingTotal(longPending.size())
+                .addAllSlow(diagnostics.recent())
+                .addNodes(node)
+                .build();
     }
 
     private Survey.Node.Builder describeNode(List<Groups.Status> held, int led, boolean knewItsGroups) {
@@ -140,6 +151,7 @@ public final class NodeSampler {
     private static Rates.Builder rates(MetricsSnapshot now, MetricsSnapshot earlier, float perSecond) {
         return Rates.newBuilder()
                 .setCommitted(perSecond * (float) (now.count("committed") - earlier.count("committed")))
+                .setAttempts(perSecond * (float) (now.count("transact_attempts") - earlier.count("transact_attempts")))
                 .setLost(perSecond * (float) (now.count("lost") - earlier.count("lost")))
                 .setPartial(perSecond * (float) (now.count("partial") - earlier.count("partial")));
     }

@@ -32,6 +32,7 @@ public final class OverviewMapper {
                 .setCluster(cluster)
                 .setSeenFrom(self)
                 .setMeasured(nodes.values().stream().anyMatch(Survey.Node::getMeasured))
+                .addAllSlow(survey.getSlowList())
                 .addAllLongPending(survey.getLongPendingList())
                 .setLongPendingTotal(survey.getLongPendingTotal());
         addNodes(overview, catalog, nodes);
@@ -57,6 +58,7 @@ public final class OverviewMapper {
                 overview.addNodes(
                         said.toBuilder().setId(node.id()).setApi(node.api()).setZone(node.zone()));
                 total.setCommitted(total.getCommitted() + said.getRates().getCommitted())
+                        .setAttempts(total.getAttempts() + said.getRates().getAttempts())
                         .setLost(total.getLost() + said.getRates().getLost())
                         .setPartial(total.getPartial() + said.getRates().getPartial());
             }
@@ -71,7 +73,7 @@ public final class OverviewMapper {
         Map<Integer, Survey.Group> leaders = new HashMap<>();
         led.forEach(group -> leaders.merge(group.getId(), group, (a, b) -> a.getTerm() > b.getTerm() ? a : b));
         int leastSpare = Integer.MAX_VALUE;
-        for (Catalog.Group group : catalog.groups()) {
+        for (Catalog.Group group : catalog.liveGroups()) {
             Survey.Group leader = leaders.get(group.id());
             List<Integer> voters = leader != null ? leader.getVotersList() : group.members();
             // A stalled leader names itself as silent.
@@ -91,7 +93,7 @@ public final class OverviewMapper {
             if (catalog.isCollection(group.id())) {
                 overview.addCollections(
                         (leader != null ? leader.getOverview().toBuilder() : CollectionOverview.newBuilder())
-                                .setName(group.name())
+                                .setName(catalog.label(group))
                                 .setServing(serving));
             }
         }
@@ -118,7 +120,8 @@ public final class OverviewMapper {
                 .limit(COLLECTIONS_WITH_KEYS)
                 .map(CollectionOverview::getName)
                 .collect(toSet());
-        ClusterOverview.Builder shown = all.toBuilder().clearCollections().clearLongPending();
+        ClusterOverview.Builder shown =
+                all.toBuilder().clearCollections().clearLongPending().clearSlow();
         for (CollectionOverview collection : readable) {
             String name = collection.getName();
             boolean withKeys = mostContended.contains(name) || name.equals(request.getCollection());
@@ -130,6 +133,14 @@ public final class OverviewMapper {
         all.getLongPendingList().stream()
                 .filter(pending -> pending.getCollectionsList().stream().allMatch(mayRead))
                 .forEach(shown::addLongPending);
+        all.getSlowList().stream()
+                .filter(slow -> slow.getCollectionsList().stream().allMatch(mayRead))
+                .forEach(shown::addSlow);
+        // A rival's other collections are unknown. Only a grant with no prefix allows the empty name.
+        if (!mayRead.test("")) {
+            shown.getSlowBuilderList()
+                    .forEach(slow -> slow.getWaitsBuilderList().forEach(wait -> wait.clearRival()));
+        }
         return shown.build();
     }
 

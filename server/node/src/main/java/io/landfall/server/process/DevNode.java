@@ -9,10 +9,12 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.ListCollectionsRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
+import io.landfall.core.wire.ClusterVersion;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.NettyLoops;
+import io.landfall.replication.net.VersionPin;
 import io.landfall.replication.solo.NoPeers;
 import io.landfall.replication.solo.SoloGroups;
 import io.landfall.server.Node;
@@ -102,6 +104,7 @@ final class DevNode implements Backend {
                 .setApi(address.join())
                 .setPeer(NO_PEER)
                 .setRun(SoloGroups.RUN)
+                .setHighestVersion(ClusterVersion.HIGHEST)
                 .build();
         Platform platform = new Platform(
                 self,
@@ -112,7 +115,8 @@ final class DevNode implements Backend {
                 () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                 () -> System.nanoTime() - startNanos,
                 new SecureRandom(),
-                0);
+                0,
+                new VersionPin.Fixed(ClusterVersion.HIGHEST));
         Node node = Node.start(new NodeIdentity(cluster, 0, List.of(self), 1), platform, settings, budget);
         // Answered only once this node's copy of the catalog is up to date.
         call(node, Call.newBuilder().setListCollections(ListCollectionsRequest.getDefaultInstance()));
@@ -156,7 +160,7 @@ final class DevNode implements Backend {
 
     @Override
     public CompletableFuture<NodeStatus> status(boolean withGroups) {
-        NodeStatus used = ProcessStatus.read(budget);
+        NodeStatus used = ProcessStatus.read(budget, folder.state());
         return ready.thenCompose(node -> node.status(withGroups))
                 .thenApply(found -> found.toBuilder().mergeFrom(used).build());
     }

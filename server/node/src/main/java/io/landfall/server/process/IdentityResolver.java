@@ -3,10 +3,13 @@ package io.landfall.server.process;
 import io.grpc.Status;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
+import io.landfall.core.wire.ClusterVersion;
+import io.landfall.replication.net.Hello;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.NodeIdentity;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +18,15 @@ import org.jspecify.annotations.Nullable;
 /// Any thread may call.
 public final class IdentityResolver {
     private final NodeInfo self;
+    private final long run;
     private final @Nullable String expectedCluster;
     private final CompletableFuture<NodeIdentity> identity = new CompletableFuture<>();
 
     /// @param self this process's addresses and zone
-    public IdentityResolver(NodeInfo self, @Nullable String expectedCluster) {
+    /// @param run the one that this process begins if its folder is empty
+    public IdentityResolver(NodeInfo self, long run, @Nullable String expectedCluster) {
         this.self = self;
+        this.run = run;
         this.expectedCluster = expectedCluster;
     }
 
@@ -72,6 +78,23 @@ public final class IdentityResolver {
         }
     }
 
+    /// Answers a [FounderCheck]. A process says yes only under its own address, so that it cannot count as several.
+    ///
+    /// A member compares the whole description, since a request can be made to have any cluster's peer name.
+    boolean wouldFound(Hello question, Optional<String> claimant) {
+        String peerName = question.cluster();
+        return question.dialled().equals(self.getPeer())
+                && (!identity.isDone()
+                        || Arrays.equals(ClusterIdentity.of(identity.join()).encode(), question.introduction()))
+                && isExpected(ClusterIdentity.nameIn(peerName))
+                && founding()
+                        .or(() -> claimant.filter(other -> isExpected(ClusterIdentity.nameIn(other))))
+                        .orElse(peerName)
+                        .equals(peerName);
+    }
+
+    /// An empty process takes only a request that names its own run. An older request cannot know whose address this
+    /// is by now, so it could hand out the ID of a node that has been retired.
     public void form(FormRequest request) {
         ClusterIdentity clusterIdentity = ClusterIdentity.of(request);
         if (!isExpected(clusterIdentity.cluster())) {
@@ -82,7 +105,16 @@ public final class IdentityResolver {
                     .founderAt(self.getPeer())
                     .orElseThrow(() -> ApiException.invalid(
                             "no founder has this node's peer address: list it as " + self.getPeer()));
-            identity.complete(clusterIdentity.forNode(founder.getId()));
+            if (founder.getRun() != run) {
+                throw conflict("the request names the run of another process than the one at " + self.getPeer()
+                        + ": run `landfall init` again. If the cluster has been formed, its nodes will call this one");
+            }
+            NodeIdentity formed = clusterIdentity.forNode(founder.getId());
+            if (formed.foundingVersion() > ClusterVersion.HIGHEST) {
+                throw ApiException.invalid(
+                        "give each founder's highest_version as the status of the empty node shows it");
+            }
+            identity.complete(formed);
         }
         ClusterIdentity ours = ClusterIdentity.of(identity.join());
         if (!ours.cluster().equals(clusterIdentity.cluster())) {
@@ -114,7 +146,7 @@ public final class IdentityResolver {
         identity.complete(clusterIdentity.forNode(node));
     }
 
-    private boolean isExpected(String cluster) {
+    boolean isExpected(String cluster) {
         return expectedCluster == null || expectedCluster.equals(cluster);
     }
 

@@ -8,6 +8,7 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.PacketBudget;
+import io.landfall.core.wire.ClusterVersion;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.log.UnknownFormat;
@@ -30,6 +31,7 @@ import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.Build;
+import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.NodeIdentity;
 import io.landfall.server.common.NodeSettings;
 import io.landfall.server.common.Platform;
@@ -50,6 +52,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -92,29 +95,37 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     private final PacketBudget packets;
     private final CompletableFuture<NodeService> node = new CompletableFuture<>();
     private final DiskFaults diskFaults = new DiskFaults();
-    private final long drawnRun = NodeIncarnation.draw(new SecureRandom());
+    private final long drawnRun;
     private final Coalescer<NodeStatus> statusAlone = new Coalescer<>(() -> gatherStatus(false));
     private final Coalescer<NodeStatus> statusWithGroups = new Coalescer<>(() -> gatherStatus(true));
     private volatile @Nullable ApiServer api;
     private volatile boolean stopping;
     private volatile boolean refusingCalls;
 
-    private NodeProcess(Options options, DataFolder folder, IdentityResolver identityResolver, NodeStartup startup)
+    private NodeProcess(
+            Options options, DataFolder folder, long drawnRun, IdentityResolver identityResolver, NodeStartup startup)
             throws IOException {
         this.startup = startup;
         this.options = options;
         this.folder = folder;
+        this.drawnRun = drawnRun;
         this.identityResolver = identityResolver;
         this.loops = new NettyLoops(options.loops(), options.beat());
         String peer = options.self().getPeer();
         // A cluster on one machine shares its cores and its disk, so there a beat always saves something for the
         // others.
         if (!PacketBudget.isLoopback(peer)) {
+            StealMeter.watch(loops::setStolenShare);
             CoreShortage.watch(loops::setCoreShortage);
         }
+        PauseMeter.OF_PROCESS.start();
         KeyFolder keys = options.apiSettings().keys();
         PeerTls tls = keys == null ? null : CertificateWatcher.start(keys);
         this.network = NettyNetwork.bind(loops, peer, bindAddress(peer).toString(), tls, startup::invited);
+        network.handshakes().usePin(startup.pin());
+        network.handshakes()
+                .foundIf(
+                        hello -> identityResolver.wouldFound(hello, handshakes().claimedBy()));
         this.packets = new PacketBudget(options.writesPerSecond(), System.nanoTime());
         network.paceLinks(() -> packets.newShare()::wrote);
     }
@@ -122,16 +133,22 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     /// Returns once both ports are open.
     static NodeProcess start(Options options) throws IOException {
         LOG.info("Landfall {} is starting.", Build.THIS);
-        IdentityResolver identityResolver = new IdentityResolver(options.self(), options.expectedCluster());
+        long drawnRun = NodeIncarnation.draw(new SecureRandom());
+        IdentityResolver identityResolver = new IdentityResolver(options.self(), drawnRun, options.expectedCluster());
         DataFolder folder;
         NodeStartup startup;
         try {
             folder = DataFolder.lock(options.data());
-            startup = new NodeStartup(folder, identityResolver);
+            startup = new NodeStartup(
+                    folder,
+                    identityResolver,
+                    ClusterVersion.HIGHEST,
+                    Executors.newSingleThreadExecutor(
+                            Thread.ofPlatform().name("pin").daemon().factory()));
         } catch (IOException e) {
             throw new StartupException("%s", explain(options.data(), e));
         }
-        NodeProcess process = new NodeProcess(options, folder, identityResolver, startup);
+        NodeProcess process = new NodeProcess(options, folder, drawnRun, identityResolver, startup);
         Halt.unless(process::restartIfDamaged);
         var _ = identityResolver
                 .identity()
@@ -176,6 +193,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                     identity.node(),
                     identity.cluster(),
                     options.self().getApi());
+            LOG.info("It runs {}.", startup.pin().versions());
         } catch (StoreFailure e) {
             stop(e);
         } catch (IOException | UncheckedIOException e) {
@@ -204,6 +222,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     public SharedLog openLog(Path log, NodeIdentity identity) throws IOException {
         long keptBytes = options.settings().raft().keptLogBytes();
         FileSharedLog opened = FileSharedLog.open(log, identity.cluster(), identity.node(), keptBytes);
+        opened.followBeat(loops::presentBeatNanos);
         var _ = node.thenRun(
                 () -> Thread.ofPlatform().name("scrub").daemon().start(new FolderScrubber(folder, identity, opened)));
         return diskFaults.applyTo(opened);
@@ -227,7 +246,8 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                 wallMicros,
                 () -> System.nanoTime() - startNanos,
                 new SecureRandom(),
-                drawnRun);
+                drawnRun,
+                startup.pin());
         return Node.start(identity, platform, options.settings(), budget);
     }
 
@@ -299,6 +319,10 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         step.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS).join();
     }
 
+    boolean leavesTurnsToWorkers() {
+        return loops.leavesTurnsToWorkers();
+    }
+
     boolean isEmpty() {
         return !identityResolver.identity().isDone();
     }
@@ -320,7 +344,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
 
     @Override
     public long beatNanos() {
-        return loops.presentBeatNanos();
+        return loops.presentInputBeatNanos();
     }
 
     @Override
@@ -361,7 +385,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                 : CompletableFuture.completedFuture(
                         NodeStatus.newBuilder().setState(NodeStatus.State.EMPTY).build());
         KeyFolder keys = options.apiSettings().keys();
-        NodeStatus used = ProcessStatus.read(budget);
+        NodeStatus used = ProcessStatus.read(budget, options.data());
         return status.thenApply(found -> found.toBuilder()
                 .setSelf(describeSelf(found.getState())
                         .setId(found.getSelf().getId())
@@ -389,6 +413,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         NodeInfo.Builder self = options.self().toBuilder();
         return state == NodeStatus.State.EMPTY
                 ? self.setRun(drawnRun)
+                        .setHighestVersion(ClusterVersion.HIGHEST)
                         .setMostGroups(options.settings().balancing().mostGroups())
                 : self;
     }
@@ -396,8 +421,22 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     @Override
     public CompletableFuture<Void> form(FormRequest request) {
         handshakes().claimedBy().ifPresent(claimant -> identityResolver.requireUnclaimed(request, claimant));
-        identityResolver.form(request);
-        return node.thenRun(() -> {});
+        return checkFounders(ClusterIdentity.of(request))
+                .thenRun(() -> identityResolver.form(request))
+                .thenCompose(_ -> node.thenRun(() -> {}));
+    }
+
+    /// It passes a request that the [IdentityResolver] will refuse in better words, or need not act on.
+    private CompletableFuture<Void> checkFounders(ClusterIdentity wanted) {
+        String peer = options.self().getPeer();
+        CompletableFuture<Void> passed = CompletableFuture.completedFuture(null);
+        return wanted.founderAt(peer)
+                .filter(_ -> options.apiSettings().keys() != null
+                        && isEmpty()
+                        && identityResolver.isExpected(wanted.cluster()))
+                .map(self -> FounderCheck.run(network, wanted, self.getId()))
+                .orElse(passed)
+                .exceptionallyCompose(refusal -> isEmpty() ? CompletableFuture.failedFuture(refusal) : passed);
     }
 
     @Override

@@ -15,6 +15,12 @@ final class LeaderFitness {
     /// A handover that fails holds the group's entries back for a while, which is worse than a sick leader.
     private static final int RETRY_TICKS = 12 * TimeoutTicks.HEARTBEAT;
 
+    /// A group that commits fewer entries in a heartbeat has too few callers to be worth cutting any of them off.
+    private static final int ENTRIES_OF_A_BUSY_BEAT = 4;
+
+    /// Fragile work that lasts this long may be waiting for the sick leader itself.
+    private static final int LONGEST_PUT_OFF_TICKS = 120 * TimeoutTicks.HEARTBEAT;
+
     private final RaftMember member;
     private final RaftWorker worker;
     private final ProgressTracker followers;
@@ -25,6 +31,7 @@ final class LeaderFitness {
     private long mostHeldByStalledVoters;
     private boolean triedToHandOver;
     private long retryAt;
+    private long cutsWorkOffAt = Long.MAX_VALUE;
 
     LeaderFitness(RaftMember member, ProgressTracker followers, LeadershipTransfer transfer) {
         this.member = member;
@@ -74,17 +81,33 @@ final class LeaderFitness {
         return sound.size() > half && answering <= half;
     }
 
-    /// Call at each heartbeat. The leader stays if no other voter is better off.
+    /// Call at each heartbeat, or more often unless the node has stalled. The leader stays if no other voter is better
+    /// off.
     void handOverIfUnfit(Configuration members) {
         triedToHandOver = triedToHandOver && worker.isStalled();
+        cutsWorkOffAt = worker.health().own() == null
+                ? Long.MAX_VALUE
+                : Math.min(cutsWorkOffAt, worker.now() + LONGEST_PUT_OFF_TICKS);
         boolean isDue = worker.isStalled() || (worker.health().own() != null && worker.now() >= retryAt);
         if (isDue && !transfer.isUnderWay()) {
             successor(members).ifPresent(successor -> {
                 triedToHandOver = worker.isStalled();
                 retryAt = worker.now() + RETRY_TICKS;
-                transfer.begin(successor);
+                if (mayCutWorkOff()) {
+                    transfer.begin(successor);
+                } else {
+                    transfer.beginIfHarmless(successor);
+                }
             });
         }
+    }
+
+    /// A node may be shunned only for being busy, as with an import into one collection, whose transactions take
+    /// seconds to stage.
+    private boolean mayCutWorkOff() {
+        return worker.isStalled()
+                || followers.committedInLastBeat() >= ENTRIES_OF_A_BUSY_BEAT
+                || worker.now() > cutsWorkOffAt;
     }
 
     private Optional<Integer> successor(Configuration members) {

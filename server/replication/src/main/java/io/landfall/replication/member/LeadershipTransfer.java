@@ -17,6 +17,7 @@ final class LeadershipTransfer {
     private final RaftNodeImpl node;
     private final ProgressTracker followers;
     private final StateMachineHandle machine;
+    private final int group;
     private final List<Runnable> waiters = new ArrayList<>();
     private @Nullable Peer successor;
     private boolean windingDown;
@@ -30,7 +31,9 @@ final class LeadershipTransfer {
     private long giveUpAt;
     private long toldAtIndex;
 
-    LeadershipTransfer(RaftWorker worker, RaftNodeImpl node, ProgressTracker followers, StateMachineHandle machine) {
+    LeadershipTransfer(
+            RaftWorker worker, RaftNodeImpl node, ProgressTracker followers, StateMachineHandle machine, int group) {
+        this.group = group;
         this.machine = machine;
         this.worker = worker;
         this.node = node;
@@ -51,7 +54,9 @@ final class LeadershipTransfer {
 
     /// For a leader that could as well stay. It cuts no fragile work off, unless a forced handover joins it.
     void beginIfHarmless(int to) {
-        if (successor == null) {
+        if (machine.hasStuckWork()) {
+            timesPutOff++;
+        } else if (successor == null) {
             begin(to);
             optional = true;
         }
@@ -79,6 +84,7 @@ final class LeadershipTransfer {
             timeoutTicks = ticks;
             ranOutOfTime = false;
             worker.count(RaftEvent.HANDOVERS);
+            worker.changeLog().handingOver(group, to);
             successor = new Peer(to);
             giveUpAt = worker.now() + timeoutTicks;
             toldAtIndex = 0;
@@ -95,7 +101,7 @@ final class LeadershipTransfer {
     }
 
     void proceed() {
-        if (successor == null || (windingDown && machine.hasFragileWork())) {
+        if (successor == null || (windingDown && hasWorkToFinish())) {
             return;
         }
         endWindingDown();
@@ -121,6 +127,10 @@ final class LeadershipTransfer {
         }
     }
 
+    private boolean hasWorkToFinish() {
+        return machine.hasFragileWork() || (optional && machine.hasStuckWork());
+    }
+
     void tick() {
         if (isUnderWay() && worker.now() >= giveUpAt) {
             if (windingDown && optional) {
@@ -128,11 +138,20 @@ final class LeadershipTransfer {
                 finish();
             } else if (windingDown) {
                 endWindingDown();
+            } else if (optional && toldAtIndex != 0) {
+                standAgain();
             } else {
                 ranOutOfTime = toldAtIndex == 0;
                 finish();
             }
         }
+    }
+
+    /// A successor that has been told may stand at any later moment of this term, and would cut off whatever had been
+    /// begun by then. Only a new term takes the word back.
+    private void standAgain() {
+        node.toFollower(node.state().term());
+        node.toCandidate(false);
     }
 
     void endWindingDown() {

@@ -57,6 +57,10 @@ final class StateMachineHandle {
         requireNonNull(open).follow();
     }
 
+    boolean hasStuckWork() {
+        return open != null && open.hasStuckWork();
+    }
+
     boolean hasFragileWork() {
         return open != null && open.hasFragileWork();
     }

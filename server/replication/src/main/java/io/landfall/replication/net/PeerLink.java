@@ -382,6 +382,9 @@ final class PeerLink implements FrameBatcher.Route {
             if (isInUse && !isStale) {
                 network.refused();
             }
+            if (reply == Reply.OTHER_VERSION.number()) {
+                network.handshakes().refusedForVersionBy(peer);
+            }
             if (reply != Reply.NO_IDENTITY.number() && !isStale) {
                 Reply known = ByteKind.find(Reply.values(), reply);
                 String why = known != null ? known.meaning : "it is not a peer port";

@@ -1,5 +1,6 @@
 package io.landfall.replication.solo;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.landfall.replication.Groups;
@@ -64,8 +65,12 @@ public final class SoloGroups implements Groups {
     }
 
     private void resume(List<SoloLog.Entry> entries) {
+        // The last run may have ended between saving a removal and deleting the rows.
+        store.findRemovedWithRows(group -> loop.execute(() -> deleteRows(group)));
         for (SoloLog.Entry entry : entries) {
-            if (!members.computeIfAbsent(entry.group(), this::open).replay(entry)) {
+            if (entry.index() > 0
+                    && !store.isRemoved(entry.group())
+                    && !members.computeIfAbsent(entry.group(), this::open).replay(entry)) {
                 throw damaged("its state is older than its log");
             }
         }
@@ -82,9 +87,25 @@ public final class SoloGroups implements Groups {
         return new SoloMember(group, log, machines.open(group));
     }
 
+    /// Call between checkpoints, which wait for every member's save.
+    private void deleteRemoved() {
+        for (int group : members.keySet().stream().filter(store::isRemoved).toList()) {
+            requireNonNull(members.remove(group)).close(() -> deleteRows(group));
+        }
+    }
+
+    private void deleteRows(int group) {
+        var _ = store.startImport(group).finish();
+    }
+
     private void checkpointIfDue() {
+        deleteRemoved();
         long applied = log.finishedPosition();
-        if (applied - checkpointed < checkpointBytes) {
+        boolean purges = blocks.purgeEnd() > 0;
+        if (purges) {
+            log.append(SoloLog.Entry.PADDING, () -> {});
+        }
+        if (!purges && applied - checkpointed < checkpointBytes) {
             loop.schedule(CHECK_NANOS, this::checkpointIfDue);
             return;
         }
@@ -115,7 +136,7 @@ public final class SoloGroups implements Groups {
     @Override
     public void place(int group, Placement placement) {
         loop.execute(() -> {
-            if (!members.containsKey(group)) {
+            if (!members.containsKey(group) && !store.isRemoved(group)) {
                 SoloMember member = open(group);
                 members.put(group, member);
                 member.beginTerm();
@@ -187,6 +208,11 @@ public final class SoloGroups implements Groups {
     @Override
     public boolean isStalled() {
         return false;
+    }
+
+    @Override
+    public long lateNanos() {
+        return 0;
     }
 
     @Override

@@ -40,6 +40,12 @@ final class SoloMember {
         begun.append(EMPTY, () -> machine.lead(begun));
     }
 
+    void close(Runnable closed) {
+        machine.follow();
+        term++;
+        log.afterAppends(() -> machine.close(closed));
+    }
+
     void save(Runnable saved) {
         machine.save(saved);
     }
