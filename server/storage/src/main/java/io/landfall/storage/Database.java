@@ -32,6 +32,7 @@ import org.rocksdb.KeyMayExist.KeyMayExistEnum;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -56,6 +57,8 @@ final class Database implements AutoCloseable {
 
     static final int BUFFERED_ROW_BYTES = 128 << 10;
 
+    private static final byte[] FLUSH_MARK = {'F'};
+
     private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(() ->
             new Buffers(ByteBuffer.allocateDirect(BUFFERED_KEY_BYTES), ByteBuffer.allocateDirect(BUFFERED_ROW_BYTES)));
 
@@ -69,6 +72,7 @@ final class Database implements AutoCloseable {
     private final WriteOptions unlogged =
             tuning.own(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
     private final ReadOptions latest = tuning.own(new ReadOptions());
+    private final ReadOptions flushedOnly = tuning.own(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
     private final FlushOptions waiting =
             tuning.own(new FlushOptions()).setWaitForFlush(true).setAllowWriteStall(true);
     private final ColumnFamilies families;
@@ -243,13 +247,17 @@ final class Database implements AutoCloseable {
         run(open -> open.write(unlogged, batch));
     }
 
-    void flush() {
-        awaitSpareBuffer();
-        run(open -> {
-            long sequence = open.getLatestSequenceNumber();
-            open.flush(waiting, families.all());
-            FlushRecord.write(folder, sequence);
-        });
+    /// Returns once every finished write is on the disk. Before 11.12, RocksDB may end its wait when an earlier flush
+    /// ends, so the proof is that the files hold a mark which was written after them. One at a time, for that mark.
+    synchronized void flush() {
+        long sequence = call(RocksDB::getLatestSequenceNumber);
+        byte[] mark = ByteBuffer.allocate(Long.BYTES).putLong(sequence).array();
+        run(open -> open.put(unlogged, FLUSH_MARK, mark));
+        do {
+            awaitSpareBuffer();
+            run(open -> open.flush(waiting, families.all()));
+        } while (!read(open -> Arrays.equals(mark, open.get(flushedOnly, FLUSH_MARK))));
+        run(_ -> FlushRecord.write(folder, sequence));
     }
 
     /// A flush retires the buffers in use, however little they hold. If those were a family's last, RocksDB would stop

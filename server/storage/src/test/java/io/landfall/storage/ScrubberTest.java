@@ -86,7 +86,7 @@ class ScrubberTest {
 
     /// The manifest holds each file's first and last key.
     private void flushRow(int row) {
-        database.run(rocks -> rocks.put(new byte[2000], new byte[row]));
+        database.run(rocks -> rocks.put(database.families().of(Store.Table.STATE, 0), new byte[2000], new byte[row]));
         database.flush();
     }
 
