@@ -69,8 +69,9 @@ final class Database implements AutoCloseable {
     private final Path folder;
     private volatile Consumer<StoreFailure> stop = _ -> {};
     private final RocksOptions tuning = new RocksOptions();
-    private final WriteOptions unlogged =
-            tuning.own(new WriteOptions()).setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+    /// Never with `memtableInsertHintPerBatch`, which loses rows: see `journal/bugs/shared-insert-hint.md`.
+    private final WriteOptions unlogged = tuning.own(new WriteOptions()).setDisableWAL(true);
+
     private final ReadOptions latest = tuning.own(new ReadOptions());
     private final ReadOptions flushedOnly = tuning.own(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
     private final FlushOptions waiting =

@@ -80,6 +80,8 @@ final class RocksOptions implements AutoCloseable {
                 .setStrictBytesPerSync(true)
                 .setRateLimiter(background)
                 .setAllowFAllocate(false)
+                // Inserts that run side by side would ignore the hint of `keys()`.
+                .setAllowConcurrentMemtableWrite(false)
                 .setEnableWriteThreadAdaptiveYield(false)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setMaxOpenFiles(4096)
@@ -99,8 +101,7 @@ final class RocksOptions implements AutoCloseable {
     /// The filters hide the many runs. They grow with the data, so they are cached in small pieces.
     ColumnFamilyOptions keys() {
         Properties withoutSetters = new Properties();
-        // A save's keys are sorted, so each is inserted by searching on from the last. The hint in the write options
-        // does that only while several threads write at once.
+        // A save's keys are sorted, so each is inserted by searching on from the last.
         withoutSetters.put("memtable_insert_with_hint_prefix_extractor", "rocksdb.FixedPrefix." + KeyPrefix.BYTES);
         return tiered(withoutSetters).setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.005);
     }

@@ -15,6 +15,8 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -162,6 +164,37 @@ class WriteBuffersTest {
         all.add(rows);
         store.write(group, writer -> changes.forEach(change -> change.accept(writer)))
                 .join();
+    }
+
+    /// RocksDB inserts in another way when several threads write at once. See `journal/bugs/shared-insert-hint.md`.
+    @Test
+    void groupsThatPruneAndAppendTheirHistoriesAtOnceLoseNoRow() {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            IntStream.range(0, 4)
+                    .mapToObj(group -> CompletableFuture.runAsync(() -> pruneAndAppend(group), threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
+
+    private void pruneAndAppend(int group) {
+        for (int round = 2_000; round < 2_400; round++) {
+            String prefix = round + "/";
+            byte[] pruned = bytes((round - 1) + "/");
+            List<String> keys =
+                    IntStream.range(100, 600).mapToObj(row -> prefix + row).toList();
+            store.write(group, rows -> {
+                        for (String key : keys) {
+                            rows.put(Table.HISTORY, bytes(key), bytes("commit"));
+                            if (key.endsWith("/300")) {
+                                rows.deleteRange(Table.HISTORY, pruned, bytes(prefix));
+                            }
+                        }
+                    })
+                    .join();
+            assertThat(List.copyOf(rows(group).keySet()))
+                    .isEqualTo(keys.stream().map(key -> "HISTORY " + key).toList());
+        }
     }
 
     @Test
