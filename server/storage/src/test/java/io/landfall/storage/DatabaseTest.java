@@ -54,7 +54,8 @@ class DatabaseTest {
             assertThat(unflushed).as("rows that a kill would lose").isZero();
         }
         try (Database database = new Database(folder)) {
-            byte[] kept = database.call(rocks -> rocks.get(database.families().all().get(busy), new byte[1]));
+            byte[] kept =
+                    database.call(rocks -> rocks.get(database.families().all().get(busy), new byte[1]));
             assertThat(Arrays.equals(kept, row)).isTrue();
         }
     }
