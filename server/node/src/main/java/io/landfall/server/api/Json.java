@@ -16,7 +16,6 @@ import com.google.protobuf.Duration;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.util.Durations;
-import io.landfall.api.Add;
 import io.landfall.server.common.ApiException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.text.ParseException;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /// Protobuf's standard JSON mapping, read strictly and in one pass.
@@ -41,7 +41,9 @@ public final class Json {
     private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,20}");
     private static final Pattern SECONDS = Pattern.compile("-?[0-9]{1,11}(\\.[0-9]{1,9})?s");
 
-    private static final FieldDescriptor DELTA = Add.getDescriptor().findFieldByNumber(Add.DELTA_FIELD_NUMBER);
+    /// The only fields in which a null is taken for absent. JavaScript writes NaN as null, so in any other it could
+    /// switch off a bound, a check or an expiry that the caller meant to give.
+    private static final Set<String> NULLABLE = Set.of("note", "page_token");
 
     private interface ScalarParser {
         Object apply(String text) throws ParseException;
@@ -114,8 +116,7 @@ public final class Json {
         while (json.nextToken() != JsonToken.END_OBJECT) {
             FieldDescriptor field = field(into.getDescriptorForType(), json.currentName());
             if (json.nextToken() == JsonToken.VALUE_NULL) {
-                // JavaScript writes NaN so. Taken for absent, it would commit a booking that reserves nothing.
-                require(json, !field.equals(DELTA), "a whole number");
+                require(json, NULLABLE.contains(field.getName()), "given a value or left out, and not null");
                 continue;
             }
             if (field.isRepeated()) {

@@ -95,7 +95,7 @@ class HttpApiTest {
             {"id": "\\ud800"}                         | Unicode
             {"hold": 5}                               | a time in seconds
             {"parts": [{"revision": "1e99999999"}]}   | /parts/0/revision must be a whole number
-            {"parts": [{"actions": [{"add": {"delta": null}}]}]} | /parts/0/actions/0/add/delta must be a whole number
+            {"parts": [{"actions": [{"add": {"delta": null}}]}]} | /parts/0/actions/0/add/delta must be given a value
             {"parts": [{"revision": "-1"}]}           | not valid
             {"parts": [{"actions": [{"put": {"text": "a", "int": 1}}]}]} | not valid
             """)

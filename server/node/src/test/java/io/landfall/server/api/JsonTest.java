@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.Durations;
@@ -13,7 +14,11 @@ import com.google.protobuf.util.JsonFormat;
 import com.google.protobuf.util.Timestamps;
 import io.landfall.api.Transaction;
 import io.landfall.server.common.ApiException;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +73,49 @@ class JsonTest {
         assertThatThrownBy(() -> Json.merge(json.getBytes(UTF_8), Transaction.newBuilder()))
                 .isInstanceOf(ApiException.class)
                 .hasMessageContaining(message);
+    }
+
+    /// A field that is added later is walked too, so it refuses a null unless it is listed here.
+    @Test
+    void aNullSwitchesNothingOffInAnyFieldOfAnyRequest() {
+        Set<String> takenForAbsent = new TreeSet<>();
+        for (HttpApi.Route route : HttpApi.ROUTES) {
+            Message request = route.prototype();
+            withEachFieldNull(request.getDescriptorForType()).forEach((path, json) -> {
+                try {
+                    Json.merge(json.getBytes(UTF_8), request.newBuilderForType());
+                    takenForAbsent.add(path);
+                } catch (ApiException refusal) {
+                    assertThat(refusal).hasMessageContaining(path + " must be ");
+                }
+            });
+        }
+
+        assertThat(takenForAbsent).containsExactly("/note", "/pageToken", "/why/note");
+        assertThat(withEachFieldNull(Transaction.getDescriptor()))
+                .containsKeys("/atomic", "/parts/0/actions/0/add/min", "/parts/0/actions/0/put/onExpiry/0/delta");
+    }
+
+    /// One body for each field and each item of a list, at every depth, by the path to its null.
+    private static Map<String, String> withEachFieldNull(Descriptor type) {
+        Map<String, String> bodies = new TreeMap<>();
+        for (FieldDescriptor field : type.getFields()) {
+            String name = field.getJsonName();
+            Map<String, String> values = new TreeMap<>(Map.of("", "null"));
+            if (field.getType() == FieldDescriptor.Type.MESSAGE
+                    && field.getMessageType().getFullName().startsWith("landfall.")) {
+                values.putAll(withEachFieldNull(field.getMessageType()));
+            }
+            String path = "/" + name + (field.isRepeated() ? "/0" : "");
+            values.forEach((rest, value) ->
+                    bodies.put(path + rest, object(name, field.isRepeated() ? "[" + value + "]" : value)));
+            bodies.put("/" + name, object(name, "null"));
+        }
+        return bodies;
+    }
+
+    private static String object(String name, String value) {
+        return "{\"%s\": %s}".formatted(name, value);
     }
 
     private Message fill(Message.Builder message, int depth) {
