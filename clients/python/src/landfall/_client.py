@@ -127,7 +127,7 @@ class BaseClient:
 
     async def _changes(self, collection: str, after: int, *, follow: bool, cluster_id: str = "") -> Pages[Change]:
         call = pb.Call()
-        call.changes.collection = require_text("The collection", collection)
+        call.changes.collection = collection = require_text("The collection", collection)
         call.changes.after = require_revision(after)
         call.changes.wait.seconds = _FOLLOW_WAIT_SECONDS if follow else 0
         call.changes.following = follow
@@ -186,7 +186,8 @@ class BaseClient:
     async def _transact(
         self, name: str, fingerprint: str, new_tx: Callable[[Run], TxT], function: Callable[[TxT], Awaitable[None]]
     ) -> Outcome:
-        require_text("The fingerprint", fingerprint)
+        name = require_text("The name", name)
+        fingerprint = require_text("The fingerprint", fingerprint)
 
         def run(deadline: float) -> Awaitable[pb.Outcome]:
             attempts: Attempts[TxT] = Attempts(self._nodes, self._clock, self._settings, name, fingerprint, deadline)
@@ -205,23 +206,23 @@ class BaseClient:
         return outcome_of(await self._admit(lambda deadline: ledger.submit(call, deadline)))
 
     async def _fate(self, name: str) -> Fate | None:
-        require_text("The name", name)
+        name = require_text("The name", name)
         fate = await self._admit(lambda deadline: Ledger(self._nodes).fate(name, deadline))
         return None if fate is None else fate_of(fate)
 
     async def _decline(self, name: str, why: str) -> Outcome:
-        require_text("The name", name)
+        name = require_text("The name", name)
         declined = pb.Declined(note=shortened(require_text("The reason", why)))
         ledger = Ledger.for_new_call(self._nodes)
         return outcome_of(await self._admit(lambda deadline: ledger.decline(name, declined, deadline)))
 
     async def _lookup(self, id: str) -> Outcome | None:
-        require_text("The ID", id)
+        id = require_text("The ID", id)
         outcome = await self._admit(lambda deadline: Ledger(self._nodes).lookup(id, deadline))
         return None if outcome is None else outcome_of(outcome)
 
     async def _resolve(self, id: str) -> Outcome:
-        require_text("The ID", id)
+        id = require_text("The ID", id)
         return outcome_of(await self._admit(lambda deadline: Ledger(self._nodes).resolve(id, deadline)))
 
     async def _acknowledge(self, id: str, note: str) -> Partial:

@@ -38,14 +38,14 @@ class Writes:
     ) -> None:
         """With a `ttl` the key expires, and the adds are then made exactly once. Any later write cancels that."""
         action = checked_put(key, value, ttl, on_expiry)
-        self._part(collection).actions[key] = action
+        self._part(collection).actions[action.key] = action
 
     def insert(
         self, collection: str, key: str, value: Value, *, ttl: Ttl | None = None, on_expiry: ExpiryAdds = ()
     ) -> None:
         """A put that is valid only if the key is absent, or this transaction has deleted it."""
         action = checked_put(key, value, ttl, on_expiry)
-        part = self._part(collection)
+        key, part = action.key, self._part(collection)
         earlier = part.actions.get(key)
         if earlier is None:
             self._expect_absent(collection, part, key)
@@ -55,7 +55,7 @@ class Writes:
 
     def delete(self, collection: str, key: str) -> None:
         action = Delete(require_text("The key", key))
-        self._part(collection).actions[key] = action
+        self._part(collection).actions[action.key] = action
 
     def add(self, collection: str, key: str, delta: int, *, min: int | None = None, max: int | None = None) -> None:
         """Adds to an integer, or to 0, if the sum stays within the bounds. It needs no read, so rivals do not queue."""
@@ -65,7 +65,7 @@ class Writes:
             None if min is None else require_integer("The min", min),
             None if max is None else require_integer("The max", max),
         )
-        actions = self._part(collection).actions
+        key, actions = action.key, self._part(collection).actions
         if key in actions:
             raise ValueError(f"This transaction already writes {key}. Make it one action.")
         actions[key] = action
@@ -75,7 +75,8 @@ class Writes:
 
         Unless that key is confirmed or released in time, it expires, and the counter gets the amount back.
         """
-        if require_integer("The amount", amount) <= 0:
+        counter, amount = require_text("The counter", counter), require_integer("The amount", amount)
+        if amount <= 0:
             raise ValueError("The amount must be more than 0.")
         put = checked_put(key, Reservation(amount, counter).text(), ttl, [(collection, counter, amount)])
         self._add_to(collection, counter, -amount, 0)
@@ -108,9 +109,10 @@ class Writes:
         raise NotImplementedError
 
     def _part(self, collection: str) -> PartDraft:
+        collection = require_text("The collection", collection)
         part = self._parts.get(collection)
         if part is None:
-            part = self._parts[require_text("The collection", collection)] = PartDraft()
+            part = self._parts[collection] = PartDraft()
         return part
 
 
@@ -119,14 +121,13 @@ class Draft(Writes):
 
     def expect(self, collection: str, key: str, revision: int) -> None:
         """Valid only while the key is at this revision. 0 means absent."""
-        require_text("The key", key)
-        require_revision(revision)
+        key, revision = require_text("The key", key), require_revision(revision)
         if self._part(collection).checks.setdefault(key, revision) != revision:
             raise ValueError(f"This transaction already expects {key} to be at another revision.")
 
     def expect_collection(self, collection: str, revision: int) -> None:
         """Valid only while the whole collection is at this revision."""
-        require_revision(revision)
+        revision = require_revision(revision)
         part = self._part(collection)
         if part.revision not in (None, revision):
             raise ValueError(f"This transaction already expects {collection} to be at another revision.")

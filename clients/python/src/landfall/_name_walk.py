@@ -10,7 +10,6 @@ import re
 
 from landfall._errors import Code, LandfallError, failed_with, is_passing, is_unanswered
 from landfall._ledger import Ledger, holder_of, pending
-from landfall._values import require_text
 from landfall.v1 import landfall_pb2 as pb
 
 _LOST = pb.Outcome.LOST
@@ -25,7 +24,7 @@ class NameWalk:
     """Its methods give the name's outcome, or None if the function is to run again, under the present ID."""
 
     def __init__(self, ledger: Ledger, name: str, deadline: float) -> None:
-        self.is_repair = "~" in require_text("The name", name)
+        self.is_repair = "~" in name
         if not name or (self.is_repair and not re.fullmatch("[^~]+(~repair)+", name)):
             raise ValueError("A name must not be empty or contain '~', which numbers its attempts.")
         self._ledger = ledger

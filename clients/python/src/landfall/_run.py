@@ -61,6 +61,8 @@ class BaseTx(Writes):
         self._refuse(pb.Declined(note=shortened(require_text("The reason", why))))
 
     def _confirm(self, collection: str, key: str) -> Coroutine[Any, Any, int]:
+        key = require_text("The key", key)
+
         def confirm(values: list[Value | None]) -> int:
             if values[0] is None:
                 self.give_up(f"{key} is not reserved. It may have expired.")
@@ -72,6 +74,8 @@ class BaseTx(Writes):
         return self._read(collection, (key,), confirm)
 
     def _release(self, collection: str, key: str) -> Coroutine[Any, Any, int]:
+        key = require_text("The key", key)
+
         def release(values: list[Value | None]) -> int:
             if values[0] is None:
                 return 0
@@ -88,7 +92,8 @@ class BaseTx(Writes):
         """The read is open from this call on, so that one which is never awaited is noticed."""
         self._run.require_open()
         listed = require_keys(keys)
-        part = self._parts.get(require_text("The collection", collection))
+        collection = require_text("The collection", collection)
+        part = self._parts.get(collection)
         own = [(key, part.actions.get(key) if part else None) for key in listed]
         self._run.open_reads += 1
         return self._values(collection, own, shape)

@@ -50,9 +50,14 @@ def change_of(change: pb.Change) -> Change:
 
 
 def require_text(what: str, text: object) -> str:
-    """Protobuf would take None for an empty string, and bytes for text."""
-    if not isinstance(text, str):
-        raise TypeError(f"{what} must be a str, not {type(text).__name__}.")
+    """Protobuf would take None for an empty string, and bytes for text.
+
+    Use the result, which is a plain str: a subclass, such as an enum, may format or compare as something else.
+    """
+    if type(text) is not str:
+        if not isinstance(text, str):
+            raise TypeError(f"{what} must be a str, not {type(text).__name__}.")
+        text = str.__str__(text)
     if not text.isascii():
         try:
             text.encode()
@@ -68,8 +73,11 @@ def require_keys(keys: Iterable[str]) -> list[str]:
 
 
 def require_integer(what: str, number: object) -> int:
-    if not isinstance(number, int) or isinstance(number, bool):
-        raise TypeError(f"{what} must be an int, not {type(number).__name__}.")
+    """As with `require_text`, the result is a plain int."""
+    if type(number) is not int:
+        if not isinstance(number, int) or isinstance(number, bool):
+            raise TypeError(f"{what} must be an int, not {type(number).__name__}.")
+        number = int.__int__(number)
     if not -(2**63) <= number < 2**63:
         raise ValueError(f"{what} does not fit in 64 bits.")
     return number
