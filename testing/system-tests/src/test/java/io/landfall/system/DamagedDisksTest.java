@@ -276,16 +276,7 @@ class DamagedDisksTest {
 
     /// @param sector the settings of `bad-sector.c`
     private Command startWithBadSectors(List<Path> files, Map<String, String> sector, Path temp) throws IOException {
-        String shim = temp.resolve("bad-sector.so").toString();
-        Command.run(
-                        Map.of(),
-                        Command.installed("cc").toString(),
-                        "-shared",
-                        "-fPIC",
-                        "-o",
-                        shim,
-                        "testing/system-tests/src/test/resources/bad-sector.c")
-                .succeeded();
+        String shim = Shim.compile("bad-sector", temp);
         StringJoiner inodes = new StringJoiner(",", ",", ",");
         for (Path file : files) {
             // The link keeps a new file from getting this inode.

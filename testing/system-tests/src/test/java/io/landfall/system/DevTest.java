@@ -59,6 +59,21 @@ class DevTest {
         }
     }
 
+    @Test
+    void itsStoreTakesTheDeletionOfItsFolderForNoDamage() throws IOException {
+        Map<String, String> environment =
+                Map.of("TMPDIR", temp.toString(), "LD_PRELOAD", Shim.compile("slow-deletion", temp));
+        try (Command dev = new Command(environment, List.of(Command.LANDFALL, "dev", "--port", "0", "--until-eof"))) {
+            addressOf(dev);
+
+            dev.process().getOutputStream().close();
+
+            dev.finish().succeeded();
+            assertThat(dev.transcript()).doesNotContain("damaged");
+            assertThat(temp.toFile().list()).containsExactly("slow-deletion.so");
+        }
+    }
+
     /// Each run writes enough to trim the log, and comes back at another port.
     @Test
     void whatWasConfirmedSurvivesKillsUnderLoad() throws IOException {
@@ -93,14 +108,19 @@ class DevTest {
                     .isTrue();
             Await.until(
                     "the log is trimmed",
-                    () -> bytesIn(temp.resolve("log").toFile()) < (long) confirmed.size() * PADDING.length());
+                    () -> bytesOfSegments(temp.resolve("log").toFile()) < (long) confirmed.size() * PADDING.length());
         }
     }
 
-    /// Not by `Files.walk`, which throws if a trim deletes a file meanwhile.
-    private static long bytesIn(File folder) {
-        return Stream.of(requireNonNull(folder.listFiles()))
-                .mapToLong(file -> file.isDirectory() ? bytesIn(file) : file.length())
+    /// A few trimmed files are kept as spares, to be written over. They are no part of the log.
+    private static long bytesOfSegments(File folder) {
+        Map<Boolean, List<File>> isSpare = Stream.of(requireNonNull(folder.listFiles()))
+                .collect(Collectors.partitioningBy(file -> file.getName().endsWith(".spare")));
+        assertThat(isSpare.get(true))
+                .as("eight trimmed files, one of zeros and a draft")
+                .hasSizeLessThanOrEqualTo(10);
+        return requireNonNull(isSpare.get(false)).stream()
+                .mapToLong(File::length)
                 .sum();
     }
 

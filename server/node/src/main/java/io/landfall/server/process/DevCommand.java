@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -70,7 +69,7 @@ public final class DevCommand implements Callable<Integer> {
     private void stop(Path root) {
         if (data == null) {
             // The node still runs. Once the folder has another name it can add no file, and that is no news.
-            Halt.unless(_ -> new CompletableFuture<>().join());
+            Halt.leaveTheEndToCaller();
             try {
                 Path renamed = Files.move(root, root.resolveSibling(root.getFileName() + ".deleted"));
                 MoreFiles.deleteRecursively(renamed, RecursiveDeleteOption.ALLOW_INSECURE);
