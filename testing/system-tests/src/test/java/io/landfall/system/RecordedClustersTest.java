@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.landfall.local.FreePorts;
 import io.landfall.local.LocalCluster;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -20,18 +22,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /// Starts this build on the folders of five nodes that an earlier build was killed on, which `formats/record` made.
-/// They hold staged parts and open partials. It must answer as that build did when it was started on them again.
+/// They hold staged parts and open partials, and from format 9 on staged atomic parts, running expiries and a feed with
+/// cuts. It must answer as that build did when it was started on them again.
 class RecordedClustersTest {
     @ParameterizedTest
     @MethodSource("archives")
     void thisBuildGivesTheSameKeysChangesOutcomesAndPartials(Path archive, @TempDir Path dir) throws IOException {
-        Command.run(Map.of(), "tar", "-xzf", archive.toString(), "-C", dir.toString())
-                .succeeded();
+        unpack(archive, dir);
         Command.Result export = Command.landfall("export", dir.resolve("node-0"), "orders", "--json");
         assertThat(export.succeeded().out()).isEqualTo(Files.readString(dir.resolve("export.jsonl")));
-        List<JsonNode> recorded = Files.readAllLines(dir.resolve("answers.jsonl")).stream()
-                .map(Http::json)
-                .toList();
+        Path recorded = dir.resolve("answers.jsonl");
+        assertThat(recorded).content().contains("PARTIAL", "LOST", "half-landed", "state-staged");
 
         // A recording has its own ports and cluster ID, so other runs on this machine take turns with it.
         Path turn =
@@ -53,20 +54,90 @@ class RecordedClustersTest {
         }
     }
 
-    private static void assertAnswers(Http node, List<JsonNode> recorded) {
-        assertThat(recorded.toString()).contains("PARTIAL", "LOST", "half-landed", "state-staged");
-        for (JsonNode call : recorded) {
+    @ParameterizedTest
+    @MethodSource("archivesWithBackups")
+    void itRestoresTheirBackups(Path archive, @TempDir Path dir) throws IOException {
+        unpack(archive, dir);
+        assertLoads(
+                dir.resolve("restored.jsonl"),
+                Stream.of("restore", dir.resolve("backup"), "--undone", dir.resolve("undone.jsonl")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("archivesWithBackups")
+    void itImportsTheirExports(Path archive, @TempDir Path dir) throws IOException {
+        unpack(archive, dir);
+        try (Stream<Path> files = Files.walk(dir.resolve("export"))) {
+            assertLoads(
+                    dir.resolve("imported.jsonl"),
+                    Stream.concat(
+                            Stream.of("import"),
+                            files.filter(Files::isRegularFile).sorted()));
+        }
+    }
+
+    /// Runs the command on a new cluster.
+    private static void assertLoads(Path recorded, Stream<Object> command) throws IOException {
+        assertThat(recorded).content().contains("state/sum", "reserved 2 of lane/1");
+        Path dir = recorded.resolveSibling("new");
+        Command.landfall("cluster", "up", "--dir", dir, "--base-port", FreePorts.base())
+                .succeeded();
+        LocalCluster nodes = LocalCluster.open(dir);
+        try {
+            Command.landfall(Stream.concat(command, Stream.of("--dir", dir)).toArray())
+                    .succeeded();
+            assertAnswers(new Http(nodes.node(0).api()), recorded);
+        } finally {
+            nodes.destroy();
+        }
+    }
+
+    private static void unpack(Path archive, Path dir) {
+        Command.run(Map.of(), "tar", "-xzf", archive.toString(), "-C", dir.toString())
+                .succeeded();
+    }
+
+    private static void assertAnswers(Http node, Path recorded) throws IOException {
+        for (String line : Files.readAllLines(recorded)) {
+            JsonNode call = Http.json(line);
             String path = call.path("path").asText();
             String body = call.path("body").asText();
             if (path.startsWith("/v1/transactions/")) {
                 Await.until(path + " has ended", () -> !node.get(path).body().contains("PENDING"));
             }
+            if (path.equals("/v1/collections/quotes/scan") && !line.contains("-quote")) {
+                Await.until(
+                        "the quotes have lapsed",
+                        () -> !node.post(path, body).body().contains("-quote"));
+            }
             JsonNode answer = (body.isEmpty() ? node.get(path) : node.post(path, body)).ok();
             if (path.endsWith("/feed")) {
                 assertHas(path, partialsById(answer), partialsById(call.path("answer")));
+            } else if (path.startsWith("/v1/changes?")) {
+                assertHas(path, changesById(node, path), call.path("answer"));
             } else {
                 assertHas(path, answer, call.path("answer"));
             }
+        }
+    }
+
+    /// Follows the cluster's stream from a cursor to its end. Pages differ from one start to the next.
+    private static JsonNode changesById(Http node, String path) {
+        node.post("/v1/cuts", "{\"follow\": true}").ok();
+        ObjectNode changes = JsonNodeFactory.instance.objectNode();
+        JsonNode page = node.get(path).ok();
+        while (true) {
+            for (JsonNode transaction : page.findValues("transaction")) {
+                String id = transaction.path("outcome").path("id").asText();
+                assertThat(changes.replace(id, transaction.path("changes")))
+                        .as("an earlier %s", id)
+                        .isNull();
+            }
+            if (page.path("caughtUp").asBoolean()) {
+                return changes;
+            }
+            page = node.get("/v1/changes?cursor=" + page.path("cursor").asText())
+                    .ok();
         }
     }
 
@@ -81,6 +152,7 @@ class RecordedClustersTest {
     }
 
     /// A later build may add fields to an answer, and reword its message, which is not stored.
+    /// A null stands for a field that was absent.
     private static void assertHas(String where, JsonNode actual, JsonNode expected) {
         if (expected.isObject()) {
             expected.properties().stream()
@@ -92,9 +164,16 @@ class RecordedClustersTest {
             for (int i = 0; i < expected.size(); i++) {
                 assertHas(where + " " + i, actual.get(i), expected.get(i));
             }
+        } else if (expected.isNull()) {
+            assertThat(actual.isMissingNode()).as("%s: %s", where, actual).isTrue();
         } else {
             assertThat(actual.toString()).as(where).isEqualTo(expected.toString());
         }
+    }
+
+    static Stream<Path> archivesWithBackups() throws IOException {
+        return archives().stream()
+                .filter(archive -> !archive.getFileName().toString().matches("[4-8]\\..*"));
     }
 
     static List<Path> archives() throws IOException {
