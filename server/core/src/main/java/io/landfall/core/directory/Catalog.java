@@ -276,9 +276,9 @@ public final class Catalog {
     /// Version 0, which every node works out for itself from how the cluster was formed.
     ///
     /// @param runOf the run of each founder that was formed
-    public static Catalog founded(List<Node> founders, IntToLongFunction runOf, int ledgerShards) {
+    public static Catalog founded(List<Node> founders, IntToLongFunction runOf, int ledgerShards, FoundingRule rule) {
         Catalog empty = new Catalog(ledgerShards, 0, List.of(), List.of(), new CollectionNames());
-        Catalog catalog = empty.with(InitialPlacer.found(founders, runOf, ledgerShards));
+        Catalog catalog = empty.with(Founding.layOut(founders, runOf, ledgerShards, rule));
         Catalog first = new Catalog(ledgerShards, 0, catalog.nodes, catalog.groups, catalog.collections);
         founders.forEach(node -> first.runs.put(node.id, runOf.applyAsLong(node.id)));
         first.peerOwners.putAll(catalog.peerOwners);
@@ -287,7 +287,7 @@ public final class Catalog {
 
     /// The same layout with no run named, so that no node could found its groups.
     public static Catalog founded(List<Node> founders, int ledgerShards) {
-        return founded(founders, _ -> 0, ledgerShards);
+        return founded(founders, _ -> 0, ledgerShards, FoundingRule.ZONES_FIRST);
     }
 
     public Catalog with(Collection<? extends Event> events) {

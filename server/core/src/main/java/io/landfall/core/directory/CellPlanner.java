@@ -71,23 +71,6 @@ final class CellPlanner {
         return FailureDomains.survivesAnyZone(failureDomains.pick(cell, OLDEST));
     }
 
-    /// Every node, in as many sound cells as there can be.
-    List<Node> cutAfresh() {
-        int count = Math.max(1, active.size() / FailureDomains.MEMBERS);
-        while (count > 1 && !deal(count).stream().allMatch(cell -> isSound(failureDomains.pick(cell, OLDEST)))) {
-            count--;
-        }
-        List<Node> placed = new ArrayList<>();
-        List<List<Node>> cells = deal(count);
-        for (int cell = 0; cell < count; cell++) {
-            for (Node node : cells.get(cell)) {
-                placed.add(node.inCell(cell));
-            }
-        }
-        placed.sort(OLDEST);
-        return placed;
-    }
-
     /// The few nodes that must change cells now that others have come or gone. A sound cell keeps its five oldest.
     /// A broken one is mended from the spare nodes or broken up, and five spare nodes make a new one.
     List<Node> mend() {

@@ -29,41 +29,6 @@ final class InitialPlacer {
 
     private InitialPlacer() {}
 
-    /// Every node works this out for itself, so its result must never change.
-    ///
-    /// These groups count as born at once. If the forming is cut short, it has to be done again on empty nodes.
-    static List<Event> found(List<Node> founders, IntToLongFunction runOf, int ledgerShards) {
-        List<Node> nodes = new CellPlanner(founders).cutAfresh();
-        CellPlanner cells = new CellPlanner(nodes);
-        ReplicaCounts shards = new ReplicaCounts(nodes, List.of());
-        List<Event> events = new ArrayList<>(nodes);
-        events.add(group(
-                        Catalog.DIRECTORY,
-                        "directory/0",
-                        cells.failureDomains(),
-                        cells.byNumber(),
-                        shards,
-                        _ -> false,
-                        ANY_CELL,
-                        runOf)
-                .born());
-        for (int shard = 0; shard < ledgerShards; shard++) {
-            Group group = group(
-                            1 + shard,
-                            "ledger/" + shard,
-                            cells.failureDomains(),
-                            cells.byNumber(),
-                            shards,
-                            _ -> false,
-                            ANY_CELL,
-                            runOf)
-                    .born();
-            shards.add(group);
-            events.add(group);
-        }
-        return events;
-    }
-
     /// @param candidates the nodes that may be chosen, by cell
     /// @param shares of the collections
     /// @param silent the nodes to avoid
@@ -75,15 +40,27 @@ final class InitialPlacer {
             Predicate<Node> silent,
             IntToLongFunction runOf,
             String name) {
-        return group(
-                catalog.groups().size(),
-                name,
-                failureDomains,
-                candidates,
-                shares,
-                silent,
-                emptiestCellFirst(catalog, candidates, shares, silent),
-                runOf);
+        int id = catalog.groups().size();
+        Comparator<Node> fewestHomes = comparing(silent::test)
+                .thenComparing(emptiestCellFirst(catalog, candidates, shares, silent))
+                .thenComparingInt(shares::homes)
+                .thenComparingInt(node -> shares.homesOnLoopOf(id, node))
+                .thenComparingInt(shares::held)
+                .thenComparingInt(shares::homesOnMachineOf)
+                .thenComparingInt(Node::id);
+        Node first = candidates.values().stream()
+                .flatMap(List::stream)
+                .min(fewestHomes)
+                .orElseThrow();
+        List<Node> set = failureDomains.pick(
+                requireNonNull(candidates.get(first.cell())),
+                comparing((Node node) -> !node.equals(first))
+                        .thenComparing(silent::test)
+                        .thenComparingInt(shares::held));
+        List<Integer> members = set.stream().map(Node::id).sorted().toList();
+        Catalog.Birth birth = new Catalog.Birth(
+                members, members.stream().map(runOf::applyAsLong).toList(), false);
+        return new Group(id, name, birth, members, first.id(), first.cell());
     }
 
     /// Homes say little of what a cell holds, since its leaders may be gathered. Of the emptiest cells, the one comes
@@ -141,36 +118,5 @@ final class InitialPlacer {
             }
         }
         return events;
-    }
-
-    private static Group group(
-            int id,
-            String name,
-            FailureDomains failureDomains,
-            Map<Integer, List<Node>> candidates,
-            ReplicaCounts shares,
-            Predicate<Node> silent,
-            Comparator<Node> byCell,
-            IntToLongFunction runOf) {
-        Comparator<Node> fewestHomes = comparing(silent::test)
-                .thenComparing(byCell)
-                .thenComparingInt(shares::homes)
-                .thenComparingInt(node -> shares.homesOnLoopOf(id, node))
-                .thenComparingInt(shares::held)
-                .thenComparingInt(shares::homesOnMachineOf)
-                .thenComparingInt(Node::id);
-        Node first = candidates.values().stream()
-                .flatMap(List::stream)
-                .min(fewestHomes)
-                .orElseThrow();
-        List<Node> set = failureDomains.pick(
-                requireNonNull(candidates.get(first.cell())),
-                comparing((Node node) -> !node.equals(first))
-                        .thenComparing(silent::test)
-                        .thenComparingInt(shares::held));
-        List<Integer> members = set.stream().map(Node::id).sorted().toList();
-        Catalog.Birth birth = new Catalog.Birth(
-                members, members.stream().map(runOf::applyAsLong).toList(), false);
-        return new Group(id, name, birth, members, first.id(), first.cell());
     }
 }

@@ -16,8 +16,8 @@ import io.landfall.replication.loop.Halt;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.budget.Requester;
 import io.landfall.server.clock.AgeSource;
+import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.NodeIdentity;
-import io.landfall.server.common.NodeInfos;
 import io.landfall.server.common.Platform;
 import io.landfall.server.gateway.Gateway;
 import io.landfall.server.group.StoredRows;
@@ -145,9 +145,7 @@ public final class CatalogCache {
     }
 
     private static Catalog founded(NodeIdentity identity) {
-        List<Catalog.Node> founders =
-                identity.founders().stream().map(NodeInfos::toNode).toList();
-        return Catalog.founded(founders, node -> identity.founders().get(node).getRun(), identity.ledgerShards());
+        return ClusterIdentity.of(identity).firstCatalog();
     }
 
     /// A retired machine that is started empty must not get its old identity back. A node that has just lost its

@@ -4,9 +4,12 @@ import static io.landfall.server.common.NodeInfos.isAddress;
 import static io.landfall.server.common.NodeInfos.isName;
 import static io.landfall.server.common.NodeInfos.isPlace;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.landfall.api.FormRequest;
 import io.landfall.api.NodeInfo;
+import io.landfall.core.directory.Catalog;
+import io.landfall.core.directory.FoundingRule;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,10 +17,13 @@ import java.util.Optional;
 import java.util.Set;
 
 /// The part of a [NodeIdentity] that all nodes of a cluster share. Peers hand it to an empty node.
-public record ClusterIdentity(String cluster, List<NodeInfo> founders, int ledgerShards) {
+public record ClusterIdentity(String cluster, List<NodeInfo> founders, int ledgerShards, FoundingRule rule) {
     private static final int FEWEST_FOUNDERS = 5;
     private static final int MOST_FOUNDERS = 1000;
     private static final int MOST_SHARDS = 256;
+
+    /// Comes before the request, for a cluster of that rule. No protobuf message begins with a zero.
+    private static final ByteString CELLS_FIRST = ByteString.copyFrom(new byte[] {0});
 
     /// Checks the request, and fills in what it leaves to us.
     public static ClusterIdentity of(FormRequest request) {
@@ -47,28 +53,50 @@ public record ClusterIdentity(String cluster, List<NodeInfo> founders, int ledge
         return new ClusterIdentity(
                 request.getCluster(),
                 List.copyOf(founders),
-                shards == 0 ? Math.clamp(2L * count, 20, MOST_SHARDS) : shards);
+                shards == 0 ? Math.clamp(2L * count, 20, MOST_SHARDS) : shards,
+                FoundingRule.ZONES_FIRST);
     }
 
     public static ClusterIdentity of(NodeIdentity identity) {
-        return new ClusterIdentity(identity.cluster(), identity.founders(), identity.ledgerShards());
+        return new ClusterIdentity(identity.cluster(), identity.founders(), identity.ledgerShards(), identity.rule());
     }
 
     public static ClusterIdentity decode(byte[] bytes) {
+        ByteString encoded = ByteString.copyFrom(bytes);
         try {
-            return of(FormRequest.parseFrom(bytes));
+            return encoded.startsWith(CELLS_FIRST)
+                    ? of(FormRequest.parseFrom(encoded.substring(CELLS_FIRST.size())))
+                            .foundedBy(FoundingRule.CELLS_FIRST)
+                    : of(FormRequest.parseFrom(encoded));
         } catch (InvalidProtocolBufferException e) {
             throw ApiException.invalid("the cluster's description is malformed");
         }
     }
 
     public byte[] encode() {
-        return FormRequest.newBuilder()
+        ByteString request = FormRequest.newBuilder()
                 .setCluster(cluster)
                 .addAllNodes(founders)
                 .setLedgerShards(ledgerShards)
                 .build()
-                .toByteArray();
+                .toByteString();
+        return switch (rule) {
+            case CELLS_FIRST -> CELLS_FIRST.concat(request).toByteArray();
+            case ZONES_FIRST -> request.toByteArray();
+        };
+    }
+
+    public ClusterIdentity foundedBy(FoundingRule other) {
+        return new ClusterIdentity(cluster, founders, ledgerShards, other);
+    }
+
+    /// Version 0, which is never stored.
+    public Catalog firstCatalog() {
+        return Catalog.founded(
+                founders.stream().map(NodeInfos::toNode).toList(),
+                node -> founders.get(node).getRun(),
+                ledgerShards,
+                rule);
     }
 
     /// How peers name the cluster to each other. Forming it again under the same name makes a different cluster.
@@ -82,7 +110,7 @@ public record ClusterIdentity(String cluster, List<NodeInfo> founders, int ledge
     }
 
     public NodeIdentity forNode(int node) {
-        return new NodeIdentity(cluster, node, founders, ledgerShards);
+        return new NodeIdentity(cluster, node, founders, ledgerShards, rule);
     }
 
     public Optional<NodeInfo> founderAt(String peerAddress) {

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 /// ```
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-    static final int FORMAT = 9;
+    static final int FORMAT = 10;
     /// The rows and entries changed while this was the number. Only the later layout is read, see [#isRead].
     private static final int OLDEST_FORMAT = 4;
 
@@ -169,9 +169,18 @@ public final class DataFolder implements AutoCloseable {
 
     /// Call before anything is written, so that the earlier build refuses the folder by its number from then on.
     void raiseFormat(NodeIdentity identity) throws IOException {
-        if (ByteBuffer.wrap(files.read(root.resolve("identity"))).getInt() != FORMAT) {
+        if (storedFormat() != FORMAT) {
             replaceIdentity(identity);
         }
+    }
+
+    /// If not, [FoundingEvidence] must complete the identity before a node runs on it.
+    boolean knowsItsFoundingRule() throws IOException {
+        return storedFormat() > OLDEST_FORMAT;
+    }
+
+    private int storedFormat() throws IOException {
+        return ByteBuffer.wrap(files.read(root.resolve("identity"))).getInt();
     }
 
     /// Writes a running node's identity again if its next start could not read it, and so would set all else aside.

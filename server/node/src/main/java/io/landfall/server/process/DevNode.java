@@ -9,6 +9,7 @@ import io.landfall.api.FormRequest;
 import io.landfall.api.ListCollectionsRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
+import io.landfall.core.directory.FoundingRule;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.loop.Halt;
@@ -113,7 +114,8 @@ final class DevNode implements Backend {
                 () -> System.nanoTime() - startNanos,
                 new SecureRandom(),
                 0);
-        Node node = Node.start(new NodeIdentity(cluster, 0, List.of(self), 1), platform, settings, budget);
+        Node node = Node.start(
+                new NodeIdentity(cluster, 0, List.of(self), 1, FoundingRule.ZONES_FIRST), platform, settings, budget);
         // Answered only once this node's copy of the catalog is up to date.
         call(node, Call.newBuilder().setListCollections(ListCollectionsRequest.getDefaultInstance()));
         for (String name : collections) {

@@ -88,7 +88,7 @@ public final class IdentityResolver {
         if (!ours.cluster().equals(clusterIdentity.cluster())) {
             throw conflict("this node belongs to cluster " + ours.cluster() + ": use one with an empty data folder");
         }
-        if (!ours.equals(clusterIdentity)) {
+        if (!ours.equals(clusterIdentity.foundedBy(ours.rule()))) {
             throw conflict("this cluster was formed with other founders or ledger shards, which cannot be changed");
         }
     }

@@ -55,6 +55,9 @@ public final class NodeStartup {
         this.folder = folder;
         this.identityResolver = identityResolver;
         Optional<NodeIdentity> stored = folder.readIdentity();
+        if (stored.isPresent() && !folder.knowsItsFoundingRule()) {
+            stored = Optional.of(FoundingEvidence.withItsRule(stored.get(), folder));
+        }
         stored.ifPresent(identity -> identityResolver.resume(identity, folder.root()));
         wasEmpty = stored.isEmpty();
     }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -177,6 +178,12 @@ public final class LogReplay implements SharedLog.BlockReader {
         Found found = groups.getOrDefault(group, new Found());
         HardState state = found.hardState;
         return state != null && state.lostData() && found.index.end().isBelow(state.floor());
+    }
+
+    /// The voters that the group began with, if this node has held it.
+    public Optional<List<Integer>> founders(int group) {
+        return Optional.ofNullable(groups.getOrDefault(group, new Found()).hardState)
+                .map(HardState::founders);
     }
 
     public List<Integer> groupIds() {

@@ -1,0 +1,80 @@
+package io.landfall.server.process;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.landfall.api.NodeInfo;
+import io.landfall.core.directory.FoundingRule;
+import io.landfall.server.common.ClusterIdentity;
+import io.landfall.server.common.NodeIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Each archive is named after the build of format 4 that wrote it.
+/// It has node 1 of 26 founders, in zones of 13, 12 and 1.
+class FoundingEvidenceTest {
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @CsvSource({"630ad18, CELLS_FIRST", "4564687c, ZONES_FIRST"})
+    void anUpgradedFolderKeepsTheRuleThatFoundedItsCluster(String build, FoundingRule rule) throws IOException {
+        DataFolder folder = unpack(build);
+
+        NodeIdentity identity = start(folder);
+        folder.raiseFormat(identity);
+
+        assertThat(identity.rule()).isEqualTo(rule);
+        assertThat(folder.readIdentity()).hasValue(identity);
+        assertThat(start(folder)).isEqualTo(identity);
+    }
+
+    @Test
+    void anEmptiedNodeLearnsTheRuleFromItsPeers() throws IOException {
+        ClusterIdentity cluster = ClusterIdentity.of(start(unpack("630ad18")));
+        NodeInfo emptied = cluster.founders().get(2);
+        IdentityResolver resolver = new IdentityResolver(emptied, null);
+
+        resolver.invited(cluster.peerName(), 2, emptied.getPeer(), cluster.encode());
+
+        assertThat(resolver.identity().join().rule()).isEqualTo(FoundingRule.CELLS_FIRST);
+    }
+
+    @Test
+    void aFolderThatCannotShowItsRuleIsRefusedUnchanged() throws IOException {
+        DataFolder folder = unpack("630ad18");
+        new FileTree.Local().delete(folder.log());
+        byte[] identity = Files.readAllBytes(root.resolve("identity"));
+
+        assertThatThrownBy(() -> start(folder)).hasMessageContaining("its log does not show which");
+
+        assertThat(root.resolve("identity")).hasBinaryContent(identity);
+        assertThat(folder.log()).doesNotExist();
+    }
+
+    private static NodeIdentity start(DataFolder folder) throws IOException {
+        IdentityResolver resolver = new IdentityResolver(NodeInfo.getDefaultInstance(), null);
+        var _ = new NodeStartup(folder, resolver);
+        return resolver.identity().join();
+    }
+
+    private DataFolder unpack(String build) throws IOException {
+        try (ZipInputStream zip =
+                new ZipInputStream(requireNonNull(getClass().getResourceAsStream("/founding/" + build + ".zip")))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Path file = root.resolve(entry.getName());
+                Files.createDirectories(requireNonNull(file.getParent()));
+                Files.copy(zip, file);
+            }
+        }
+        return new DataFolder(root, new FileTree.Local());
+    }
+}
