@@ -73,6 +73,21 @@ class ExpiryTest {
     }
 
     @Test
+    void aLapseThatFailsTwiceIsTriedAgainAlthoughALaterTimerIsNotDue() {
+        scene.commit(part(
+                "a",
+                put("full", Long.MAX_VALUE, "")
+                        + put("hold", 1, expiry(1, "a", "full", 1))
+                        + put("later", 1, "ttl { seconds: 3600 }")));
+        scene.pass(40);
+
+        scene.commit(part("a", put("full", 0, "")));
+        scene.pass(40);
+
+        assertThat(scene.keys("a")).containsExactly("full=1", "later=1");
+    }
+
+    @Test
     void anAddToAKeyThatExpiresAtTheSameTimeIsNotLost() {
         scene.commit(part("a", put("first", 1, expiry(1, "a", "second", 5)) + put("second", 1, "ttl { seconds: 1 }")));
         scene.pass(10);

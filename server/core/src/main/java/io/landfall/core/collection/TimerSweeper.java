@@ -83,7 +83,7 @@ final class TimerSweeper {
             return;
         }
         long now = clock.nowMillis();
-        if (now >= retryAtMillis && again.from == null && !again.reading) {
+        if (now >= retryAtMillis && again.hasNothingDue()) {
             again.from = firstFailed;
             again.dueMillis = fresh.dueMillis;
             firstFailed = null;
@@ -118,6 +118,10 @@ final class TimerSweeper {
 
         long nextMillis() {
             return reading ? 0 : from == null ? Long.MAX_VALUE : Timer.deadlineMillis(from);
+        }
+
+        boolean hasNothingDue() {
+            return !reading && nextMillis() > dueMillis;
         }
 
         void advance() {
