@@ -5,4 +5,16 @@ Its transaction was lost as `BUSY`, which is retryable and true, but its part's 
 
 **The cause.** `LockManager` let only a new part's refusal wait for atomic writers. With no hold this part could be staged, revoked and judged again, and then it did not wait.
 
-**The fix.** A revoked part waits too, for the atomic writers that were staged when it first arrived. `AtomicTest.norIsADebitThatWasRevoked` gives the same answer without the fix, and `OVERTAKEN` with it. A part that a new leader has inherited has no time of arrival, and still waits for none.
+**The fix.** While an atomic writer of the key is staged, a failed add is not the part's reason. This part does not wait: the rival that took its room overtook it, so it is dropped as `OVERTAKEN`.
+`AtomicTest.norIsADebitThatWasRevoked` gives `OUT_OF_BOUNDS` without the fix.
+
+**The first fix left two cases,** because it counted only the writers that were staged when the part arrived.
+
+- A new leader dated each part as it inherited it, and so before some atomic parts that were really older. Now all inherited parts arrive after all inherited stagings.
+- A credit may be staged and answered after the debit arrived, and before the rival that overtakes it began. Then there was room at every moment. An overtaken part cannot be starved, so it now counts every staged writer.
+
+`AtomicTest.norOneThatWasStagedBeforeTheCredit` failed with and without a change of leader. Reads take their moment at the leader that serves them, after it has inherited everything, so they had no such case.
+
+**Who found the two.** Second readers of the first fix. A tester of leads then showed the first on real processes.
+
+**Cost.** After an election, an inherited part's refusal can wait for an atomic part that was really younger.

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// The rules by which an atomic transaction is committed after one round. Each test starts with COMMITs held up.
 class AtomicTest {
@@ -217,8 +218,9 @@ class AtomicTest {
         assertThat(kind(trio.lookUp("debit"))).isEqualTo(COMMITTED);
     }
 
-    @Test
-    void norIsADebitThatWasRevoked() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsADebitThatWasRevoked(boolean leaderChanges) {
         trio.submit("stock", Rivals.addOne(KEY), null);
         deliverAll();
         List<Ticket> held = new ArrayList<>();
@@ -232,11 +234,40 @@ class AtomicTest {
         trio.submit("rival", debit, null);
         trio.pass(1);
         assertThat(kind(trio.lookUp("rival"))).isEqualTo(COMMITTED);
+        if (leaderChanges) {
+            trio.a.reload();
+        }
 
         trio.heldUp = (_, message) ->
                 message instanceof ToCollection.Step step && step.ticket().equals(held.getFirst());
         trio.pass(1_000);
         assertThat(trio.lookUp("credit")).isNull();
+        deliverAll();
+        assertThat(requireNonNull(trio.lookUp("debit")).reason()).isEqualTo(Reason.OVERTAKEN);
+    }
+
+    /// The rival began after the credit was answered, so there was stock for the debit all along.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOneThatWasStagedBeforeTheCredit(boolean leaderChanges) {
+        trio.submit("stock", Rivals.addOne(KEY), null);
+        deliverAll();
+        trio.heldUp = (_, message) -> isStepOf(message, 1) || isStepOf(message, 2);
+        Part.Touch debit = new Part.Touch(KEY, Part.UNCHECKED, new Action.Add(-1, 0, Long.MAX_VALUE));
+        trio.holdMillis = 0;
+        trio.submit("debit", debit, null);
+        trio.holdMillis = TransactionHeader.ATOMIC;
+        trio.submit("credit", Rivals.addOne(KEY), null);
+        trio.holdMillis = 0;
+        trio.submit("rival", debit, null);
+        trio.pass(1);
+        assertThat(kind(trio.lookUp("rival"))).isEqualTo(COMMITTED);
+        if (leaderChanges) {
+            trio.a.reload();
+        }
+
+        trio.heldUp = (_, message) -> isStepOf(message, 2);
+        trio.pass(1_000);
         deliverAll();
         assertThat(requireNonNull(trio.lookUp("debit")).reason()).isEqualTo(Reason.OVERTAKEN);
     }
@@ -288,6 +319,10 @@ class AtomicTest {
                 .states()
                 .getFirst()
                 .value();
+    }
+
+    private static boolean isStepOf(Message message, long sequence) {
+        return message instanceof ToCollection.Step step && step.ticket().sequence() == sequence;
     }
 
     private static LockedKey lockedFor(int group) {

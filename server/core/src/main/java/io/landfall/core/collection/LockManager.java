@@ -216,10 +216,12 @@ final class LockManager {
     }
 
     /// Whether a refusal would miss a write that may have been answered as committed before the part arrived. A stale
-    /// revision need not wait, since it never comes back.
+    /// revision need not wait, since it never comes back. An overtaken part is dropped instead of waiting, so no
+    /// stream of writers can starve it, and later writes count too.
     private boolean awaitsAtomicWrite(LockRequest lockRequest) {
         LivePart part = lockRequest.part;
-        boolean awaits = parts.atomics().writeOf(lockRequest.lock, part.arrival) != null;
+        long moment = part.overtakenAt == null ? part.arrival : parts.atomics().now();
+        boolean awaits = parts.atomics().writeOf(lockRequest.lock, moment) != null;
         if (awaits && !part.blockedOnce) {
             context.mark(Metric.REFUSAL_AWAITED_ATOMIC);
         }

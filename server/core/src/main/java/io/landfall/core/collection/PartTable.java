@@ -86,6 +86,8 @@ final class PartTable {
         replica.openParts().entrySet().stream()
                 .sorted(Comparator.comparingLong(logged -> logged.getValue().place()))
                 .forEach(logged -> inherit(logged.getKey(), logged.getValue()));
+        // The log does not say which came first, so any atomic part may have been answered before any other arrived.
+        live.forEach(part -> part.arrival = atomics.now());
     }
 
     /// The parts that share a key must reserve it in the order in which they were staged.
