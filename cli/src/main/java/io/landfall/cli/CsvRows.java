@@ -15,15 +15,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /// Reads CSV. The header is the first row that names all the columns that are needed, and the separator is the one
 /// with which it does so. So neither is guessed from the data, and titles above the header do no harm.
 final class CsvRows {
     private static final String SEPARATORS = ",;\t|";
     private static final int MOST_ROWS_TO_HEADER = 20;
+    /// How a spreadsheet saves a long number, whose last digits are then gone.
+    private static final Pattern ROUNDED = Pattern.compile("[0-9][.,][0-9]+E\\+[0-9]+");
 
     private static final FieldModifier TRIM_UNQUOTED = new FieldModifier() {
         @Override
@@ -56,27 +58,35 @@ final class CsvRows {
     static void read(RowFile file, Set<String> needed, Consumer<Row> visitor) throws IOException {
         List<CsvRows> readings = new ArrayList<>();
         for (int i = 0; i < SEPARATORS.length(); i++) {
-            withHeader(file, SEPARATORS.charAt(i), needed).ifPresent(readings::add);
+            readings.addAll(withHeader(file, SEPARATORS.charAt(i), needed));
         }
-        readings.stream()
-                .max(Comparator.comparingInt(reading -> reading.width))
+        CsvRows first = readings.stream()
+                .min(Comparator.comparingLong((CsvRows reading) -> reading.headerLine)
+                        .thenComparingInt(reading -> -reading.width))
                 .orElseThrow(() -> new IOException(
                         "%s does not start with a JSON object, and has no header with the columns %s in its first %d rows."
                                         .formatted(file.path(), needed, MOST_ROWS_TO_HEADER)
-                                + " Add one, or name other columns, as in --key 'shipper/{id}'"))
-                .visit(file, visitor);
+                                + " Add one, or name other columns, as in --key 'shipper/{id}'"));
+        // Under a header of one column any line passes for a row, so no later check would notice a title.
+        for (CsvRows other : readings) {
+            if (first.width == 1 && other.width > 1) {
+                throw new IOException(file.place(first.headerLine) + ": this or line " + other.headerLine
+                        + " could be the header. Remove a title, or put that line in quotes if it is one cell");
+            }
+        }
+        first.visit(file, visitor);
     }
 
-    private static Optional<CsvRows> withHeader(RowFile file, char separator, Set<String> needed) throws IOException {
+    private static List<CsvRows> withHeader(RowFile file, char separator, Set<String> needed) throws IOException {
         try (CsvReader<CsvRecord> records =
                 open(file, CsvReader.builder().fieldSeparator(separator).allowUnclosedQuote(true))) {
             return records.stream()
                     .limit(MOST_ROWS_TO_HEADER)
                     .map(header -> new CsvRows(separator, header))
                     .filter(reading -> reading.places.keySet().containsAll(needed))
-                    .findFirst();
+                    .toList();
         } catch (CsvParseException _) {
-            return Optional.empty();
+            return List.of();
         }
     }
 
@@ -152,6 +162,21 @@ final class CsvRows {
                 throw new Bad("it has no '" + column + "'");
             }
             return cells.getField(place);
+        }
+
+        @Override
+        public String nameIn(String column) {
+            String cell = cell(column);
+            if (cell.contains("E+") && ROUNDED.matcher(cell).matches()) {
+                throw new Bad("'%s' is %s, which a spreadsheet has rounded: save that column as text"
+                        .formatted(column, cell));
+            }
+            return cell;
+        }
+
+        @Override
+        public boolean hasScannedRevision() {
+            return false;
         }
 
         @Override

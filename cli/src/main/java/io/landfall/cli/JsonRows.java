@@ -3,25 +3,27 @@ package io.landfall.cli;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /// Reads JSON objects that follow each other, however they are laid out in lines, and also as one array.
 final class JsonRows {
-    /// Numbers keep all their digits.
     private static final ObjectMapper JSON = JsonMapper.builder()
-            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
+    private static final Pattern REVISION = Pattern.compile("[1-9][0-9]*");
 
     private JsonRows() {}
 
@@ -32,7 +34,7 @@ final class JsonRows {
             for (; next != null; next = json.nextToken()) {
                 if (next != JsonToken.END_ARRAY) {
                     rowLine = json.currentTokenLocation().getLineNr();
-                    visitor.accept(JsonRow.of(rowLine, JSON.readTree(json)));
+                    visitor.accept(JsonRow.of(rowLine, value(json)));
                     rowLine = 0;
                 }
             }
@@ -42,6 +44,30 @@ final class JsonRows {
             String problem = e.getOriginalMessage().split(" \\(start marker|: enable `|\\n", 2)[0];
             throw new IOException(file.place(line) + ": malformed JSON: " + Words.printable(problem), e);
         }
+    }
+
+    /// Reads the value at the current token. Unlike in Jackson's own trees, a number stays as it is spelled.
+    private static JsonNode value(JsonParser json) throws IOException {
+        return switch (json.currentToken()) {
+            case START_OBJECT -> {
+                ObjectNode object = JSON.createObjectNode();
+                for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+                    json.nextToken();
+                    object.set(name, value(json));
+                }
+                yield object;
+            }
+            case START_ARRAY -> {
+                ArrayNode array = JSON.createArrayNode();
+                while (json.nextToken() != JsonToken.END_ARRAY) {
+                    array.add(value(json));
+                }
+                yield array;
+            }
+            case VALUE_STRING -> TextNode.valueOf(json.getText());
+            case VALUE_NULL -> JSON.nullNode();
+            default -> JSON.getNodeFactory().rawValueNode(new RawValue(json.getText()));
+        };
     }
 
     private record JsonRow(long line, JsonNode object, Map<String, JsonNode> fields) implements Row {
@@ -65,7 +91,13 @@ final class JsonRows {
             if (value.isMissingNode()) {
                 throw new Bad("it has '" + column + "' twice, spelled in two ways");
             }
-            return value.isContainerNode() ? value.toString() : value.asText();
+            return value.isTextual() ? value.textValue() : value.toString();
+        }
+
+        @Override
+        public boolean hasScannedRevision() {
+            return object.path("revision") instanceof TextNode revision
+                    && REVISION.matcher(revision.textValue()).matches();
         }
 
         @Override

@@ -20,6 +20,14 @@ interface Row {
     /// @throws Bad if it has none
     String cell(String column);
 
+    /// A cell that becomes part of a key, or of a collection's name.
+    default String nameIn(String column) {
+        return cell(column);
+    }
+
+    /// Whether it has a revision as `scan --json` prints one. Otherwise every column is the user's own.
+    boolean hasScannedRevision();
+
     /// The whole row as one JSON object.
     String json();
 

@@ -1,6 +1,7 @@
 package io.landfall.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -22,8 +23,9 @@ final class RowCheck {
 
     /// What goes into one collection.
     ///
-    /// @param digest of the collection's name, and its keys and values in order. How the files were saved has no
-    ///     part in it, so an import resumes even if they have been saved again
+    /// @param digest of the collection's name, its keys and values in order, and all else that the import loads.
+    ///     So no share of another import passes for it. How the files were saved has no part in it, so an import
+    ///     resumes even if they have been saved again
     record Share(long keys, String digest) {}
 
     static final class Shares {
@@ -53,7 +55,16 @@ final class RowCheck {
             Map<String, Share> shares = new TreeMap<>();
             sums.forEach((collection, sum) ->
                     shares.put(collection, new Share(sum.keys, sum.digest.hash().toString())));
+            if (shares.size() > 1) {
+                String whole =
+                        sha256(shares.values().stream().map(Share::digest).collect(joining()));
+                shares.replaceAll((_, share) -> new Share(share.keys, sha256(share.digest + whole)));
+            }
             return shares;
+        }
+
+        private static String sha256(String text) {
+            return Hashing.sha256().hashString(text, UTF_8).toString();
         }
     }
 

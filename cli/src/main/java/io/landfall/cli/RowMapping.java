@@ -49,7 +49,7 @@ record RowMapping(
 
     Entry entry(Row row) {
         Entry.Builder entry = Entry.newBuilder().setKeyBytes(utf8("key", key.fill(row), RequestLimits.KEY_BYTES));
-        Column column = value != null ? value : onlyValue(row.columns());
+        Column column = value != null ? value : onlyValue(row);
         if (column == null) {
             return entry.setTextBytes(utf8("value", row.json(), MOST_VALUE_BYTES))
                     .build();
@@ -66,11 +66,15 @@ record RowMapping(
     }
 
     /// Null unless the row is nothing but a key and its value.
-    private static @Nullable Column onlyValue(Set<String> columns) {
+    private static @Nullable Column onlyValue(Row row) {
+        Set<String> columns = row.columns();
         for (Column value : VALUES) {
-            if (columns.contains(value.name)
-                    && columns.stream().allMatch(name -> name.equals(value.name) || BESIDE_VALUE.contains(name))) {
-                return value;
+            if (columns.contains(value.name)) {
+                boolean isScanned = row.hasScannedRevision() && !value.name.equals("value");
+                Set<String> beside = isScanned ? BESIDE_VALUE : Set.of("key");
+                return columns.stream().allMatch(name -> name.equals(value.name) || beside.contains(name))
+                        ? value
+                        : null;
             }
         }
         return null;
@@ -88,18 +92,21 @@ record RowMapping(
 
     private static ByteString bytes(String cell) {
         try {
-            return ByteString.copyFrom(Base64.getDecoder()
-                    .decode(utf8("value", cell, MOST_VALUE_BYTES).toByteArray()));
+            return within("value", ByteString.copyFrom(Base64.getDecoder().decode(cell)), MOST_VALUE_BYTES);
         } catch (IllegalArgumentException _) {
             throw new Row.Bad("'bytes' is not in base64");
         }
     }
 
-    private static ByteString utf8(String what, String text, int mostBytes) {
-        ByteString bytes = ByteString.copyFromUtf8(text);
+    private static ByteString within(String what, ByteString bytes, int mostBytes) {
         if (bytes.size() > mostBytes) {
             throw new Row.Bad("its %s has %d bytes, and may have %d at most".formatted(what, bytes.size(), mostBytes));
         }
+        return bytes;
+    }
+
+    private static ByteString utf8(String what, String text, int mostBytes) {
+        ByteString bytes = within(what, ByteString.copyFromUtf8(text), mostBytes);
         if (!bytes.toStringUtf8().equals(text)) {
             throw new Row.Bad("its " + what + " has half a surrogate pair, which UTF-8 cannot hold");
         }

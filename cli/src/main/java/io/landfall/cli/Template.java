@@ -12,8 +12,6 @@ import picocli.CommandLine.TypeConversionException;
 /// @param texts what stands before each column, and then after the last
 record Template(List<String> texts, List<String> columns) {
     private static final Pattern COLUMN = Pattern.compile("\\{([^{}]+)}");
-    /// How a spreadsheet saves a long number, whose last digits are then gone.
-    private static final Pattern ROUNDED = Pattern.compile("[0-9][.,][0-9]+E\\+[0-9]+");
 
     static final class Parser implements ITypeConverter<Template> {
         @Override
@@ -40,13 +38,9 @@ record Template(List<String> texts, List<String> columns) {
     String fill(Row row) {
         String filled = texts.getFirst();
         for (int i = 0; i < columns.size(); i++) {
-            String cell = row.cell(columns.get(i)).strip();
+            String cell = row.nameIn(columns.get(i));
             if (cell.isEmpty()) {
                 throw new Row.Bad("'" + columns.get(i) + "' is empty");
-            }
-            if (cell.contains("E+") && ROUNDED.matcher(cell).matches()) {
-                throw new Row.Bad("'%s' is %s, which a spreadsheet has rounded: save that column as text"
-                        .formatted(columns.get(i), cell));
             }
             filled += cell + texts.get(i + 1);
         }

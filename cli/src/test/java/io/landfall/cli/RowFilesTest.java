@@ -4,14 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.util.JsonFormat;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.QuoteStrategies;
+import io.landfall.api.Entry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.StringWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -107,6 +116,121 @@ class RowFilesTest {
         assertThat(dryRun("{\"key\":\"a\",\"note\":\"\\ud800\"}").getFirst())
                 .contains("line 1: its value has half a surrogate");
         assertThat(dryRun("\n").getFirst()).contains("is empty");
+    }
+
+    @Test
+    void aDataRowIsNeverTakenForTheHeader() throws IOException {
+        assertThat(dryRun("key,value\nacme,lane\ncargo,lane|key|price\necho,a|b|c\n"))
+                .containsExactly(
+                        "{\"key\":\"c/acme\",\"text\":\"lane\"}",
+                        "{\"key\":\"c/cargo\",\"text\":\"lane|key|price\"}",
+                        "{\"key\":\"c/echo\",\"text\":\"a|b|c\"}");
+    }
+
+    @Test
+    void aTitleThatCouldBeTheHeaderIsRefused() throws IOException {
+        assertThat(dryRun("Shipper\nshipper;city\nacme;Porto\n", "--key", "shipper"))
+                .singleElement()
+                .asString()
+                .contains("line 1", "line 2 could be the header");
+    }
+
+    @Test
+    void onlyAScansRevisionAndTransactionAreLeftOut() throws IOException {
+        assertThat(textOf("key,transaction,revision,text\nk,TX-9,3,950\n"))
+                .isEqualTo("{\"key\":\"k\",\"transaction\":\"TX-9\",\"revision\":\"3\",\"text\":\"950\"}");
+        for (String own : List.of(
+                "{\"key\":\"k\",\"transaction\":\"TX-9\",\"text\":\"t\"}",
+                "{\"key\":\"k\",\"revision\":3,\"text\":\"t\"}",
+                "{\"key\":\"k\",\"revision\":\"B\",\"text\":\"t\"}",
+                "{\"key\":\"k\",\"revision\":\"3\",\"value\":\"t\"}")) {
+            assertThat(textOf(own)).isEqualTo(own);
+        }
+    }
+
+    @Test
+    void numbersKeepTheirSpelling() throws IOException {
+        String row = "{\"key\":1e3,\"rate\":0.00000012,\"all\":[-0,-0.0,{\"n\":1E2},true,null]}";
+        assertThat(dryRun(row, "--text", "rate")).containsExactly("{\"key\":\"c/1e3\",\"text\":\"0.00000012\"}");
+        assertThat(textOf(row)).isEqualTo(row);
+        assertThat(dryRun("{\"key\":1,\"key\":2}").getFirst()).contains("line 1: malformed JSON");
+    }
+
+    @Test
+    void whateverAScanPrintsIsLoadedUnchanged() throws IOException {
+        Random random = new Random(1);
+        List<Entry> entries = new ArrayList<>();
+        entries.add(Entry.newBuilder()
+                .setKey("1.5E+10")
+                .setBytes(ByteString.copyFrom(new byte[900_000]))
+                .build());
+        for (String key : oddKeys(random, 2000)) {
+            Entry.Builder entry = Entry.newBuilder().setKey(key);
+            switch (random.nextInt(3)) {
+                case 0 -> entry.setText(oddText(random));
+                case 1 -> entry.setInt(random.nextLong() >> random.nextInt(64));
+                default -> entry.setBytes(ByteString.copyFromUtf8(oddText(random)));
+            }
+            entries.add(entry.build());
+        }
+        StringBuilder scan = new StringBuilder();
+        for (Entry entry : entries) {
+            JsonFormat.printer().appendTo(entry.toBuilder().setRevision(7).setTransaction("t"), scan);
+        }
+
+        assertThat(entriesOf(scan.toString())).isEqualTo(entries);
+    }
+
+    @Test
+    void anyTableThatACsvWriterQuotesIsLoadedUnchanged() throws IOException {
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            List<Entry> entries = new ArrayList<>();
+            StringWriter table = new StringWriter();
+            try (CsvWriter csv = CsvWriter.builder()
+                    .fieldSeparator(",;\t|".charAt(seed % 4))
+                    .quoteStrategy(QuoteStrategies.NON_EMPTY)
+                    .build(table)) {
+                csv.writeRecord("key", "value");
+                for (String key : oddKeys(random, 30)) {
+                    entries.add(Entry.newBuilder()
+                            .setKey(key)
+                            .setText(oddText(random))
+                            .build());
+                    csv.writeRecord(key, entries.getLast().getText());
+                }
+            }
+
+            assertThat(entriesOf(table.toString())).as("seed %d", seed).isEqualTo(entries);
+        }
+    }
+
+    private static List<String> oddKeys(Random random, int count) {
+        return Stream.generate(() -> oddText(random))
+                .filter(key -> !key.isEmpty())
+                .distinct()
+                .limit(count)
+                .toList();
+    }
+
+    private static String oddText(Random random) {
+        List<String> pieces = List.of(
+                " ", "\t", "\n", "\r", "\u3000", "\uFEFF", "\0", ",", ";", "|", "\"", "\\", "{", "key", "07", "1e3",
+                "ö", "🚚");
+        return random.ints(random.nextInt(6), 0, pieces.size())
+                .mapToObj(pieces::get)
+                .collect(Collectors.joining());
+    }
+
+    private List<Entry> entriesOf(String file) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        for (String line : dryRun(file)) {
+            assertThat(line).startsWith("{");
+            Entry.Builder entry = Entry.newBuilder();
+            JsonFormat.parser().merge(line, entry);
+            entries.add(entry.setKey(entry.getKey().substring("c/".length())).build());
+        }
+        return entries;
     }
 
     private String textOf(String file) throws IOException {

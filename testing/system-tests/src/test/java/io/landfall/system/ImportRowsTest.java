@@ -65,6 +65,18 @@ class ImportRowsTest {
         assertThat(dev.client().read("rates", "HAM").getInt()).isEqualTo(950);
     }
 
+    @Test
+    void aNewFileIsLoadedWholeAlthoughOneCollectionsRowsAreAsInAnEarlierOne(@TempDir Path temp) throws IOException {
+        for (String day : List.of("eu,10\nus,5", "eu,20\nus,6", "eu,10\nus,7")) {
+            Path file = Files.writeString(temp.resolve("free.csv"), "key,free\n" + day);
+            landfall(importing(file, "--into", "free-{key}", "--int", "free", "--overwrite"))
+                    .succeeded();
+        }
+
+        assertThat(dev.client().read("free-eu", "eu").getInt()).isEqualTo(10);
+        assertThat(dev.client().read("free-us", "us").getInt()).isEqualTo(7);
+    }
+
     private static Object[] importing(Path file, String... options) {
         return Stream.concat(
                         Stream.of("import", file.toString(), "--cluster", dev.address(), "--deadline", "90s"),
