@@ -2,6 +2,7 @@ package io.landfall.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.landfall.backup.BackupException;
 import io.landfall.backup.BackupFolder;
 import io.landfall.backup.Restore;
 import io.landfall.backup.RestorePlan;
@@ -10,7 +11,7 @@ import io.landfall.backup.Target;
 import io.landfall.local.Admins;
 import java.io.BufferedWriter;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,8 +75,8 @@ final class RestoreOptions {
             throws IOException {
         BackupProgress progress = new BackupProgress();
         try (RemoteCluster remote = new RemoteCluster(admins, addresses, patience, progress);
-                UndoneList undone = new UndoneList(undoneFile)) {
-            RestorePoint point = Restore.run(remote, plan, progress, undone::add);
+                UndoneFile undone = new UndoneFile(undoneFile)) {
+            RestorePoint point = Restore.run(remote, plan, progress, undone);
             return "Restored " + point + "."
                     + (undone.count == 0
                             ? ""
@@ -84,16 +85,17 @@ final class RestoreOptions {
         }
     }
 
-    private static final class UndoneList implements AutoCloseable {
+    private static final class UndoneFile implements Restore.UndoneList, AutoCloseable {
         private final Path file;
         private @Nullable BufferedWriter out;
         private long count;
 
-        UndoneList(Path file) {
+        UndoneFile(Path file) {
             this.file = file;
         }
 
-        void add(Restore.Undone undone) {
+        @Override
+        public void add(Restore.Undone undone) {
             ObjectNode line = JsonNodeFactory.instance
                     .objectNode()
                     .put("id", undone.id())
@@ -105,8 +107,34 @@ final class RestoreOptions {
                 out.append(line.toString()).append('\n');
                 count++;
             } catch (IOException e) {
-                throw new UncheckedIOException(e);
+                throw cannotWrite(e);
             }
+        }
+
+        @Override
+        public void sync() {
+            if (out == null) {
+                return;
+            }
+            try {
+                out.flush();
+                // A pipe or a terminal cannot be synced.
+                if (Files.isRegularFile(file)) {
+                    Path real = file.toRealPath();
+                    for (Path each : List.of(real, real.resolveSibling("."))) {
+                        try (FileChannel channel = FileChannel.open(each)) {
+                            channel.force(true);
+                        }
+                    }
+                }
+            } catch (IOException e) {
+                throw cannotWrite(e);
+            }
+        }
+
+        private BackupException cannotWrite(IOException cause) {
+            return new BackupException("cannot list the undone transactions in " + file + " (" + cause.getMessage()
+                    + "); the same command goes on with the restore, also with another --undone");
         }
 
         @Override

@@ -108,7 +108,7 @@ public final class RestoreCheck {
             findings.require(
                     !dossier.isFinal()
                             || (now.getOutcome() == told.getOutcome()
-                                    && now.getReason() == told.getReason()
+                                    && reasonsAfterRestore(told).contains(now.getReason())
                                     && now.getTime().equals(told.getTime())),
                     "%s has become %s",
                     told,
@@ -127,6 +127,25 @@ public final class RestoreCheck {
             findings.require(
                     answer.getFailure().getCode() == Status.Code.NOT_FOUND.value(), "%s is %s", dossier.id(), answer);
         }
+    }
+
+    /// A repair is too late exactly if its partial is closed in the restored cluster too. An expired name does not
+    /// tell.
+    private Set<Reason> reasonsAfterRestore(Outcome told) {
+        if (told.getReason() != Reason.PARTIAL_CLOSED) {
+            return Set.of(told.getReason());
+        }
+        String name = told.getId().substring(0, told.getId().indexOf('~'));
+        Answer answer =
+                ask(Call.newBuilder().setLookup(OutcomeRequest.newBuilder().setId(name)));
+        if (answer.getFailure().getCode() == Status.Code.OUT_OF_RANGE.value()) {
+            return Set.of(Reason.PARTIAL_CLOSED, Reason.INTERRUPTED);
+        }
+        Fate fate = answer.hasOutcome()
+                ? answer.getOutcome().getFate()
+                : answer.getFailure().getFate();
+        boolean isClosed = answer.getOutcome().hasClosure() || fate.getOutcome().hasClosure();
+        return Set.of(isClosed ? Reason.PARTIAL_CLOSED : Reason.INTERRUPTED);
     }
 
     private void checkPartials() {

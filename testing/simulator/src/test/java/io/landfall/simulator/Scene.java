@@ -99,7 +99,7 @@ final class Scene implements AutoCloseable {
         return "actions { put { key: '" + key + "' int: " + value + " " + more + " } }";
     }
 
-    private static <T extends Message> T parse(String text, Class<T> type) {
+    static <T extends Message> T parse(String text, Class<T> type) {
         try {
             return TextFormat.parse(text, type);
         } catch (TextFormat.ParseException e) {

@@ -20,7 +20,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /// Carries a backup's or a restore's calls to a simulated cluster, and runs the world while each one blocks.
 final class SimulatedAccess implements ClusterAccess {
@@ -33,6 +35,12 @@ final class SimulatedAccess implements ClusterAccess {
     private final SimulatedCluster cluster;
     private final long killAtNanos;
 
+    /// Sees each step of a backup or a restore before it is sent, and may throw [Killed].
+    Consumer<BackupRequest.Builder> beforeStep = _ -> {};
+
+    /// May change the answer to each.
+    UnaryOperator<BackupResponse> afterStep = UnaryOperator.identity();
+
     SimulatedAccess(World world, SimulatedCluster cluster, long lifeNanos) {
         this.world = world;
         this.cluster = cluster;
@@ -41,7 +49,8 @@ final class SimulatedAccess implements ClusterAccess {
 
     @Override
     public BackupResponse step(BackupRequest.Builder request) {
-        return ask(node -> node.backup(Requester.NODE, request.build(), DEADLINE_MILLIS));
+        beforeStep.accept(request);
+        return afterStep.apply(ask(node -> node.backup(Requester.NODE, request.build(), DEADLINE_MILLIS)));
     }
 
     @Override

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /// A full backup copies the shards' rows, then the collections', and then asks for a cut, which therefore holds all
 /// that those rows show. From then on it copies the shards' feeds, and the changes that their outcomes name. The
 /// shards go first so that every change after a collection's first page has its outcome in the copied feed.
+///
+/// Invariant: a saved catalog is newer than every saved page. A restore loads the outcomes from after its cut too, and
+/// must create each collection that they name.
 public final class Backup {
     private static final Duration LEAST_CHANGES_KEPT = Duration.ofHours(1);
     private static final Duration POLL = Duration.ofMillis(200);
@@ -32,6 +35,7 @@ public final class Backup {
     private final ChainWriter writer;
     private final Reporter reporter;
     private final CopyPace pace;
+    private final HistoryCheck history;
 
     private Backup(ClusterAccess cluster, Chain chain, ChainWriter writer, Reporter reporter) {
         this.cluster = cluster;
@@ -39,6 +43,7 @@ public final class Backup {
         this.writer = writer;
         this.reporter = reporter;
         pace = new CopyPace(cluster);
+        history = new HistoryCheck(cluster, chain);
     }
 
     /// Brings the folder up to a cut that is taken now, and verifies it.
@@ -53,10 +58,12 @@ public final class Backup {
             folder.requireOnlyOf(catalog.getCluster());
             Chain chain = toContinue(folder, full, reporter);
             keepEnough(cluster, catalog, reporter);
+            // Also before a new chain, since a restore takes a folder's chains for one history.
+            folder.newestWithPages().ifPresent(newest -> new HistoryCheck(cluster, newest).requireAll());
             while (true) {
                 boolean isNew = chain == null;
                 chain = chain == null ? folder.begin(catalog) : chain;
-                try (ChainWriter writer = new ChainWriter(chain)) {
+                try (ChainWriter writer = folder.writerOf(chain)) {
                     new Backup(cluster, chain, writer, reporter).extend(chain, goesOn);
                     return chain;
                 } catch (BackupException.FellBehind behind) {
@@ -77,8 +84,12 @@ public final class Backup {
             if (chain == null || (full && chain.isFinished())) {
                 return null;
             }
+            if (!chain.manifest.hasAnchors) {
+                reporter.say("An earlier version wrote " + chain.folder() + ", so a new full backup begins.");
+                return null;
+            }
             reporter.begin("Verified", chain.bytes());
-            chain.verify(reporter::advance);
+            chain.verifyFiles(reporter::advance);
             if (!chain.isFinished()) {
                 reporter.say("Resuming the unfinished backup in " + chain.folder() + ".");
             }
@@ -118,7 +129,7 @@ public final class Backup {
         reporter.begin("Copied", 0);
         if (manifest.firstCut == 0) {
             cluster.forEach(IntStream.rangeClosed(1, manifest.shards()), CopyPace.MOST_PAGES, this::copyRows);
-            manifest.catalog = cluster.describe();
+            copyCatalog();
             cluster.forEach(
                     manifest.collections()
                             .filter(group -> !manifest.collection(group).getUnborn()),
@@ -144,13 +155,17 @@ public final class Backup {
     /// A cut is logged after all its outcomes, so the feeds as they are now have them.
     private void completeSeenCut() {
         cluster.forEach(IntStream.rangeClosed(Cut.DRIVER + 1, manifest.shards()), CopyPace.MOST_PAGES, this::copyLog);
-        manifest.catalog = cluster.step(request(0).setDescribe(true)).getCatalog();
+        copyCatalog();
         cluster.forEach(
                 manifest.collections().filter(group -> manifest.group(group).named > manifest.group(group).position),
                 CopyPace.MOST_PAGES,
                 this::copyLog);
         manifest.last = manifest.seen;
-        writer.save();
+        writer.save(() -> {});
+    }
+
+    private void copyCatalog() {
+        manifest.catalog = cluster.step(request(0).setDescribe(true)).getCatalog();
     }
 
     private void report() {
@@ -161,6 +176,10 @@ public final class Backup {
         Manifest.Group group = group(number);
         while (!group.hasAllRows) {
             BackupResponse page = pace.page(request(number).setRowsFrom(ByteString.copyFrom(group.nextKey.array())));
+            Anchor anchor = page.getEnd() == group.anchor.position()
+                    ? group.anchor
+                    : history.anchorAt(number, page.getEnd()).orElse(group.anchor);
+            history.require(number, group.anchor);
             append(
                     new Frame(number, false, page.getEnd(), 0, page.getRecords().size()),
                     page.getRecords().toByteArray(),
@@ -168,6 +187,7 @@ public final class Backup {
                         group.position = group.nextKey.isEmpty() ? page.getEnd() : group.position;
                         group.nextKey = new Bytes(page.getNext().toByteArray());
                         group.hasAllRows = group.nextKey.isEmpty();
+                        group.anchor = anchor;
                         group.horizonMillis = page.getHorizonMillis();
                     });
         }
@@ -179,14 +199,16 @@ public final class Backup {
         for (long end = Long.MAX_VALUE; group.position < end; ) {
             BackupResponse page = cluster.step(request(number).setLogAfter(group.position));
             if (page.getEnd() < group.position) {
-                throw new BackupException(
-                        "the cluster has less than its backup, so it must have been started from old copies of its disks; back it up to a new folder");
+                throw HistoryCheck.otherHistory();
             }
             end = Math.min(end, page.getEnd());
             if (page.getReached() > group.position) {
+                history.require(number, group.anchor);
                 byte[] records = page.getRecords().toByteArray();
+                Anchor anchor = Anchor.ofLastEntry(records, page.getReached(), number <= manifest.shards());
                 append(new Frame(number, true, group.position, page.getReached(), records.length), records, () -> {
                     group.position = page.getReached();
+                    group.anchor = anchor;
                     group.horizonMillis = page.getHorizonMillis();
                     if (number <= manifest.shards()) {
                         note(new Decoder(records));
@@ -217,7 +239,9 @@ public final class Backup {
     }
 
     private void append(Frame frame, byte[] records, Runnable progress) {
-        writer.append(frame, records, progress);
+        if (writer.append(frame, records, progress)) {
+            writer.save(this::copyCatalog);
+        }
         reporter.advance((long) Frame.HEAD_BYTES + records.length);
     }
 

@@ -8,9 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,22 +22,78 @@ import org.jspecify.annotations.Nullable;
 public final class BackupFolder {
     private static final String PREFIX = "full-";
 
+    private static final long USUAL_SAVE_AFTER_BYTES = 32 << 20;
+
     private final Path path;
+    private final long saveAfterBytes;
 
     public BackupFolder(Path path) {
+        this(path, USUAL_SAVE_AFTER_BYTES);
+    }
+
+    /// @param saveAfterBytes how much a backup copies between two saves of its progress
+    public BackupFolder(Path path, long saveAfterBytes) {
         this.path = path;
+        this.saveAfterBytes = saveAfterBytes;
+    }
+
+    ChainWriter writerOf(Chain chain) throws IOException {
+        return new ChainWriter(chain, saveAfterBytes);
     }
 
     /// Oldest first, each opened only when it is asked for, so that a damaged one does not hide the others. Throws if
     /// there is none.
     public List<Supplier<Chain>> chains() {
-        List<Path> folders = Files.exists(path.resolve(Chain.MANIFEST)) ? List.of(path) : folders();
+        if (isChain(path) && !folders().isEmpty()) {
+            throw new BackupException(path + " is a full backup with another inside it; name "
+                    + folders().getLast() + " for the inner one, or the folder above for the outer one");
+        }
+        List<Path> folders = isChain(path) ? List.of(path) : folders();
         if (folders.isEmpty()) {
             throw new BackupException(path + " holds no backup; name the folder that `landfall backup --to` was given");
         }
+        return unopened(folders);
+    }
+
+    /// If this path names one chain, the later ones beside it, oldest first.
+    List<Supplier<Chain>> laterSiblings() {
+        if (!isChain(path)) {
+            return List.of();
+        }
+        try {
+            Path chain = path.toRealPath();
+            List<Path> all = new BackupFolder(chain.resolve("..").normalize()).folders();
+            return unopened(
+                    all.stream().dropWhile(each -> !each.equals(chain)).skip(1).toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static List<Supplier<Chain>> unopened(List<Path> folders) {
         return folders.stream()
                 .<Supplier<Chain>>map(folder -> () -> Chain.open(folder))
                 .toList();
+    }
+
+    private static boolean isChain(Path folder) {
+        return Files.exists(folder.resolve(Chain.MANIFEST));
+    }
+
+    private static boolean isNumbered(Path folder) {
+        return String.valueOf(folder.getFileName()).matches(PREFIX + "[0-9]{6}");
+    }
+
+    /// A backup inside a chain would be passed over by a restore, and deleted with that chain.
+    private void requireOutsideChains() throws IOException {
+        Path named = path.toFile().getCanonicalFile().toPath();
+        for (Path folder = named; folder != null; folder = folder.getParent()) {
+            if (isChain(folder) && (folder.equals(named) || isNumbered(folder))) {
+                throw new BackupException(
+                        folder + " is one full backup, and cannot hold others; use `landfall backup --to "
+                                + folder.getParent() + "`");
+            }
+        }
     }
 
     /// Keeps other backups out until the result is closed.
@@ -42,7 +101,10 @@ public final class BackupFolder {
         if (Files.exists(path) && !Files.isDirectory(path)) {
             throw new BackupException(path + " is not a folder");
         }
-        Files.createDirectories(path);
+        requireOutsideChains();
+        // Whoever can write to it can add a chain, which a restore would take for the newest.
+        Files.createDirectories(
+                path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwxr-xr-x")));
         FileChannel channel =
                 FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {
@@ -58,20 +120,30 @@ public final class BackupFolder {
         return folders.isEmpty() ? null : Chain.open(folders.getLast());
     }
 
-    /// A chain whose manifest is damaged belongs to no cluster any more.
+    Optional<Chain> newestWithPages() {
+        return readable().reversed().stream().filter(chain -> chain.bytes() > 0).findFirst();
+    }
+
     void requireOnlyOf(String cluster) {
-        for (Path folder : folders()) {
-            String owner;
-            try {
-                owner = Chain.open(folder).cluster();
-            } catch (BackupException _) {
-                continue;
-            }
-            if (!owner.equals(cluster)) {
-                throw new BackupException(path + " holds a backup of another cluster (" + owner + ", and this is "
-                        + cluster + "). A restored cluster is a new one too; give it a folder of its own");
+        for (Chain chain : readable()) {
+            if (!chain.cluster().equals(cluster)) {
+                throw new BackupException(
+                        path + " holds a backup of another cluster (" + chain.cluster() + ", and this is " + cluster
+                                + "). A restored cluster is a new one too; give it a folder of its own");
             }
         }
+    }
+
+    private List<Chain> readable() {
+        List<Chain> chains = new ArrayList<>();
+        for (Path folder : folders()) {
+            try {
+                chains.add(Chain.open(folder));
+            } catch (BackupException _) {
+                // A chain whose manifest is damaged belongs to no cluster any more.
+            }
+        }
+        return chains;
     }
 
     /// The folder gets its name only once it has a manifest. It holds all the cluster's data, so only its owner may
@@ -97,9 +169,7 @@ public final class BackupFolder {
             return List.of();
         }
         try (Stream<Path> all = Files.list(path)) {
-            return all.filter(folder -> folder.getFileName().toString().matches(PREFIX + "[0-9]{6}"))
-                    .sorted()
-                    .toList();
+            return all.filter(BackupFolder::isNumbered).sorted().toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

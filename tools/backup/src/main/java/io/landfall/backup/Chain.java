@@ -1,7 +1,5 @@
 package io.landfall.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import io.landfall.core.ledger.LedgerRecords;
 import io.landfall.core.model.Cut;
 import io.landfall.core.model.Included;
@@ -86,8 +84,16 @@ public final class Chain {
         return folder.resolve(String.format(Locale.ROOT, "%06d.data", index + 1));
     }
 
-    /// Reads every byte, and checks that no log has a gap, and that each outcome's changes are there.
+    /// Makes every check that a restore of its last cut makes before it touches a cluster.
     public void verify(LongConsumer bytesRead) {
+        verifyFiles(bytesRead);
+        if (isFinished()) {
+            new CutContents(List.of(Extent.of(this)), cut(last().cut())).check();
+        }
+    }
+
+    /// Reads every byte, and checks that no log has a gap, and that each outcome's changes are there.
+    void verifyFiles(LongConsumer bytesRead) {
         Map<Integer, Long> positions = new HashMap<>();
         read(bytes(), _ -> true, (frame, _) -> {
             long position = positions.computeIfAbsent(frame.group(), _ -> frame.after());
@@ -99,7 +105,7 @@ public final class Chain {
             bytesRead.accept((long) Frame.HEAD_BYTES + frame.length());
         });
         if (isFinished()) {
-            Cut cut = requireNonNull(lastCut(bytes(), kept -> kept.number() == last().cut()));
+            Cut cut = cut(last().cut());
             revisionsIn(cut, bytes()).forEach((group, included) -> requireReached(group, included, positions));
             IntStream.rangeClosed(1, ledgerShards())
                     .forEach(shard -> requireReached(shard, cut.feedOf(shard), positions));
@@ -110,6 +116,14 @@ public final class Chain {
         if (positions.getOrDefault(group, 0L) < needed.last()) {
             throw BackupException.damaged(folder, "lacks position " + needed.last() + " of group " + group);
         }
+    }
+
+    Cut cut(long number) {
+        Cut cut = lastCut(bytes(), kept -> kept.number() == number);
+        if (cut == null) {
+            throw BackupException.damaged(folder, "lacks cut " + number);
+        }
+        return cut;
     }
 
     /// The latest cut that can be restored and passes the test, if any.

@@ -17,10 +17,10 @@ import java.nio.file.StandardCopyOption;
 /// crash the rest is cut off, and the backup goes on from there.
 final class ChainWriter implements AutoCloseable {
     private static final long FULL_FILE_BYTES = 256 << 20;
-    private static final long SAVE_AFTER_BYTES = 32 << 20;
 
     private final Chain chain;
     private final Manifest manifest;
+    private final long saveAfterBytes;
 
     /// Keeps manifests in order. Pages are appended while it is held.
     private final Object saving = new Object();
@@ -28,7 +28,8 @@ final class ChainWriter implements AutoCloseable {
     private FileChannel file;
     private long unsavedBytes;
 
-    ChainWriter(Chain chain) throws IOException {
+    ChainWriter(Chain chain, long saveAfterBytes) throws IOException {
+        this.saveAfterBytes = saveAfterBytes;
         this.chain = chain;
         manifest = chain.manifest;
         if (manifest.files.isEmpty()) {
@@ -37,15 +38,10 @@ final class ChainWriter implements AutoCloseable {
         file = openLast();
     }
 
-    /// @param progress notes in the manifest what the frame has added
-    void append(Frame frame, byte[] records, Runnable progress) {
-        if (appendUnsaved(frame, records, progress)) {
-            save();
-        }
-    }
-
     /// Says whether a save is due.
-    private synchronized boolean appendUnsaved(Frame frame, byte[] records, Runnable progress) {
+    ///
+    /// @param progress notes in the manifest what the frame has added
+    synchronized boolean append(Frame frame, byte[] records, Runnable progress) {
         long length = (long) Frame.HEAD_BYTES + records.length;
         try {
             if (manifest.files.getLast() >= FULL_FILE_BYTES) {
@@ -62,16 +58,18 @@ final class ChainWriter implements AutoCloseable {
         manifest.files.add(manifest.files.removeLast() + length);
         progress.run();
         unsavedBytes += length;
-        boolean isDue = unsavedBytes >= SAVE_AFTER_BYTES;
+        boolean isDue = unsavedBytes >= saveAfterBytes;
         unsavedBytes = isDue ? 0 : unsavedBytes;
         return isDue;
     }
 
-    void save() {
+    /// @param update changes the manifest, after the last frame that this saves
+    void save(Runnable update) {
         synchronized (saving) {
             byte[] encoded;
             Path last;
             synchronized (this) {
+                update.run();
                 encoded = manifest.encode();
                 last = chain.file(manifest.files.size() - 1);
             }

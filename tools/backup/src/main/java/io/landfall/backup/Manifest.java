@@ -16,7 +16,8 @@ import java.util.zip.CRC32C;
 /// What one [Chain] holds. It is replaced last, so bytes that it does not list are no part of the backup.
 final class Manifest {
     private static final Bytes MAGIC = Bytes.of("landfall backup");
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
+    private static final int FORMAT_WITHOUT_ANCHORS = 1;
 
     /// How far one shard or collection has been copied.
     static final class Group {
@@ -34,17 +35,21 @@ final class Manifest {
         /// For a shard.
         long horizonMillis;
 
+        Anchor anchor = Anchor.NONE;
+
         private void write(Encoder out) {
             out.flag(hasAllRows).bytes(nextKey).number(position).number(named).number(horizonMillis);
+            out.number(anchor.position()).fixedInt(anchor.checksum());
         }
 
-        private static Group read(Decoder in) {
+        private static Group read(Decoder in, boolean hasAnchor) {
             Group group = new Group();
             group.hasAllRows = in.flag();
             group.nextKey = in.bytes();
             group.position = in.number();
             group.named = in.number();
             group.horizonMillis = in.number();
+            group.anchor = hasAnchor ? new Anchor(in.number(), in.fixedInt()) : Anchor.NONE;
             return group;
         }
     }
@@ -68,6 +73,9 @@ final class Manifest {
     /// The latest of which everything has been copied.
     RestorePoint last = RestorePoint.NONE;
 
+    /// Without them nothing shows which history was copied, so nothing may be added.
+    boolean hasAnchors = true;
+
     private final List<Group> groups = new ArrayList<>();
 
     Manifest(long id, BackupCatalog catalog) {
@@ -76,12 +84,17 @@ final class Manifest {
     }
 
     /// A collection that is created after the rows were copied is copied from its first change on.
-    Group group(int number) {
+    synchronized Group group(int number) {
         while (groups.size() < number) {
             groups.add(new Group());
             groups.getLast().hasAllRows = firstCut > 0;
         }
         return groups.get(number - 1);
+    }
+
+    /// The groups of which anything may have been copied.
+    IntStream groups() {
+        return IntStream.rangeClosed(1, groups.size());
     }
 
     int shards() {
@@ -119,12 +132,14 @@ final class Manifest {
             throw BackupException.damaged(file, "fails its checksum");
         }
         Decoder in = new Decoder(bytes, end);
-        if (!in.bytes().equals(MAGIC) || in.number() != FORMAT) {
+        long format = in.bytes().equals(MAGIC) ? in.number() : 0;
+        if (format != FORMAT && format != FORMAT_WITHOUT_ANCHORS) {
             throw new BackupException(file + " was written by a later version of Landfall; use that version");
         }
         Manifest manifest = new Manifest(in.fixed(), BackupCatalog.parseFrom(in.array()));
         manifest.files.addAll(in.list(Decoder::number));
-        manifest.groups.addAll(in.list(Group::read));
+        manifest.hasAnchors = format != FORMAT_WITHOUT_ANCHORS;
+        manifest.groups.addAll(in.list(each -> Group.read(each, manifest.hasAnchors)));
         manifest.firstCut = in.number();
         manifest.firstMillis = in.number();
         manifest.seen = new RestorePoint(in.number(), in.number());

@@ -1,47 +1,43 @@
 package io.landfall.backup;
 
-import io.landfall.core.ledger.LedgerRecords;
+import io.landfall.api.RestoreStatus;
 import io.landfall.core.model.Cut;
-import io.landfall.core.wire.Bytes;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/// A verified chain, and the cut of it to restore.
+/// The cut of a backup to restore, once it has passed every check that needs no cluster.
 public final class RestorePlan {
-    final Chain chain;
-    final Cut cut;
+    final CutContents contents;
 
-    /// How much of the chain is read.
-    final long bytes;
+    private final Chain chain;
+    private final Target target;
 
-    final Target target;
-
-    RestorePlan(Chain chain, Cut cut, long bytes, Target target) {
-        this.chain = chain;
-        this.cut = cut;
-        this.bytes = bytes;
+    private RestorePlan(CutContents contents, Target target) {
+        this.contents = contents;
         this.target = target;
+        chain = contents.extents.getFirst().chain();
     }
 
-    /// Takes the newest chain that has the target. It never passes over a damaged one that may have it.
+    /// Takes the newest chain that has the target. It never passes over a damaged one that may have it, or that knows
+    /// what came after it.
     public static RestorePlan choose(BackupFolder folder, Target target, Reporter reporter) {
-        boolean anyFinished = false;
+        CutFinder finder = new CutFinder(target);
+        List<Chain> chains = new ArrayList<>();
         for (Supplier<Chain> each : folder.chains().reversed()) {
             Chain chain = each.get();
-            anyFinished |= chain.isFinished();
-            if (chain.isFinished() && mayHave(chain, target)) {
+            chains.addFirst(chain);
+            if (finder.findIn(chain) instanceof Cut cut) {
                 reporter.begin("Verified", chain.bytes());
-                chain.verify(reporter::advance);
-                Cut cut = chain.lastCut(chain.bytes(), test(chain, target));
-                if (cut != null) {
-                    return new RestorePlan(chain, cut, chain.bytes(), target);
-                }
+                chain.verifyFiles(reporter::advance);
+                chains.addAll(soundSiblings(folder, reporter));
+                CutContents contents = new CutContents(extentsOf(chains), cut);
+                contents.check();
+                return new RestorePlan(contents, target);
             }
         }
-        if (!anyFinished) {
+        if (chains.stream().noneMatch(Chain::isFinished)) {
             throw new BackupException("the backup in " + folder
                     + " is unfinished, so nothing can be restored from it; `landfall backup --to " + folder
                     + "` finishes it");
@@ -56,42 +52,69 @@ public final class RestorePlan {
                 "the backup has no " + wanted + "; `landfall backup list " + folder + "` shows what it has");
     }
 
+    private static List<Extent> extentsOf(List<Chain> chains) {
+        return chains.stream()
+                .filter(chain -> chain.bytes() > 0
+                        && chain.cluster().equals(chains.getFirst().cluster()))
+                .map(Extent::of)
+                .toList();
+    }
+
+    /// Naming one chain is how the operator gets past a later one that is damaged.
+    private static List<Chain> soundSiblings(BackupFolder folder, Reporter reporter) {
+        List<Chain> sound = new ArrayList<>();
+        for (Supplier<Chain> each : folder.laterSiblings()) {
+            try {
+                Chain later = each.get();
+                Extent.of(later).readShards((_, _) -> {});
+                sound.add(later);
+            } catch (BackupException damage) {
+                reporter.say("A later full backup is left out, so names that only it knows will run as new: "
+                        + damage.getMessage());
+            }
+        }
+        return sound;
+    }
+
     public int ledgerShards() {
         return chain.ledgerShards();
     }
 
     public RestorePoint point() {
-        return new RestorePoint(cut.number(), cut.millis());
+        return new RestorePoint(contents.cut.number(), contents.cut.millis());
     }
 
-    private static boolean mayHave(Chain chain, Target target) {
-        return switch (target) {
-            case Target.Latest _, Target.Before _ -> true;
-            case Target.AtCut(long number) ->
-                number >= chain.first().cut() && number <= chain.last().cut();
-            case Target.AtTime(Instant time) -> !chain.first().time().isAfter(time);
-        };
+    /// Two plans with the same source load the same rows.
+    RestoreStatus source() {
+        return RestoreStatus.newBuilder()
+                .setBackup(idOf(contents.extents))
+                .setCut(contents.cut.number())
+                .setCutMillis(contents.cut.millis())
+                .setBytes(contents.extents.stream().mapToLong(Extent::bytes).sum())
+                .build();
     }
 
-    private static Predicate<Cut> test(Chain chain, Target target) {
-        return switch (target) {
-            case Target.Latest _ -> _ -> true;
-            case Target.AtCut(long number) -> cut -> cut.number() == number;
-            case Target.AtTime(Instant time) ->
-                cut -> !Instant.ofEpochMilli(cut.millis()).isAfter(time);
-            case Target.Before(String id) -> lacks(chain, id);
-        };
+    private static long idOf(List<Extent> extents) {
+        return extents.stream().mapToLong(extent -> extent.chain().manifest.id).reduce(0, (all, id) -> all ^ id);
     }
 
-    private static Predicate<Cut> lacks(Chain chain, String id) {
-        Bytes wanted = Bytes.of(id);
-        List<Predicate<Cut>> found = new ArrayList<>();
-        chain.forEachEntry(chain.bytes(), _ -> true, (shard, position, entry) -> {
-            if (entry instanceof LedgerRecords.Landed landed
-                    && (landed.id().name().equals(wanted) || landed.id().bytes().equals(wanted))) {
-                found.add(cut -> !cut.feedOf(shard).has(position));
+    /// A restore that has begun keeps its cut and its pages, even if the backup has grown since.
+    RestorePlan resuming(RestoreStatus begun) {
+        List<Extent> read = new ArrayList<>();
+        long left = begun.getBytes();
+        for (Extent extent : contents.extents) {
+            if (left > 0) {
+                read.add(new Extent(extent.chain(), Math.min(left, extent.bytes())));
+                left -= read.getLast().bytes();
             }
-        });
-        return found.isEmpty() ? _ -> false : found.getFirst();
+        }
+        if (left > 0
+                || idOf(read) != begun.getBackup()
+                || !(begun.getCut() == contents.cut.number() || target instanceof Target.Latest)) {
+            throw new BackupException("the cluster holds part of another restore, to "
+                    + new RestorePoint(begun.getCut(), begun.getCutMillis())
+                    + "; finish that with its own backup and cut, or use a new cluster");
+        }
+        return new RestorePlan(new CutContents(read, chain.cut(begun.getCut())), target);
     }
 }

@@ -109,10 +109,6 @@ final class PartTable {
         }
     }
 
-    TimerSweeper timers() {
-        return timers;
-    }
-
     AtomicParts atomics() {
         return atomics;
     }

@@ -7,7 +7,6 @@ import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToGroup;
 import io.landfall.core.model.KeyState;
 import io.landfall.core.model.ProvisionalRevisions;
-import io.landfall.core.model.Value;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.Metric;
@@ -166,11 +165,6 @@ final class ReadHandler {
 
     boolean isUnwritten() {
         return whole.state.revision() == 0;
-    }
-
-    /// Takes the revision that a restore has given the collection.
-    void restored() {
-        whole.state = new KeyState(replica.revision(), Bytes.EMPTY, Value.absent());
     }
 
     private KeyLock[] pin(ToCollection.Read request) {

@@ -42,12 +42,8 @@ final class TimerSweeper {
         this.replica = replica;
         clock = new TimerClock(context, proposals);
         lapses = new Lapses(context, proposals, cache, clock, this::retry);
-        start();
-    }
-
-    /// Call again once a restore has finished. Until then a timer may lack its key, and would pass for cancelled.
-    void start() {
         clock.startFrom(replica.timerClockMillis());
+        // Until a restore has finished, a timer may lack its key, and would pass for cancelled.
         RestoreProgress restore = replica.restore().progress();
         if (replica.timerClockMillis() > 0 && (restore == null || restore.finished())) {
             written(FIRST_ROW);

@@ -82,8 +82,8 @@ public final class Coordinator implements LeaderRole {
             }
             return;
         }
-        if (ledger.restore().takes(from, message)) {
-            ledger.restore().receive(from, message, transactions.size() == 0, ledger::restored);
+        if (ledger.restore().takes(message)) {
+            ledger.restore().receive(from, message, transactions.size() == 0);
             return;
         }
         CoordinatedTransaction inherited = inheritedRunOf(message);

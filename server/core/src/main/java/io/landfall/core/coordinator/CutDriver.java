@@ -18,6 +18,7 @@ import io.landfall.core.model.Included;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.Metric;
 import io.landfall.core.runtime.ProposalBatcher;
+import io.landfall.core.runtime.RestoreLoader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -52,6 +53,7 @@ final class CutDriver {
     private final GroupContext context;
     private final ProposalBatcher proposals;
     private final Feed feed;
+    private final RestoreLoader restore;
     private final int shards;
     private final List<Request> waiting = new ArrayList<>();
     private final List<Request> served = new ArrayList<>();
@@ -83,7 +85,9 @@ final class CutDriver {
         this.shards = shards;
         proposals = ledger.proposals();
         feed = ledger.feed();
-        attempt = (long) proposals.term() << Integer.SIZE;
+        restore = ledger.restore();
+        // A restore replaces the driver within its term, and no attempt's number may be used twice.
+        attempt = ((long) proposals.term() << Integer.SIZE) + (ledger.isRestored() ? Integer.MAX_VALUE : 0);
         restUntilNanos = context.nanoTime();
         keepAtNanos = restUntilNanos;
     }
@@ -137,6 +141,9 @@ final class CutDriver {
         long now = context.nanoTime();
         answerImpatient(waiting, now);
         answerImpatient(served, now);
+        if (restore.isLoading()) {
+            return !waiting.isEmpty() || !served.isEmpty();
+        }
         if (order != null && now - sentNanos >= context.patienceNanos(ASK_AGAIN_NANOS)) {
             unreported().filter(shard -> !delayedBy.containsKey(shard)).forEach(context::doubt);
             lastAwaited = awaitedGroup();

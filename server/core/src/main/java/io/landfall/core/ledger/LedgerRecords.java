@@ -13,6 +13,7 @@ import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /// A shard's rows and its feed in the form that backups store, and that a restore loads: each is a key and an [IdRow].
 public final class LedgerRecords {
@@ -50,6 +51,17 @@ public final class LedgerRecords {
                 && row.outcome.landed()
                 && (row.closure == null || row.closure instanceof Closure.Open)
                 && !IdKeys.isLastingCopy(row.key);
+    }
+
+    /// Whether a page of rows has such an attempt as committed or partial.
+    public static boolean anyLanded(Decoder rows, Predicate<TransactionId> test) {
+        while (rows.hasMore()) {
+            IdRow row = IdRow.of(rows.bytes(), rows.array());
+            if (row.outcome != null && row.outcome.landed() && test.test(IdKeys.id(row.key))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /// Throws [Decoder.Malformed] unless a shard could load this batch, and then read its rows.

@@ -36,7 +36,7 @@ public final class LedgerShard {
     private final LedgerPace pacer;
     private final LedgerReplica replica;
     private final RowCache<IdRow> cache;
-    private ExpiryHorizon horizon;
+    private final ExpiryHorizon horizon;
     private final Feed feed;
     private final RestoreLoader restore;
     private long nextSequence;
@@ -51,19 +51,19 @@ public final class LedgerShard {
         horizon = new ExpiryHorizon(context, proposals, replica.expired());
         feed = new Feed(context, proposals, replica);
         restore = new RestoreLoader(context, proposals, replica, replica.restore(), LedgerReplica.Decision.LOAD);
+        nextSequence = replica.floor(proposals.term()).sequence();
     }
 
     public Feed feed() {
         return feed;
     }
 
-    /// Takes the horizon that a restore has given the shard.
-    public void restored() {
-        horizon = new ExpiryHorizon(context, proposals, replica.expired());
-    }
-
     public RestoreLoader restore() {
         return restore;
+    }
+
+    public boolean isRestored() {
+        return replica.restore().progress() instanceof RestoreProgress progress && progress.finished();
     }
 
     /// Null unless the shard was loaded from a backup.

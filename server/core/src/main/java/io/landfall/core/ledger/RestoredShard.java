@@ -2,43 +2,56 @@ package io.landfall.core.ledger;
 
 import io.landfall.core.model.Closure;
 import io.landfall.core.model.Included;
+import io.landfall.core.model.LostAttempts;
 import io.landfall.core.model.PartState;
 import io.landfall.core.model.Reason;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/// Works out the rows of one restored shard, from a backup's rows and then all of its feed.
+/// Works out the rows of one restored shard, from a backup's rows, all of its feed, and then any later backups.
 ///
 /// What is in the cut stays as it was. After the cut, losses and declines stand, a landing becomes a loss for
-/// [Reason#UNDONE], and the closing of a partial is taken back. It holds only the partials, and the undone retries.
+/// [Reason#UNDONE], and the closing of a partial is taken back.
 public final class RestoredShard {
+    private final RestoredLedger ledger;
     private final Included cut;
     private final BiConsumer<byte[], byte[]> rows;
-    private final Consumer<LedgerRecords.Landed> undone;
 
-    /// The partials in the cut, and which of them are open at it. These and the undone attempts are by their name's
-    /// key.
+    /// The partials in the cut, and which of them are open at it. All these maps and sets are by a name's key.
     private final Map<Bytes, TransactionId> partials = new LinkedHashMap<>();
 
     private final Set<Bytes> open = new HashSet<>();
-    private final Map<Bytes, TransactionOutcome> undoneRetries = new HashMap<>();
+
+    /// The later attempts that a name's row may not list as lost: one that is undone, and those that lost to it. Only
+    /// the survey adds to it.
+    private final Map<Bytes, SortedMap<Integer, TransactionOutcome>> lateLosses;
+
+    /// The names with an undone later attempt whose own row has yet to be met. A backup may end between the two.
+    private final Set<Bytes> unmet = new TreeSet<>();
 
     /// @param cut the shard's entries in it
-    /// @param rows is given each key and row to load. A later one replaces an earlier one
-    public RestoredShard(Included cut, BiConsumer<byte[], byte[]> rows, Consumer<LedgerRecords.Landed> undone) {
+    /// @param survey null if this is the survey
+    RestoredShard(
+            RestoredLedger ledger, Included cut, @Nullable RestoredShard survey, BiConsumer<byte[], byte[]> rows) {
+        this.ledger = ledger;
         this.cut = cut;
         this.rows = rows;
-        this.undone = undone;
+        lateLosses = survey == null ? new HashMap<>() : survey.lateLosses;
+        lateLosses.keySet().stream().filter(this::hasUndoneRetry).forEach(unmet::add);
     }
 
     /// Rows that were copied before the cut was asked for.
@@ -58,14 +71,28 @@ public final class RestoredShard {
             }
             if (cut.has(position)) {
                 keep(key, stored);
-            } else if (!IdKeys.isLastingCopy(key)) {
-                correct(IdRow.of(key, stored));
+            } else {
+                correct(key, stored);
+            }
+        }
+    }
+
+    /// A page of a later backup's rows or feed.
+    ///
+    /// @param horizonMillis the cut's own backup may have lacked the names before this, though they are in the cut
+    public void addLater(Decoder page, long horizonMillis) {
+        while (page.hasMore()) {
+            Bytes key = page.bytes();
+            byte[] stored = page.array();
+            if (!key.equals(LedgerRecords.CUT_KEY) && IdKeys.millis(key) >= horizonMillis) {
+                correct(key, stored);
             }
         }
     }
 
     /// Gives the indexes of the partials, which are numbered afresh.
-    public void finish() {
+    void finish() {
+        List.copyOf(unmet).forEach(name -> add(freed(new IdRow(name))));
         long position = 0;
         for (Map.Entry<Bytes, TransactionId> partial : partials.entrySet()) {
             PartialRows.index(partial.getValue(), ++position, open.contains(partial.getKey()), rows);
@@ -82,38 +109,90 @@ public final class RestoredShard {
         } else if (row.closure != null) {
             open.remove(nameOf(key));
         }
-        rows.accept(key.array(), stored);
-    }
-
-    private void correct(IdRow row) {
-        TransactionOutcome outcome = row.outcome;
-        TransactionOutcome loss = undoneRetries.get(row.key);
-        if (outcome != null && outcome.landed()) {
-            if (!LedgerRecords.isLanding(row)) {
-                return;
-            }
-            undo(row, outcome);
-        } else if (loss != null) {
-            row.laterLosses = row.laterLosses.withLater(row.landedAttempt, loss);
-            row.landedAttempt = 0;
-            row.closure = null;
-        } else if (open.contains(row.key)) {
-            row.closure = Closure.open();
+        if (row.outcome != null && row.outcome.landed()) {
+            ledger.keep(key, row.outcome);
         }
-        rows.accept(row.key.array(), row.encode());
+        rows.accept(key.array(), hasUndoneRetry(key) ? freed(row).encode() : stored);
     }
 
-    private void undo(IdRow row, TransactionOutcome landed) {
-        TransactionId id = IdKeys.id(row.key);
-        undone.accept(new LedgerRecords.Landed(id, landed));
+    private void correct(Bytes key, byte[] stored) {
+        IdRow row = IdRow.of(key, stored);
+        if (IdKeys.isLastingCopy(key) || hasLandedInTheCut(row)) {
+            return;
+        }
+        TransactionId id = IdKeys.id(key);
+        TransactionOutcome outcome = row.outcome;
+        boolean isUndone = outcome != null && outcome.landed();
+        if (outcome != null) {
+            outcome.parts().forEach(part -> ledger.named(part.collection()));
+            TransactionOutcome loss = isUndone ? undo(key, outcome) : outcome;
+            row.outcome = loss;
+            if (id.attempt() > 1
+                    && (isUndone || loss.reason() == Reason.OTHER_ATTEMPT || loss.reason() == Reason.RESOLVED)) {
+                lateLosses.computeIfAbsent(nameOf(key), _ -> new TreeMap<>()).putIfAbsent(id.attempt(), loss);
+            }
+        }
+        row.laterLosses.listed().forEach(loss -> loss.collections().forEach(ledger::named));
+        if (id.repairedName() instanceof Bytes repaired && !isClosed(IdKeys.of(repaired))) {
+            reopen(row);
+        }
+        add(isUndone || hasUndoneRetry(key) ? freed(row) : row);
+    }
+
+    /// Such a row can only have changed by the closing of its partial.
+    private boolean hasLandedInTheCut(IdRow row) {
+        return row.outcome != null && row.outcome.landed()
+                ? ledger.isKept(row.key, row.outcome)
+                : row.landedAttempt != 0 && !hasUndoneRetry(row.key);
+    }
+
+    private boolean hasUndoneRetry(Bytes name) {
+        return lateLosses.containsKey(name)
+                && lateLossesOf(name).values().stream().anyMatch(loss -> loss.reason() == Reason.UNDONE);
+    }
+
+    private SortedMap<Integer, TransactionOutcome> lateLossesOf(Bytes name) {
+        return lateLosses.getOrDefault(name, Collections.emptySortedMap());
+    }
+
+    private boolean isClosed(Bytes name) {
+        return partials.containsKey(name) && !open.contains(name);
+    }
+
+    private TransactionOutcome undo(Bytes key, TransactionOutcome landed) {
+        ledger.undo(key, landed);
         List<TransactionOutcome.Share> parts = landed.parts().stream()
                 .map(part -> new TransactionOutcome.Share(part.collection(), PartState.absent()))
                 .toList();
-        row.outcome = TransactionOutcome.lost(Reason.UNDONE, parts).stamped(landed.stamp());
+        return TransactionOutcome.lost(Reason.UNDONE, parts).stamped(landed.stamp());
+    }
+
+    /// Nothing holds the name any more, so its row must list every attempt that is spent.
+    private IdRow freed(IdRow row) {
+        unmet.remove(row.key);
+        row.landedAttempt = 0;
         row.closure = null;
-        if (id.attempt() > 1) {
-            undoneRetries.put(nameOf(row.key), row.outcome);
+        LostAttempts before = row.laterLosses;
+        lateLossesOf(row.key).forEach((attempt, loss) -> {
+            if (loss.reason() == Reason.UNDONE || !before.mayCount(attempt)) {
+                row.laterLosses = row.laterLosses.withLater(attempt, loss);
+            }
+        });
+        return row;
+    }
+
+    /// A repair that came too late stays lost, but must no longer say that no repair is needed.
+    private static void reopen(IdRow repair) {
+        TransactionOutcome loss = repair.outcome;
+        if (loss != null && loss.reason() == Reason.PARTIAL_CLOSED) {
+            repair.outcome =
+                    TransactionOutcome.lost(Reason.INTERRUPTED, loss.parts()).stamped(loss.stamp());
         }
+        repair.laterLosses = repair.laterLosses.replacing(Reason.PARTIAL_CLOSED, Reason.INTERRUPTED);
+    }
+
+    private void add(IdRow row) {
+        rows.accept(row.key.array(), row.encode());
     }
 
     private static Bytes nameOf(Bytes key) {

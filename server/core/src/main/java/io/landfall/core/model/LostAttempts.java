@@ -24,13 +24,37 @@ public record LostAttempts(List<Loss> listed, int unlisted) {
         }
     }
 
-    /// Adds an attempt after the first. The lowest number makes room, so the highest is always listed.
+    /// Adds an attempt after the first. The lowest number makes room, so the highest is always listed. So is one
+    /// that was undone, since it forbids a retry.
     public LostAttempts withLater(int attempt, TransactionOutcome loss) {
         List<Loss> all = new ArrayList<>(listed);
         all.add(Loss.of(attempt, loss));
         all.sort(Comparator.comparingInt(Loss::attempt));
-        int dropped = Math.max(0, all.size() - MOST_LATER_ATTEMPTS);
-        return new LostAttempts(List.copyOf(all.subList(dropped, all.size())), unlisted + dropped);
+        if (all.size() <= MOST_LATER_ATTEMPTS) {
+            return new LostAttempts(List.copyOf(all), unlisted);
+        }
+        all.remove(all.stream()
+                .limit(MOST_LATER_ATTEMPTS)
+                .filter(each -> each.reason != Reason.UNDONE)
+                .findFirst()
+                .orElse(all.getFirst()));
+        return new LostAttempts(List.copyOf(all), unlisted + 1);
+    }
+
+    /// Whether this later attempt is listed, or may be one of the unlisted.
+    public boolean mayCount(int attempt) {
+        return listed.stream().anyMatch(loss -> loss.attempt == attempt)
+                || (unlisted > 0
+                        && listed.stream().allMatch(loss -> loss.attempt > attempt || loss.reason == Reason.UNDONE));
+    }
+
+    public LostAttempts replacing(Reason old, Reason next) {
+        return new LostAttempts(
+                listed.stream()
+                        .map(loss ->
+                                loss.reason == old ? new Loss(loss.attempt, next, loss.millis, loss.collections) : loss)
+                        .toList(),
+                unlisted);
     }
 
     public LostAttempts withFirst(TransactionOutcome loss) {
@@ -46,8 +70,8 @@ public record LostAttempts(List<Loss> listed, int unlisted) {
         for (int i = listed.size() - 1; i >= 0 && above > TransactionId.LAST_ATTEMPT; i--) {
             int gap = listed.get(i).attempt - 1;
             int below = i == 0 ? 0 : listed.get(i - 1).attempt;
-            // Those that were dropped from the list lie below all its later attempts.
-            if (gap > below && (unlisted == 0 || below > 1)) {
+            // Those that were dropped from the list lie below all its later attempts that are not undone.
+            if (gap > below && (unlisted == 0 || (below > 1 && listed.get(i - 1).reason != Reason.UNDONE))) {
                 return gap;
             }
         }

@@ -18,7 +18,11 @@ public final class LeaderRunner {
     private final GroupContext context;
     private final Replica replica;
     private final ProposalBatcher proposals;
-    private final LeaderRole leader;
+    private LeaderRole leader;
+
+    /// The role from before a restore, while it has requests left to answer. It decides nothing.
+    private @Nullable LeaderRole replaced;
+
     private boolean ticking;
 
     /// The replica must have saved all that it has applied, since the leader looks keys up in its rows.
@@ -27,7 +31,19 @@ public final class LeaderRunner {
         this.replica = replica;
         replica.leading(true);
         proposals = new ProposalBatcher(context, replica, log);
+        proposals.onRestored(this::replaceRole);
         leader = replica.lead(proposals);
+        startRole();
+    }
+
+    private void replaceRole() {
+        replaced = leader;
+        leader.end();
+        leader = replica.lead(proposals);
+        startRole();
+    }
+
+    private void startRole() {
         proposals.beforeEach(leader::beforeRound);
         keepTicking();
     }
@@ -99,7 +115,10 @@ public final class LeaderRunner {
         if (proposals.hasEnded()) {
             return;
         }
-        if (leader.tick() || !proposals.isIdle()) {
+        if (replaced != null && !replaced.tick()) {
+            replaced = null;
+        }
+        if (leader.tick() || replaced != null || !proposals.isIdle()) {
             keepTicking();
         } else {
             leader.shrink();

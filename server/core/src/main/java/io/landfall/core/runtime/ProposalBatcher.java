@@ -100,6 +100,7 @@ public final class ProposalBatcher {
     private boolean appliesLater;
     private final Runnable startIfDue = this::startIfDue;
     private Runnable beforeEach = () -> {};
+    private Runnable onRestored = () -> {};
     private final List<Runnable> atEnd = new ArrayList<>(1);
     private long sealedEntries;
     /// Whether a round has been asked for since the last one started.
@@ -242,6 +243,15 @@ public final class ProposalBatcher {
 
     void beforeEach(Runnable task) {
         beforeEach = task;
+    }
+
+    void onRestored(Runnable task) {
+        onRestored = task;
+    }
+
+    /// A restore has replaced the replica's state, and all that was decided is saved.
+    void restored() {
+        onRestored.run();
     }
 
     /// Runs the task when the term ends.

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /// A leader's part in a restore: it logs each batch once, and in order.
 ///
-/// Invariant: from the first batch until the last is saved, the leader serves no other request of a gateway. So nobody
-/// sees half a restore, and the leader caches no row that a batch then changes.
+/// Invariant: from the first batch on, its [LeaderRole] serves no other message and decides nothing else. Once the last
+/// is saved, a new role starts from the rows, as after an election. So nobody sees half a restore, and nothing that the
+/// leader knew before it survives.
 public final class RestoreLoader {
     private static final ToGateway RESTORING = new ToGateway.Declined(ToGateway.Declined.Why.RESTORING, "");
 
@@ -23,6 +24,7 @@ public final class RestoreLoader {
     private final Numbered decision;
     private @Nullable RestoreProgress progress;
     private boolean loading;
+    private boolean isReplaced;
 
     /// @param decision what starts the entry, which the replica applies with [RestoreRow#apply]
     public RestoreLoader(
@@ -40,15 +42,17 @@ public final class RestoreLoader {
     }
 
     /// Whether the message must go to [#receive], and not to the leader.
-    public boolean takes(ReplyAddress from, Message message) {
-        return message instanceof ToGroup.Load || (loading && from.inbox() < 0);
+    public boolean takes(Message message) {
+        return message instanceof ToGroup.Load || loading;
     }
 
     /// @param isUnused whether a restore may begin
-    /// @param loaded runs when the last batch is saved, before any request is served
-    public void receive(ReplyAddress from, Message message, boolean isUnused, Runnable loaded) {
+    public void receive(ReplyAddress from, Message message, boolean isUnused) {
         if (!(message instanceof ToGroup.Load load)) {
-            proposals.answer(from, RESTORING);
+            // Another group takes the silence for a lost message.
+            if (from.inbox() < 0) {
+                proposals.answer(from, RESTORING);
+            }
             return;
         }
         RestoreProgress next = load.next();
@@ -63,19 +67,19 @@ public final class RestoreLoader {
         }
         ToGateway answer = new ToGateway.Loaded(progress);
         if (loading && requireNonNull(progress).finished()) {
-            proposals.hold(() -> replica.save(() -> open(from, answer, loaded)));
+            proposals.hold(() -> replica.save(() -> open(from, answer)));
         } else {
             proposals.answer(from, answer);
         }
     }
 
-    private void open(ReplyAddress from, ToGateway answer, Runnable loaded) {
+    private void open(ReplyAddress from, ToGateway answer) {
         if (proposals.hasEnded()) {
             return;
         }
-        if (loading) {
-            loading = false;
-            loaded.run();
+        if (!isReplaced) {
+            isReplaced = true;
+            proposals.restored();
         }
         context.reply(from, answer);
     }

@@ -72,7 +72,7 @@ public final class BackupCalls {
         return switch (request.getStepCase()) {
             case ROWS_FROM ->
                 new ToGroup.CopyRows(new Bytes(request.getRowsFrom().toByteArray()));
-            case LOG_AFTER -> new ToGroup.CopyLog(request.getLogAfter(), Integer.MAX_VALUE);
+            case LOG_AFTER -> new ToGroup.CopyLog(request.getLogAfter(), request.getOneEntry() ? 1 : Integer.MAX_VALUE);
             case TAKE_CUT -> new ToLedger.TakeCut(List.of(), true, deadlineMillis * 3 / 4);
             case NUMBER_COLLECTION -> new ToDirectory.Create(NameRules.collectionName(request.getNumberCollection()));
             case BACKED_UP -> new ToLedger.BackedUp(request.getBackedUp());

@@ -6,6 +6,7 @@ import io.landfall.api.Failure;
 import io.landfall.api.Fate;
 import io.landfall.api.Outcome;
 import io.landfall.api.Reason;
+import io.landfall.core.model.TransactionId;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -29,8 +30,9 @@ public final class RetryAdvice {
     public static void give(Outcome.Builder loss, Fate fate) {
         boolean isFree = fate.getState() == Fate.State.LOST;
         String cause = cause(loss.getReason());
-        Optional<Attempt> later = lastToRunAfter(loss.getId(), fate);
-        Reason latest = later.map(Attempt::getReason).orElse(loss.getReason());
+        Optional<Attempt> deciding = undone(fate).or(() -> lastToRunAfter(loss.getId(), fate));
+        Optional<Attempt> later = deciding.filter(attempt -> !attempt.getId().equals(loss.getId()));
+        Reason latest = deciding.map(Attempt::getReason).orElse(loss.getReason());
         loss.setRetryable(isFree && RETRYABLE.contains(latest));
         if (loss.getReason() == Reason.DECLINED) {
             loss.setMessage(cause + "; no attempt of it can land");
@@ -57,6 +59,16 @@ public final class RetryAdvice {
             default -> "this ID already belongs to a transaction with other content, and ";
         };
         failure.setMessage(what + heldBy(fate));
+    }
+
+    /// What an undone attempt did outside Landfall may remain, so no loss of its name advises a retry. A repair is the
+    /// exception: its partial is open again, and still needs one.
+    private static Optional<Attempt> undone(Fate fate) {
+        return fate.getName().endsWith(TransactionId.REPAIR)
+                ? Optional.empty()
+                : fate.getAttemptsList().reversed().stream()
+                        .filter(attempt -> attempt.getReason() == Reason.UNDONE)
+                        .findFirst();
     }
 
     /// An attempt that was resolved unseen, or shut out by another, met no data, and so says nothing about a retry.

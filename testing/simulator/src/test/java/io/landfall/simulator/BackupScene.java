@@ -1,0 +1,128 @@
+package io.landfall.simulator;
+
+import static io.landfall.simulator.BackupSimulationTest.SILENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.api.Answer;
+import io.landfall.api.Call;
+import io.landfall.api.Faults;
+import io.landfall.api.Outcome;
+import io.landfall.api.Retention;
+import io.landfall.backup.Backup;
+import io.landfall.backup.BackupFolder;
+import io.landfall.backup.Restore;
+import io.landfall.backup.RestorePlan;
+import io.landfall.backup.Target;
+import io.landfall.simulator.world.World;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/// An idle simulated cluster that a test backs up or restores. Calls are in protobuf's text format.
+final class BackupScene implements AutoCloseable {
+    final World world;
+    final SimulatedCluster cluster;
+    final SimulatedAccess access;
+
+    BackupScene(long seed) {
+        world = new World(seed);
+        cluster = new SimulatedCluster(world, Plans.idle(2, List.of()));
+        cluster.members().forEach(Host::start);
+        assertThat(world.runUntilSeen(cluster::isWhole, Simulation.PATIENCE)).isTrue();
+        pass(20);
+        access = newAccess();
+    }
+
+    SimulatedAccess newAccess() {
+        return new SimulatedAccess(world, cluster, Duration.ofMinutes(30).toNanos());
+    }
+
+    /// Returns the number of the cut that the backup has reached.
+    long backUp(Path folder) throws IOException {
+        return Backup.run(access, new BackupFolder(folder), false, SILENT, _ -> false)
+                .last()
+                .cut();
+    }
+
+    long backUpInFull(Path folder) throws IOException {
+        return Backup.run(access, new BackupFolder(folder), true, SILENT, _ -> false)
+                .last()
+                .cut();
+    }
+
+    /// Returns the IDs that it lists as undone.
+    List<String> restore(Path folder, Target target) {
+        return restore(access, folder, target);
+    }
+
+    static List<String> restore(SimulatedAccess through, Path folder, Target target) {
+        List<String> undone = new ArrayList<>();
+        RestorePlan plan = RestorePlan.choose(new BackupFolder(folder), target, SILENT);
+        var _ = Restore.run(through, plan, SILENT, each -> undone.add(each.id()));
+        return undone;
+    }
+
+    Answer call(String call) {
+        return access.call(Scene.parse(call, Call.class).toBuilder());
+    }
+
+    void retain(String retention) {
+        access.retain(Scene.parse(retention, Retention.class));
+    }
+
+    /// Adds 1 to the collection's counter.
+    Outcome add(String id, String collection) {
+        return call("submit { id: '%s' %s }".formatted(id, addTo(collection, "")))
+                .getOutcome();
+    }
+
+    void commit(String id, String collection) {
+        assertThat(add(id, collection).getOutcome()).as(id).isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    long counter(String collection) {
+        Answer answer = call("read { collection: '%s' keys: 'n' }".formatted(collection));
+        assertThat(answer.hasRead()).as("%s", answer).isTrue();
+        return answer.getRead().getEntries(0).getInt();
+    }
+
+    Outcome lookUp(String id) {
+        return call("lookup { id: '%s' }".formatted(id)).getOutcome();
+    }
+
+    /// Has a rival take the last unit of `capacity` while this ID's COMMIT to it is lost.
+    void strand(String id) {
+        access.create("invoices");
+        access.create("capacity");
+        setFaults("stalls { step: COMMIT collection: 'capacity' }");
+        String take = addTo("capacity", "max: 1");
+        for (String fields : List.of("id: '" + id + "' " + addTo("invoices", "") + take, "id: 'rival' " + take)) {
+            Call call =
+                    Scene.parse("submit { hold { seconds: 1 } timeout { seconds: 20 } " + fields + " }", Call.class);
+            Host host = cluster.host(0);
+            host.machine.process().after(0, () -> host.nodeService().call(List.of(call), _ -> {}));
+            pass(4);
+        }
+        setFaults("");
+        assertThat(lookUp(id).getOutcome()).isEqualTo(Outcome.Kind.PARTIAL);
+    }
+
+    private void setFaults(String faults) {
+        cluster.members().forEach(host -> host.nodeService().setFaults(Scene.parse(faults, Faults.class)));
+    }
+
+    private static String addTo(String collection, String bound) {
+        return Scene.part(collection, "actions { add { key: 'n' delta: 1 " + bound + " } }");
+    }
+
+    void pass(int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+    }
+
+    @Override
+    public void close() {
+        cluster.switchOff();
+    }
+}

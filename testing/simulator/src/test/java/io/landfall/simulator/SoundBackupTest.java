@@ -1,0 +1,208 @@
+package io.landfall.simulator;
+
+import static io.landfall.simulator.BackupSimulationTest.SILENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.landfall.api.BackupRequest;
+import io.landfall.api.BackupResponse;
+import io.landfall.api.Reason;
+import io.landfall.backup.Backup;
+import io.landfall.backup.BackupException;
+import io.landfall.backup.BackupFolder;
+import io.landfall.backup.Target;
+import io.landfall.simulator.world.Machine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A backup that was called good restores all that the cluster had confirmed.
+class SoundBackupTest {
+    @AutoClose
+    private final BackupScene old = new BackupScene(1);
+
+    @AutoClose
+    private final BackupScene restored = new BackupScene(2);
+
+    @TempDir
+    @SuppressWarnings("NullAway.Init")
+    Path folder;
+
+    @Test
+    void aClusterWhoseFeedWasOnDuringItsRestoreIsBackedUpWhole(@TempDir Path second) throws IOException {
+        old.access.create("money");
+        pay(old, "old", 20);
+        old.backUp(folder);
+        restored.retain("feed { seconds: 604800 }");
+        restored.pass(5);
+        restored.restore(folder, new Target.Latest());
+        restored.backUp(second);
+        pay(restored, "new", 10);
+        restored.backUp(second);
+
+        try (BackupScene third = new BackupScene(3)) {
+            assertThat(third.restore(second, new Target.Latest())).isEmpty();
+            assertThat(third.counter("money")).isEqualTo(30);
+        }
+    }
+
+    @Test
+    void aBackupThatIsKilledAtAnyStepLeavesAFolderThatRestores() throws IOException {
+        old.access.create("money");
+        old.commit("first", "money");
+        boolean wasKilled = true;
+        for (int steps = 0; wasKilled; steps++) {
+            Path each = folder.resolve("killed-after-" + steps);
+            String later = "later-" + steps;
+            old.backUp(each);
+            old.access.create(later);
+            old.commit(later, later);
+            wasKilled = isKilledAfter(steps, each);
+
+            try (BackupScene target = new BackupScene(3)) {
+                boolean isUndone = target.restore(each, new Target.Latest()).contains(later);
+                assertThat(target.counter("money")).isEqualTo(1);
+                if (isUndone) {
+                    assertThat(target.add(later, later).getReason()).isEqualTo(Reason.UNDONE);
+                }
+            }
+        }
+    }
+
+    /// A backup of format 1 could be interrupted in this state.
+    @Test
+    void aCollectionThatOnlyOutcomesKnowKeepsItsNumber() throws IOException {
+        BackupResponse stale = old.access.step(BackupRequest.newBuilder().setDescribe(true));
+        old.backUp(folder);
+        old.access.create("money");
+        pay(old, "pay", 4);
+        SimulatedAccess dying = old.newAccess();
+        dying.afterStep = answer -> answer.hasCatalog() ? stale : answer;
+        dying.beforeStep = step -> {
+            if (step.getGroup() == 2 && !step.getOneEntry()) {
+                throw new SimulatedAccess.Killed();
+            }
+        };
+        assertThatThrownBy(() -> backUpSavingEachPage(dying, folder)).isInstanceOf(SimulatedAccess.Killed.class);
+
+        String undone = restored.restore(folder, new Target.Latest()).getFirst();
+        restored.access.create("other");
+
+        assertThat(restored.lookUp(undone).getReason()).isEqualTo(Reason.UNDONE);
+        assertThat(restored.lookUp(undone).getParts(0).getCollection()).startsWith("unknown-");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"full-000001", "full-000001/.", "full-000001/inner"})
+    void aBackupIsNotNestedInAFullOne(String inside) throws IOException {
+        old.backUp(folder);
+
+        assertThatThrownBy(() -> old.backUp(folder.resolve(inside)))
+                .isInstanceOf(BackupException.class)
+                .hasMessageEndingWith("--to " + folder.toRealPath() + "`");
+    }
+
+    @Test
+    void aHistoryThatTheClusterHasLostIsNotContinued() throws IOException {
+        old.access.create("money");
+        old.backUp(folder);
+        List<Machine.Image> copies = copyDisks();
+        pay(old, "dropped", 3);
+        old.backUp(folder);
+        returnTo(copies);
+
+        assertThatThrownBy(() -> old.backUp(folder)).hasMessageContaining("old copies of its disks");
+        assertThatThrownBy(() -> old.backUpInFull(folder)).hasMessageContaining("old copies of its disks");
+    }
+
+    @Test
+    void norIsItByABackupThatFollowsThroughTheOutage() throws IOException {
+        old.access.create("money");
+        old.backUp(folder);
+        List<Machine.Image> copies = copyDisks();
+        pay(old, "dropped", 3);
+        AtomicInteger cuts = new AtomicInteger();
+
+        assertThatThrownBy(() -> Backup.run(old.access, new BackupFolder(folder), false, SILENT, _ -> {
+                    if (cuts.incrementAndGet() == 1) {
+                        returnTo(copies);
+                    }
+                    return cuts.get() == 1;
+                }))
+                .hasMessageContaining("old copies of its disks");
+    }
+
+    @Test
+    void norIsAnUnfinishedBackupOfIt() throws IOException {
+        old.access.create("money");
+        old.retain("feed { seconds: 86400 }");
+        old.pass(5);
+        List<Machine.Image> copies = copyDisks();
+        pay(old, "dropped", 6);
+        SimulatedAccess dying = old.newAccess();
+        dying.beforeStep = step -> {
+            if (step.hasTakeCut()) {
+                throw new SimulatedAccess.Killed();
+            }
+        };
+        assertThatThrownBy(() -> backUpSavingEachPage(dying, folder)).isInstanceOf(SimulatedAccess.Killed.class);
+        returnTo(copies);
+
+        assertThatThrownBy(() -> old.backUp(folder)).hasMessageContaining("old copies of its disks");
+    }
+
+    private boolean isKilledAfter(int steps, Path to) throws IOException {
+        SimulatedAccess dying = old.newAccess();
+        // Steps are counted from the cut, since none before it writes.
+        AtomicInteger left = new AtomicInteger(Integer.MAX_VALUE);
+        dying.beforeStep = step -> {
+            if (step.hasTakeCut()) {
+                left.set(steps);
+            } else if (left.getAndDecrement() <= 0) {
+                throw new SimulatedAccess.Killed();
+            }
+        };
+        try {
+            backUpSavingEachPage(dying, to);
+            return false;
+        } catch (SimulatedAccess.Killed _) {
+            return true;
+        }
+    }
+
+    private static void backUpSavingEachPage(SimulatedAccess through, Path to) throws IOException {
+        var _ = Backup.run(through, new BackupFolder(to, 1), false, SILENT, _ -> false);
+    }
+
+    private List<Machine.Image> copyDisks() {
+        old.cluster.members().forEach(host -> host.machine.losePower());
+        List<Machine.Image> copies = old.cluster.members().stream()
+                .map(host -> host.machine.copyDisk())
+                .toList();
+        old.cluster.members().forEach(Host::start);
+        old.pass(20);
+        return copies;
+    }
+
+    /// The cluster then works until each of its logs is longer than it was.
+    private void returnTo(List<Machine.Image> copies) {
+        old.cluster.allowAFork();
+        old.cluster.members().forEach(host -> host.machine.losePower());
+        old.cluster.members().forEach(host -> host.machine.restoreDisk(copies.get(host.id())));
+        old.cluster.members().forEach(Host::start);
+        old.pass(90);
+        pay(old, "kept", 30);
+    }
+
+    private static void pay(BackupScene scene, String prefix, int count) {
+        for (int i = 0; i < count; i++) {
+            scene.commit(prefix + i, "money");
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.landfall.backup;
+
+import io.landfall.api.BackupCatalog;
+import io.landfall.api.BackupCollection;
+import io.landfall.core.collection.CollectionRecords;
+import io.landfall.core.collection.CutReplay;
+import io.landfall.core.ledger.LedgerRecords;
+import io.landfall.core.ledger.RestoredLedger;
+import io.landfall.core.ledger.RestoredShard;
+import io.landfall.core.model.Cut;
+import io.landfall.core.model.Included;
+import io.landfall.core.wire.Decoder;
+import io.landfall.core.wire.Encoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/// What a restore loads: the keys and outcomes of one cut, and all that the backup knows of the time after it. It needs
+/// no cluster, so that verifying a backup can go through the same code.
+final class CutContents {
+    interface Rows {
+        void add(int group, Consumer<Encoder> rows);
+    }
+
+    private static final Included NOTHING = new Included(0, List.of());
+
+    /// The cut's chain, and then the later ones, of which only the shards are read.
+    final List<Extent> extents;
+
+    final Cut cut;
+
+    private final Chain chain;
+    private final Map<Integer, Included> revisions;
+    private final RestoredLedger survey;
+
+    /// By collection, the revision at which the backup begins.
+    private final Map<Integer, Long> starts = new HashMap<>();
+
+    CutContents(List<Extent> extents, Cut cut) {
+        this.extents = extents;
+        this.cut = cut;
+        chain = extents.getFirst().chain();
+        revisions = chain.revisionsIn(cut, extents.getFirst().bytes());
+        survey = RestoredLedger.survey(cut, extents.size() > 1);
+        readLedger(survey, _ -> {});
+    }
+
+    /// Works out every row, and checks it as a node would.
+    void check() {
+        Encoder batch = new Encoder();
+        Rows checked = (group, rows) -> {
+            rows.accept(batch.clear());
+            Decoder in = new Decoder(batch.buffer(), batch.size());
+            if (group <= chain.ledgerShards()) {
+                LedgerRecords.check(in);
+            } else {
+                CollectionRecords.check(in);
+            }
+        };
+        try {
+            read(0, checked, _ -> {}, _ -> {});
+        } catch (Decoder.Malformed malformed) {
+            throw BackupException.damaged(chain.folder(), "has a malformed record: " + malformed.getMessage());
+        }
+    }
+
+    /// As at the backup's end.
+    BackupCatalog catalog() {
+        return extents.getLast().chain().manifest.catalog;
+    }
+
+    /// In the order of their groups. One that only outcomes know of gets a stand-in, or a new collection would take its
+    /// number, and those outcomes would name that.
+    List<String> collections() {
+        List<String> names = new ArrayList<>(catalog().getCollectionsList().stream()
+                .map(BackupCollection::getName)
+                .toList());
+        for (int group = chain.ledgerShards() + names.size() + 1; group <= survey.highestGroup(); group++) {
+            names.add("unknown-" + group + "-" + Long.toHexString(chain.manifest.id));
+        }
+        return names;
+    }
+
+    /// The latest of any chain, since a later one lacks the names that are behind its own.
+    long horizonMillis(int shard) {
+        return extents.stream()
+                .mapToLong(extent -> extent.chain().manifest.group(shard).horizonMillis)
+                .max()
+                .orElseThrow();
+    }
+
+    /// The collection's highest revision in the cut. Call after [#read].
+    long revision(int group) {
+        return Math.max(
+                starts.getOrDefault(group, 0L),
+                revisions.getOrDefault(group, NOTHING).last());
+    }
+
+    /// Gives the same rows in the same order each time.
+    ///
+    /// @param jump how far each collection's new revision is above [#revision]
+    void read(long jump, Rows rows, Consumer<LedgerRecords.Landed> undone, LongConsumer bytesRead) {
+        readLedger(
+                survey.again(
+                        (shard, key, row) ->
+                                rows.add(shard, out -> out.array(key).array(row)),
+                        undone),
+                bytesRead);
+        Map<Integer, CutReplay> replays = new HashMap<>();
+        extents.getFirst().readCollections((frame, records) -> {
+            int group = frame.group();
+            Decoder in = new Decoder(records);
+            starts.putIfAbsent(group, frame.after());
+            if (frame.isLog()) {
+                CutReplay replay = replays.computeIfAbsent(
+                        group, _ -> new CutReplay(revisions.getOrDefault(group, NOTHING), revision(group) + jump));
+                while (in.hasMore()) {
+                    replay.apply(
+                            CollectionRecords.readChange(in),
+                            (key, state) -> rows.add(group, out -> CollectionRecords.writeKey(key, state, out)));
+                }
+            } else {
+                rows.add(group, out -> out.rest(in));
+            }
+            bytesRead.accept((long) Frame.HEAD_BYTES + records.length);
+        });
+    }
+
+    private void readLedger(RestoredLedger ledger, LongConsumer bytesRead) {
+        extents.getFirst().readShards((frame, records) -> {
+            RestoredShard shard = ledger.shard(frame.group());
+            if (frame.isLog()) {
+                shard.addFeed(frame.after(), new Decoder(records));
+            } else {
+                shard.addRows(new Decoder(records));
+            }
+            bytesRead.accept((long) Frame.HEAD_BYTES + records.length);
+        });
+        extents.stream().skip(1).forEachOrdered(later -> readLater(later, ledger));
+        ledger.finish();
+    }
+
+    /// An unfinished chain's feed may end before its rows were read, and would then put older rows back.
+    private void readLater(Extent later, RestoredLedger ledger) {
+        long[] feedEnds = new long[chain.ledgerShards() + 1];
+        long[] rowsReadAt = new long[feedEnds.length];
+        later.readShards((frame, _) -> feedEnds[frame.group()] = frame.reached());
+        later.readShards((frame, records) -> {
+            int shard = frame.group();
+            if (!frame.isLog()) {
+                rowsReadAt[shard] = frame.after();
+                ledger.shard(shard).addLater(new Decoder(records), chain.manifest.group(shard).horizonMillis);
+            } else if (feedEnds[shard] >= rowsReadAt[shard]) {
+                ledger.shard(shard).addLater(new Decoder(records), 0);
+            }
+        });
+    }
+}

@@ -1,0 +1,72 @@
+package io.landfall.backup;
+
+import io.landfall.core.ledger.LedgerRecords;
+import io.landfall.core.model.Cut;
+import io.landfall.core.model.TransactionId;
+import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Decoder;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// Finds the cut that a [Target] names, as it is shown a folder's chains from the newest to the oldest.
+final class CutFinder {
+    private final Target target;
+
+    /// Whether a chain that was shown has the landing that a [Target.Before] names.
+    private boolean hasLanded;
+
+    CutFinder(Target target) {
+        this.target = target;
+    }
+
+    @Nullable
+    Cut findIn(Chain chain) {
+        return switch (target) {
+            case Target.Latest _ -> numbered(chain, chain.last().cut());
+            case Target.AtCut(long number) -> numbered(chain, number);
+            case Target.AtTime(Instant time) -> takenBy(chain, time);
+            case Target.Before(String id) -> before(chain, Bytes.of(id));
+        };
+    }
+
+    private static @Nullable Cut numbered(Chain chain, long number) {
+        return chain.isFinished()
+                        && number >= chain.first().cut()
+                        && number <= chain.last().cut()
+                ? chain.cut(number)
+                : null;
+    }
+
+    private static @Nullable Cut takenBy(Chain chain, Instant time) {
+        if (!chain.isFinished() || chain.first().time().isAfter(time)) {
+            return null;
+        }
+        return chain.lastCut(
+                chain.bytes(), cut -> !Instant.ofEpochMilli(cut.millis()).isAfter(time));
+    }
+
+    /// A chain that knows nothing of a landing which a later one has, ended before it.
+    private @Nullable Cut before(Chain chain, Bytes wanted) {
+        Predicate<TransactionId> isWanted =
+                id -> id.name().equals(wanted) || id.bytes().equals(wanted);
+        List<Predicate<Cut>> lacksIt = new ArrayList<>();
+        chain.forEachEntry(chain.bytes(), _ -> true, (shard, position, entry) -> {
+            if (entry instanceof LedgerRecords.Landed landed && isWanted.test(landed.id())) {
+                lacksIt.add(cut -> !cut.feedOf(shard).has(position));
+            }
+        });
+        chain.read(
+                chain.bytes(),
+                frame -> lacksIt.isEmpty() && !frame.isLog() && frame.group() <= chain.ledgerShards(),
+                (_, rows) -> {
+                    if (LedgerRecords.anyLanded(new Decoder(rows), isWanted)) {
+                        lacksIt.add(_ -> false);
+                    }
+                });
+        hasLanded |= !lacksIt.isEmpty();
+        return hasLanded ? chain.lastCut(chain.bytes(), lacksIt.isEmpty() ? _ -> true : lacksIt.getFirst()) : null;
+    }
+}

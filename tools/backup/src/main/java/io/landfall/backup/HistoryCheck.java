@@ -1,0 +1,54 @@
+package io.landfall.backup;
+
+import io.landfall.api.BackupRequest;
+import io.landfall.api.BackupResponse;
+import java.util.Optional;
+
+/// Keeps a backup from joining two histories, by comparing its [Anchor]s with the cluster's logs. Any thread may call.
+final class HistoryCheck {
+    private final ClusterAccess cluster;
+    private final Chain chain;
+
+    HistoryCheck(ClusterAccess cluster, Chain chain) {
+        this.cluster = cluster;
+        this.chain = chain;
+    }
+
+    /// Call while nothing writes to the chain.
+    void requireAll() {
+        cluster.forEach(
+                chain.manifest.groups(),
+                CopyPace.MOST_PAGES,
+                group -> require(group, chain.manifest.group(group).anchor));
+    }
+
+    /// Call after reading a page and before keeping it, since the cluster may go back between any two calls.
+    void require(int group, Anchor anchor) {
+        if (!anchorAt(group, anchor.position()).orElse(anchor).equals(anchor)) {
+            throw otherHistory();
+        }
+    }
+
+    /// Empty if the log no longer keeps that entry.
+    Optional<Anchor> anchorAt(int group, long position) {
+        if (position == 0) {
+            return Optional.empty();
+        }
+        try {
+            BackupResponse page = cluster.step(BackupRequest.newBuilder()
+                    .setCluster(chain.cluster())
+                    .setGroup(group)
+                    .setLogAfter(position - 1)
+                    .setOneEntry(true));
+            return Optional.of(Anchor.ofLastEntry(
+                    page.getRecords().toByteArray(), page.getReached(), group <= chain.ledgerShards()));
+        } catch (BackupException.FellBehind _) {
+            return Optional.empty();
+        }
+    }
+
+    static BackupException otherHistory() {
+        return new BackupException(
+                "the cluster lacks some of what its backup has, so it must have been started from old copies of its disks; back it up to a new folder");
+    }
+}
