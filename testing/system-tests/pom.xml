@@ -10,6 +10,11 @@
   <artifactId>landfall-system-tests</artifactId>
   <description>Tests on real processes, and of the build as a whole.</description>
 
+  <properties>
+    <!-- A class runs a cluster of its own, so one class at a time for every three cores. -->
+    <test.forks>0.34C</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.landfall</groupId>
@@ -54,8 +59,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- A class runs a cluster of its own, so one class at a time for every three cores. -->
-          <forkCount>0.34C</forkCount>
+          <!-- A process keeps its ranges of ports until it ends, and there are fewer ranges than clusters. -->
+          <reuseForks>false</reuseForks>
           <properties>
             <configurationParameters>junit.jupiter.execution.timeout.default = 10 m</configurationParameters>
           </properties>

@@ -35,7 +35,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -65,32 +64,18 @@ final class ScriptedNode implements Backend, NodeService, AutoCloseable {
     final MemoryBudget budget = MemoryBudget.forHeap(256 << 20);
 
     private final ApiServer server;
-    private int port;
 
     ScriptedNode() throws IOException {
         this(ApiSettings.of(null, List.of("node.example")));
     }
 
     ScriptedNode(ApiSettings apiSettings) throws IOException {
-        server = listenOnAFreePort(apiSettings);
-    }
-
-    private ApiServer listenOnAFreePort(ApiSettings apiSettings) throws IOException {
-        for (int attempt = 0; ; attempt++) {
-            port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-            try {
-                return ApiServer.start(
-                        new InetSocketAddress(InetAddress.getLoopbackAddress(), port), apiSettings, 1, budget, this);
-            } catch (IOException e) {
-                if (attempt == 20) {
-                    throw e;
-                }
-            }
-        }
+        server = ApiServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), apiSettings, 1, budget, this);
     }
 
     int port() {
-        return port;
+        return server.port();
     }
 
     CompletableFuture<Void> endStreams(ApiException why) {
@@ -102,7 +87,7 @@ final class ScriptedNode implements Backend, NodeService, AutoCloseable {
     }
 
     String url() {
-        return "http://127.0.0.1:" + port;
+        return "http://127.0.0.1:" + port();
     }
 
     @Override

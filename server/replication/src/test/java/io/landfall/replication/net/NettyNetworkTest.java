@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -43,6 +44,7 @@ class NettyNetworkTest {
     private record Invitation(String cluster, int node, byte[] introduction) {}
 
     private final List<Peer> peers = new ArrayList<>();
+    private final List<Socket> reservations = new ArrayList<>();
 
     private final class Peer implements Network.Receiver {
         final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
@@ -98,16 +100,16 @@ class NettyNetworkTest {
         }
     }
 
-    /// Ports below the ephemeral range, which no outgoing connection takes while a peer restarts.
+    /// A socket that never listens keeps the port, so that the system gives it to nobody else while a peer restarts.
     private Peer empty(int loops) {
-        while (true) {
-            try (ServerSocket probe = new ServerSocket(20_000 + new Random().nextInt(12_000))) {
-                int port = probe.getLocalPort();
-                probe.close();
-                return new Peer(loops, "127.0.0.1:" + port);
-            } catch (IOException taken) {
-                // try another
-            }
+        try {
+            Socket reservation = new Socket();
+            reservations.add(reservation);
+            reservation.setReuseAddress(true);
+            reservation.bind(null);
+            return new Peer(loops, "127.0.0.1:" + reservation.getLocalPort());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -125,8 +127,11 @@ class NettyNetworkTest {
     }
 
     @AfterEach
-    void closeAll() {
+    void closeAll() throws IOException {
         peers.forEach(Peer::close);
+        for (Socket reservation : reservations) {
+            reservation.close();
+        }
     }
 
     @Test
