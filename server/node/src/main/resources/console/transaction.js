@@ -25,7 +25,7 @@ const REASONS = {
   OVERFLOW: key => ['Adding to ', key, ' would have passed 64 bits.'],
   BUSY: () => 'It gave way to a rival.',
   OVERTAKEN: key => [key, ' was taken by a rival, which committed first after the hold had run out.'],
-  INTERRUPTED: () => 'Its coordinator failed before this part was staged.',
+  INTERRUPTED: () => 'Its coordinator failed or was replaced before this part was staged.',
   NO_ACTIONS: () => 'It had only checks, and they passed.',
 };
 

@@ -28,6 +28,11 @@ public interface StateMachine {
         return false;
     }
 
+    /// Whether it has such work that a short wait is unlikely to end. That puts off a handover which can be put off.
+    default boolean hasStuckWork() {
+        return false;
+    }
+
     /// Whether its writes wait for a slow store. A follower takes no entries meanwhile, and catches up afterwards.
     default boolean isBacklogged() {
         return false;

@@ -460,6 +460,11 @@ final class CoordinatedTransaction {
         return mayGiveUp() && !any(participant -> participant.isQuiet() && !participant.wasEverBlocked());
     }
 
+    /// The quiet collection may only be busy, so a successor could still lose what this coordinator would stage.
+    boolean isStuckStaging() {
+        return mayGiveUp() && !isStaging();
+    }
+
     OpenTransaction describe(long nowNanos) {
         return new OpenTransaction(
                 header.id(),

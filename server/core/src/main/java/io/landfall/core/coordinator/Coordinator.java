@@ -193,7 +193,7 @@ public final class Coordinator implements LeaderRole {
         } else if (record.isTooLateToRepair()) {
             context.mark(Metric.REPAIRED_TOO_LATE);
             loseUnbegun(from, submit, record, Reason.PARTIAL_CLOSED, 0);
-        } else if (proposals.isFull()) {
+        } else if (!mayBegin()) {
             awaitingRoom.put(from, submit);
         } else if (!context.memory().tryCharge(from.client(), CoordinatedTransaction.heapBytes(submit, record))) {
             context.mark(Metric.OVERLOADED);
@@ -204,6 +204,11 @@ public final class Coordinator implements LeaderRole {
                     .callers()
                     .addFirstSubmit(from, submit);
         }
+    }
+
+    /// A submit may have arrived before a handover began, and waited since for its record or for room.
+    private boolean mayBegin() {
+        return !proposals.isFull() && !proposals.isHandingOver();
     }
 
     private void answer(
@@ -320,7 +325,7 @@ public final class Coordinator implements LeaderRole {
 
     @Override
     public boolean tick() {
-        while (!awaitingRoom.isEmpty() && !proposals.isFull()) {
+        while (!awaitingRoom.isEmpty() && mayBegin()) {
             var first = awaitingRoom.pollFirstEntry();
             receive(first.getKey(), first.getValue());
         }
@@ -354,5 +359,10 @@ public final class Coordinator implements LeaderRole {
     @Override
     public boolean isStaging() {
         return transactions.oldestFirst().anyMatch(CoordinatedTransaction::isStaging);
+    }
+
+    @Override
+    public boolean isStuckStaging() {
+        return transactions.oldestFirst().anyMatch(CoordinatedTransaction::isStuckStaging);
     }
 }

@@ -17,6 +17,11 @@ public interface LeaderLog {
     /// Applies what [#appendToApplyLater] has left, within this call.
     default void applyCommitted() {}
 
+    /// Whether the term is about to end by plan. Entries that are appended now may never be logged.
+    default boolean isHandingOver() {
+        return false;
+    }
+
     /// Calls back when a majority has confirmed that this member still leads.
     void confirm(Runnable confirmed);
 }

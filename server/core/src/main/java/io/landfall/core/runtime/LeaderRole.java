@@ -55,4 +55,9 @@ public interface LeaderRole {
     default boolean isStaging() {
         return false;
     }
+
+    /// The same, for a transaction that waits for a quiet collection.
+    default boolean isStuckStaging() {
+        return false;
+    }
 }

@@ -97,6 +97,10 @@ public final class LeaderRunner {
         return leader.isStaging();
     }
 
+    public boolean isStuckStaging() {
+        return leader.isStuckStaging();
+    }
+
     public void end() {
         proposals.end();
         leader.end();

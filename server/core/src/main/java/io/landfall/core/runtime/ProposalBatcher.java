@@ -205,6 +205,10 @@ public final class ProposalBatcher {
         return sealed != null || replica.isBacklogged();
     }
 
+    public boolean isHandingOver() {
+        return log.isHandingOver();
+    }
+
     UnsavedWrites unsavedWrites() {
         return replica.unsavedWrites();
     }

@@ -109,7 +109,7 @@ public final class RetryAdvice {
             case DECLINED -> "the application declined this name";
             case UNDONE -> "it had landed, but the cluster was restored to an earlier cut";
             case INTERRUPTED, NO_ACTIONS, REASON_UNSPECIFIED, UNRECOGNIZED ->
-                "its coordinator failed before it was staged";
+                "its coordinator failed or was replaced before it was staged";
         };
     }
 

@@ -156,7 +156,7 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
     }
 
     private boolean isHandingOver() {
-        return log != null && log.leadership.isHandingOver();
+        return log != null && log.isHandingOver();
     }
 
     /// A transaction that was begun now might be cut off half-staged, and be lost. It goes on once a new leader is
@@ -179,6 +179,11 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
     @Override
     public boolean hasFragileWork() {
         return runner != null && runner.isStaging();
+    }
+
+    @Override
+    public boolean hasStuckWork() {
+        return runner != null && runner.isStuckStaging();
     }
 
     long backedUpMillis() {
@@ -331,6 +336,11 @@ final class GroupStateMachine implements StateMachine, OpenRequests.Handler {
         @Override
         public void applyCommitted() {
             leadership.applyCommitted();
+        }
+
+        @Override
+        public boolean isHandingOver() {
+            return leadership.isHandingOver();
         }
 
         @Override

@@ -36,6 +36,7 @@ final class ConfigChanger {
     private final LeadershipTransfer transfer;
     private int beatsBeforeNextHandover;
     private int beatsBeforeNextRefresh;
+    private long cutsWorkOffAt = Long.MAX_VALUE;
     private boolean refreshed;
     private List<Integer> unaware = List.of();
 
@@ -233,6 +234,8 @@ final class ConfigChanger {
         Optional<Integer> successor = Optional.empty();
         boolean mustLeave = !placement.members().contains(worker.self())
                 && members.voters().size() > placement.members().size();
+        cutsWorkOffAt =
+                mustLeave ? Math.min(cutsWorkOffAt, worker.now() + LeadershipTransfer.GRACE_TICKS) : Long.MAX_VALUE;
         if (members.voters().contains(home) && isReadyToLead(home) && couldElectPromptly(members)) {
             successor = Optional.of(home);
         } else if (mustLeave) {
@@ -245,7 +248,7 @@ final class ConfigChanger {
         if (successor.isPresent() && isDue && worker.takeHandover(isBusy())) {
             beatsBeforeNextHandover = BEATS_BEFORE_GOING_HOME;
             if (mustLeave) {
-                transfer.beginPatiently(successor.get());
+                transfer.beginPatiently(successor.get(), worker.now() > cutsWorkOffAt);
             } else {
                 transfer.beginIfHarmless(successor.get());
             }

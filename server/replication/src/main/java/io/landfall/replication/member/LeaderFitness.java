@@ -25,6 +25,7 @@ final class LeaderFitness {
     private long mostHeldByStalledVoters;
     private boolean triedToHandOver;
     private long retryAt;
+    private long cutsWorkOffAt = Long.MAX_VALUE;
 
     LeaderFitness(RaftMember member, ProgressTracker followers, LeadershipTransfer transfer) {
         this.member = member;
@@ -75,14 +76,23 @@ final class LeaderFitness {
     }
 
     /// Call at each heartbeat. The leader stays if no other voter is better off.
+    ///
+    /// A node may be shunned only for being the busiest, as in an import, so at first that cuts no work off.
     void handOverIfUnfit(Configuration members) {
         triedToHandOver = triedToHandOver && worker.isStalled();
-        boolean isDue = worker.isStalled() || (worker.health().own() != null && worker.now() >= retryAt);
+        boolean isShunned = worker.health().own() != null;
+        cutsWorkOffAt =
+                isShunned ? Math.min(cutsWorkOffAt, worker.now() + LeadershipTransfer.GRACE_TICKS) : Long.MAX_VALUE;
+        boolean isDue = worker.isStalled() || (isShunned && worker.now() >= retryAt);
         if (isDue && !transfer.isUnderWay()) {
             successor(members).ifPresent(successor -> {
                 triedToHandOver = worker.isStalled();
                 retryAt = worker.now() + RETRY_TICKS;
-                transfer.begin(successor);
+                if (worker.isStalled() || worker.now() > cutsWorkOffAt) {
+                    transfer.begin(successor);
+                } else {
+                    transfer.beginIfHarmless(successor);
+                }
             });
         }
     }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class LeadershipTransfer {
     private static final int TIMEOUT_TICKS = 4 * TimeoutTicks.HEARTBEAT;
 
+    /// How long a leader that should go lets fragile work keep it. Such work may be waiting for that leader itself.
+    static final int GRACE_TICKS = 240 * TimeoutTicks.HEARTBEAT;
+
     private final RaftWorker worker;
     private final RaftNodeImpl node;
     private final ProgressTracker followers;
@@ -24,6 +27,7 @@ final class LeadershipTransfer {
     /// Whether this one is given up if fragile work outlasts the winding down.
     private boolean optional;
 
+    private boolean couldStay;
     private int timesPutOff;
     private int timeoutTicks;
     private int patienceTicks = TIMEOUT_TICKS;
@@ -51,9 +55,12 @@ final class LeadershipTransfer {
 
     /// For a leader that could as well stay. It cuts no fragile work off, unless a forced handover joins it.
     void beginIfHarmless(int to) {
-        if (successor == null) {
+        if (machine.hasStuckWork()) {
+            timesPutOff++;
+        } else if (successor == null) {
             begin(to);
             optional = true;
+            couldStay = true;
         }
     }
 
@@ -64,12 +71,14 @@ final class LeadershipTransfer {
 
     /// For a leader that must go. With slow logs the last entries take longer to commit than a handover may usually
     /// hold new ones back. So each try that ran out of time before the successor was told doubles the next one's.
-    void beginPatiently(int to) {
-        if (successor == null) {
+    void beginPatiently(int to, boolean mayCutWorkOff) {
+        if (successor == null && (mayCutWorkOff || !machine.hasStuckWork())) {
             if (ranOutOfTime) {
                 patienceTicks = Math.min(2 * patienceTicks, TimeoutTicks.SLOW_QUORUM_TIMEOUT);
             }
             begin(to, patienceTicks);
+            optional = !mayCutWorkOff;
+            couldStay = false;
         }
     }
 
@@ -95,7 +104,7 @@ final class LeadershipTransfer {
     }
 
     void proceed() {
-        if (successor == null || (windingDown && machine.hasFragileWork())) {
+        if (successor == null || (windingDown && hasWorkToFinish())) {
             return;
         }
         endWindingDown();
@@ -121,6 +130,10 @@ final class LeadershipTransfer {
         }
     }
 
+    private boolean hasWorkToFinish() {
+        return machine.hasFragileWork() || (optional && machine.hasStuckWork());
+    }
+
     void tick() {
         if (isUnderWay() && worker.now() >= giveUpAt) {
             if (windingDown && optional) {
@@ -128,10 +141,21 @@ final class LeadershipTransfer {
                 finish();
             } else if (windingDown) {
                 endWindingDown();
+            } else if (optional && toldAtIndex != 0) {
+                endTerm();
             } else {
                 ranOutOfTime = toldAtIndex == 0;
                 finish();
             }
+        }
+    }
+
+    /// A successor that has been told may stand at any later moment of this term, and would cut off whatever had been
+    /// begun by then. A leader that must go does not stand again, or it might beat a slow successor for ever.
+    private void endTerm() {
+        node.toFollower(node.state().term());
+        if (couldStay) {
+            node.toCandidate(false);
         }
     }
 

@@ -265,6 +265,9 @@ final class RaftLeader implements Leadership {
 
     void tick() {
         transfer.tick();
+        if (!isCurrent()) {
+            return;
+        }
         catchUp.tick();
         appendWaiting();
         pipeline.tick();

@@ -61,6 +61,10 @@ final class StateMachineHandle {
         return open != null && open.hasFragileWork();
     }
 
+    boolean hasStuckWork() {
+        return open != null && open.hasStuckWork();
+    }
+
     boolean isBacklogged() {
         return open != null && open.isBacklogged();
     }
