@@ -4,7 +4,7 @@
     tools/faults.py kill:1 freeze:2 cut:01 deaf:3 late:4 restart:0 join drain:2 -- --rate 30000
 
 A fault names its nodes by their digits. It lasts for the first third of its step. BASE_PORT picks the ports, and TMPDIR
-the disk. It exits as the benchmark does, which checks every answer.
+the disk. It exits as the benchmark does, which checks every answer, or with 1 if a node crashed or found damage.
 """
 
 import argparse
@@ -114,7 +114,8 @@ def main() -> int:
         try:
             cluster.command("up", "--base-port", PORT, "--test-faults")
             name = call(0, "/v1/status")["cluster"]
-            return measure(cluster, options, sys.argv[split + 1 :])
+            code = measure(cluster, options, sys.argv[split + 1 :])
+            return subprocess.call([Path(__file__).resolve().with_name("mishaps"), folder]) or code
         finally:
             cluster.command("down")
             for note in Path("/dev/shm").glob(f"landfall-{name}@*"):

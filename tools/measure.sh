@@ -94,3 +94,4 @@ for _ in $(seq "${RUNS:-1}"); do
   peak=$(for pid in $(pids); do awk '/VmHWM/ {print int($2 / 1024)}' "/proc/$pid/status"; done | sort -n | tail -1)
   echo "The largest node's memory peaked at $peak MiB, and the five folders hold $(du -sm "$dir" 2>/dev/null | cut -f1) MiB."
 done
+"$(dirname "$0")/mishaps" "$dir"

@@ -47,6 +47,7 @@ def fresh_cluster():
                        stdout=subprocess.DEVNULL)
         name = status(NODES[0])["cluster"]
         yield folder
+        subprocess.run([pathlib.Path(__file__).resolve().with_name("mishaps"), folder], check=True)
     finally:
         subprocess.run([LANDFALL, "cluster", "down", "--dir", folder], check=False, stdout=subprocess.DEVNULL)
         shutil.rmtree(folder)

@@ -67,3 +67,4 @@ if [[ -z ${CLUSTER:-} ]]; then
 fi
 echo "Operations a second, and each operation's p50/p99 in ms:"
 for workload; do run "$workload"; done
+[[ ! -e $dir/cluster ]] || "$root/tools/mishaps" "$dir/cluster"

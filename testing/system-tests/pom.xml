@@ -62,7 +62,10 @@
           <!-- A process keeps its ranges of ports until it ends, and there are fewer ranges than clusters. -->
           <reuseForks>false</reuseForks>
           <properties>
-            <configurationParameters>junit.jupiter.execution.timeout.default = 10 m</configurationParameters>
+            <configurationParameters>
+              junit.jupiter.execution.timeout.default = 10 m
+              junit.jupiter.extensions.autodetection.enabled = true
+            </configurationParameters>
           </properties>
         </configuration>
       </plugin>

@@ -216,6 +216,7 @@ def main() -> None:
                     for name in options.through
                 ]
                 print("|", case.name, "|", " | ".join(cells), "|", flush=True)
+            subprocess.run([ROOT / "tools/mishaps", folder + "/cluster"], check=True)
         finally:
             for driver in drivers.values():
                 driver.process.kill()

@@ -141,7 +141,7 @@ class BackupTest {
             assertThat(landfall("backup", "--to", backup, "--dir", dir).error()).contains("another cluster");
         } finally {
             if (LocalCluster.exists(dir)) {
-                LocalCluster.open(dir).destroy();
+                NodeLogs.collectAndDestroy(LocalCluster.open(dir));
             }
         }
     }

@@ -62,7 +62,7 @@ class CommandsTest {
     void stopEverything() {
         running.forEach(Command::close);
         if (LocalCluster.exists(dir)) {
-            LocalCluster.open(dir).destroy();
+            NodeLogs.collectAndDestroy(LocalCluster.open(dir));
         }
     }
 

@@ -70,7 +70,7 @@ class NewClusterTest {
                         .succeeded();
             }
         } finally {
-            old.destroy();
+            NodeLogs.collectAndDestroy(old);
         }
     }
 

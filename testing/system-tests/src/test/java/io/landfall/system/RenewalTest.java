@@ -57,7 +57,7 @@ class RenewalTest {
                         .isBefore(Instant.now().plus(Duration.ofDays(21)));
             }
         } finally {
-            nodes.destroy();
+            NodeLogs.collectAndDestroy(nodes);
         }
     }
 

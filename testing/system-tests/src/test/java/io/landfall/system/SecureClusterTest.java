@@ -82,7 +82,7 @@ class SecureClusterTest {
                                 "eyJ", HexFormat.of().formatHex("eyJ".getBytes(ISO_8859_1)), "PRIVATE KEY", "\tat ");
             }
         } finally {
-            nodes.destroy();
+            NodeLogs.collectAndDestroy(nodes);
         }
     }
 

@@ -45,7 +45,7 @@ class SecuredConformanceTest {
 
     @AfterAll
     static void stop() {
-        LocalCluster.open(dir).destroy();
+        NodeLogs.collectAndDestroy(LocalCluster.open(dir));
     }
 
     @Test

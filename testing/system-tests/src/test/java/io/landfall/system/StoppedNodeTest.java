@@ -137,6 +137,7 @@ class StoppedNodeTest {
         put(orders, "k", "early");
         var _ = flushedCopy(orders, copy);
         nodes.killAll();
+        nodes.expectDamage(0);
         try (Stream<Path> files = Files.list(nodes.data(0).resolve("log"))) {
             Path newest = files.filter(file -> file.toString().endsWith(".log"))
                     .max(Path::compareTo)

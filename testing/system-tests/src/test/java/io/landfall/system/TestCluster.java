@@ -17,7 +17,7 @@ import io.landfall.local.LocalSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -36,13 +36,8 @@ import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /// Real node processes, shared by the tests of one class and healed after each. Register it as a static field.
-///
-/// When a test fails, the nodes' logs are kept in `target/node-logs`.
 @SuppressWarnings("NullAway.Init")
 final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
-    private static final Pattern BUG =
-            Pattern.compile("^(Caused by: )?java\\.lang\\.\\w+(Exception|Error)|This is a bug|A fatal error");
-
     private final Supplier<LocalSettings> settings;
     private final Map<Integer, Landfall> singleClients = new ConcurrentHashMap<>();
     private LocalCluster nodes;
@@ -86,7 +81,10 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
     @Override
     public void afterEach(ExtensionContext context) throws IOException {
         if (context.getExecutionException().isPresent()) {
-            keepLogs(context.getRequiredTestMethod().getName());
+            String test = context.getRequiredTestMethod().getName();
+            System.err.println(test + " failed at " + Instant.now());
+            Path kept = Files.createDirectories(Path.of("target", "node-logs"));
+            Files.writeString(kept.resolve(test + "-status.txt"), statuses().toList().toString());
         }
         nodes.members().forEach(nodes::resume);
         nodes.members().forEach(nodes::launch);
@@ -97,43 +95,12 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
     }
 
     @Override
-    public void afterAll(ExtensionContext context) throws IOException {
-        List<String> bugs = bugsInLogs();
-        if (context.getExecutionException().isPresent() || !bugs.isEmpty()) {
-            keepLogs(context.getRequiredTestClass().getSimpleName());
-        }
+    public void afterAll(ExtensionContext context) {
         client.close();
         singleClients.values().forEach(Landfall::close);
         singleClients.clear();
-        nodes.destroy();
+        NodeLogs.collectAndDestroy(nodes);
         Runtime.getRuntime().removeShutdownHook(cleanUp);
-        assertThat(bugs).as("what the nodes threw").isEmpty();
-    }
-
-    /// The cluster would hide a node that a bug has stopped, and so would healing it between tests.
-    private List<String> bugsInLogs() throws IOException {
-        List<String> bugs = new ArrayList<>();
-        for (LocalNode node : nodes.nodes()) {
-            Path log = Path.of(node.log());
-            if (Files.exists(log)) {
-                Files.readAllLines(log, ISO_8859_1).stream()
-                        .filter(BUG.asPredicate())
-                        .forEach(bugs::add);
-            }
-        }
-        return bugs;
-    }
-
-    private void keepLogs(String name) throws IOException {
-        Path kept = Files.createDirectories(Path.of("target", "node-logs", name));
-        for (LocalNode node : nodes.nodes()) {
-            Path log = Path.of(node.log());
-            if (Files.exists(log)) {
-                Files.copy(log, kept.resolve(log.getFileName()), REPLACE_EXISTING);
-            }
-        }
-        Files.writeString(kept.resolve("status.txt"), statuses().toList().toString());
-        System.err.println("The nodes' logs are in " + kept.toAbsolutePath());
     }
 
     LocalCluster nodes() {

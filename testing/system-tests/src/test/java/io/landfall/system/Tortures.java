@@ -1,5 +1,6 @@
 package io.landfall.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.checker.Report;
@@ -7,6 +8,7 @@ import io.landfall.torture.Scenario;
 import io.landfall.torture.Torture;
 import io.landfall.torture.TorturePlan;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 
@@ -23,7 +25,16 @@ final class Tortures {
 
     static Report survive(Scenario scenario, Duration length) throws IOException {
         Path evidence = Path.of("target", "torture", scenario.toString());
-        Report report = new Torture(TorturePlan.of(SEED, length), evidence, false, System.out::println).local(scenario);
+        Report report;
+        try {
+            report = new Torture(TorturePlan.of(SEED, length), evidence, false, System.out::println).local(scenario);
+        } finally {
+            try (var logs = Files.newDirectoryStream(Files.createDirectories(evidence), "*.log")) {
+                for (Path log : logs) {
+                    NodeLogs.add(scenario + "-" + log.getFileName(), Files.readAllLines(log, ISO_8859_1));
+                }
+            }
+        }
         assertThat(report.passed())
                 .withFailMessage(
                         "%s%nEvidence: %s%nAgain: ./landfall torture --scenario %s --seed %d --seconds %d",

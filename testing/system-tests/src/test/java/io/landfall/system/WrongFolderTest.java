@@ -67,7 +67,7 @@ class WrongFolderTest {
                         () -> !follower.process().isAlive()
                                 || follower.outputSoFar().contains("of-the-later"));
             } finally {
-                later.destroy();
+                NodeLogs.collectAndDestroy(later);
             }
 
             assertThat(follower.outputSoFar()).doesNotContain("of-the-later");

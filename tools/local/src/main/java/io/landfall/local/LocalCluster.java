@@ -15,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 
 /// A cluster of node processes on loopback, all kept in one folder that `cluster.json` describes.
@@ -27,6 +29,7 @@ public final class LocalCluster implements AutoCloseable {
     private final NodeProcesses processes;
     private final Admins admins = new Admins(() -> credentials().onlyFor(id()));
     private final Startup startup;
+    private final Set<Integer> spoiled = ConcurrentHashMap.newKeySet();
 
     private LocalCluster(Path dir) {
         try {
@@ -299,8 +302,20 @@ public final class LocalCluster implements AutoCloseable {
         Folders.delete(data(index));
     }
 
-    /// Copies the node's data to a new folder. The node may be running.
+    /// Says that the caller spoils this node's disk, so that its [Mishaps] are no bug.
+    public void expectDamage(int index) {
+        spoiled.add(index);
+    }
+
+    boolean expectsDamage(int index) {
+        return spoiled.contains(index);
+    }
+
+    /// Copies the node's data to a new folder. If the node is running, the copy may be damaged.
     public void copyData(int index, Path to) {
+        if (isRunning(index)) {
+            expectDamage(index);
+        }
         Folders.copy(data(index), to);
     }
 
