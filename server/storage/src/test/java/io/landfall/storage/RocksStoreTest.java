@@ -298,11 +298,13 @@ class RocksStoreTest {
         store.close();
         store = RocksStore.open(folder, stopped::complete, 100_000, RocksOptions.WRITE_BUFFERS_BYTES);
         glimpseNewKeys(1);
-        for (int written = 0; written < 600_000 || newKeysRuledOut() < 800; Thread.sleep(5)) {
+        for (int written = 0; written < 600_000 || newKeysRuledOut() < 800; ) {
             store.write(1, rows -> rows.deleteRange(Table.KEYS, bytes("key"), bytes("kez")))
                     .join();
             written = putKeys(1, written, 10_000);
             assertNoneAbsent(1, written - 10_000, written);
+            // Filling gives way to writes, so it keeps up only once they slow down.
+            Thread.sleep(Math.max(5, (written - 600_000) / 100));
         }
     }
 
