@@ -146,8 +146,13 @@ final class Exchange {
             // It may be waiting in the connection's buffers, behind uploads that are being answered.
             deadline = putOff.getAsLong();
         }
+        restartTry(now);
+    }
+
+    /** It leaves the deadline alone, since a resent upload is behind later ones, whose answers earn it no time. */
+    void restartTry(long now) {
         if (tries > 1 || !call.hasSubmit() || request().length > SMALL_BYTES) {
-            tryDeadline = now + (until == Until.ARRIVED ? tryNanos : Math.min(deadline - now, tryNanos));
+            tryDeadline = now + (until == Until.ARRIVED ? tryNanos : Math.min(nanosLeft(now), tryNanos));
         }
     }
 

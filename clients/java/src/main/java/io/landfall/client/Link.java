@@ -208,7 +208,7 @@ final class Link implements Session.Listener {
         long now = System.nanoTime();
         unanswered.forEach((tag, exchange) -> {
             if (tag > answeredTag && exchange.isBulk()) {
-                exchange.onProgress(now);
+                exchange.restartTry(now);
             }
         });
     }

@@ -2,6 +2,7 @@ package io.landfall.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Outcome.Kind;
@@ -27,6 +28,16 @@ class ImportDeadlineTest {
     @Test
     void answersToLaterUploadsDoNotKeepOneWaiting() {
         assertThat(upload(number -> number == 0 ? UPLOADS + 2 : number).get(0)).isInstanceOf(Outcome.Pending.class);
+    }
+
+    /** The first is pending at once, so it is sent again behind the others, which the node takes a second over each. */
+    @Test
+    void norDoTheyOnceItHasBeenSentAgainBehindThem() {
+        List<Outcome> outcomes = upload(number -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(number == 0 ? 0 : 1));
+            return number == 0 ? UPLOADS - 1 : 0;
+        });
+        assertThat(outcomes.get(0)).isInstanceOf(Outcome.Pending.class);
     }
 
     /** Each is pending until the second that the function gives for its number. */
