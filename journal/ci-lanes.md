@@ -19,3 +19,13 @@ The lanes that judge no time run at a low priority. No seed, length or bound cha
 The machine is busy throughout, so what is left is CPU: the simulator's tests, the nodes of the system tests, Spin and Error Prone.
 
 We nearly sized the test nodes for ten clusters at once. That would have made each count as short of a core, and so given it a longer beat than the tests were written for. Their settings are unchanged.
+
+## Three phases
+
+Six lanes at once kept over a hundred threads runnable, and three of four full runs failed. Some failures were [real bugs](bugs/shunning-interrupts-an-import.md), and others came from pauses that no test had caused.
+A low priority did not help: Linux gives each session an equal share of the CPU, and each node has a session of its own. So all the tests' own JVMs together had the weight of one node.
+
+Now the lanes that only compute go first. The modules' tests and most system tests follow, on separate cores. Last come the system tests that judge a time or make heavy load, with six cores for each.
+Those share the machine unpinned: a node is sized by the cores that its test sees, and five JVMs that start at once gain by their neighbours' idle cores.
+
+No test changed, **but those that use real time meet less load by accident,** and so will find fewer bugs by it. Nothing is run twice.
