@@ -2,7 +2,8 @@ export { Landfall, type Options, type TransactOptions } from "./landfall.js";
 export { LandfallError } from "./nodes.js";
 export type { Range, ScanOptions } from "./scan.js";
 export type { Snapshot, SnapshotRange } from "./snapshot.js";
-export { type Bounds, canBeRedone, type Expiry, Tx, type Value } from "./tx.js";
+export type { Expiry } from "./expiry.js";
+export { type Bounds, canBeRedone, Tx, type Value } from "./tx.js";
 export {
   Fate_State as FateState,
   Outcome_Kind as Kind,

@@ -1,8 +1,10 @@
 """The writes and checks of one transaction, as they are gathered."""
 
-from landfall._expiry import ExpiryAdds, Reservation, Ttl, checked_put, encode_expiry
-from landfall._outcomes import Action, Add, Delete, PartOutcome, Put
-from landfall._values import Value, require_integer, require_revision, require_text
+from contextlib import AbstractContextManager, nullcontext
+
+from landfall._expiry import ExpiryAdds, Reservation, Ttl, checked_put, encode_expiry, parse_reservation
+from landfall._outcomes import Action, Add, Delete, ExpiryAdd, PartOutcome, Put
+from landfall._values import Value, as_int, require_integer, require_revision, require_text
 from landfall.v1 import landfall_pb2 as pb
 
 
@@ -18,7 +20,12 @@ class PartDraft:
 
 
 class Writes:
-    """What a `Draft` and the argument of a `transact` function have in common."""
+    """What a `Draft` and the argument of a `transact` function have in common.
+
+    Each method checks all that it is given before it writes, so one that raises has changed nothing.
+    """
+
+    _lock: AbstractContextManager[object] = nullcontext()
 
     def __init__(self) -> None:
         self._parts: dict[str, PartDraft] = {}
@@ -36,26 +43,32 @@ class Writes:
     def put(
         self, collection: str, key: str, value: Value, *, ttl: Ttl | None = None, on_expiry: ExpiryAdds = ()
     ) -> None:
-        """With a `ttl` the key expires, and the adds are then made exactly once. Any later write cancels that."""
-        action = checked_put(key, value, ttl, on_expiry)
-        self._part(collection).actions[action.key] = action
+        """With a `ttl` the key expires, and the adds are then made exactly once. Any later write cancels that.
+
+        To extend a reservation, read it in a `transact`, and put its text again with a `ttl` alone. It still gives its
+        amount back.
+        """
+        collection, action = require_text("The collection", collection), checked_put(key, value, ttl, on_expiry)
+        with self._lock:
+            self._act(collection, self._keeping_reservation(collection, action))
 
     def insert(
         self, collection: str, key: str, value: Value, *, ttl: Ttl | None = None, on_expiry: ExpiryAdds = ()
     ) -> None:
         """A put that is valid only if the key is absent, or this transaction has deleted it."""
-        action = checked_put(key, value, ttl, on_expiry)
-        key, part = action.key, self._part(collection)
-        earlier = part.actions.get(key)
-        if earlier is None:
-            self._expect_absent(collection, part, key)
-        elif not isinstance(earlier, Delete):
-            raise ValueError(f"This transaction already writes {key}, so it cannot insert it.")
-        part.actions[key] = action
+        collection, action = require_text("The collection", collection), checked_put(key, value, ttl, on_expiry)
+        with self._lock:
+            action = self._keeping_reservation(collection, action)
+            earlier = self._action_on(collection, action.key)
+            if earlier is None:
+                self._expect_absent(collection, self._part(collection), action.key)
+            elif not isinstance(earlier, Delete):
+                raise ValueError(f"This transaction already writes {action.key}, so it cannot insert it.")
+            self._act(collection, action)
 
     def delete(self, collection: str, key: str) -> None:
-        action = Delete(require_text("The key", key))
-        self._part(collection).actions[action.key] = action
+        with self._lock:
+            self._act(require_text("The collection", collection), Delete(require_text("The key", key)))
 
     def add(self, collection: str, key: str, delta: int, *, min: int | None = None, max: int | None = None) -> None:
         """Adds to an integer, or to 0, if the sum stays within the bounds. It needs no read, so rivals do not queue."""
@@ -65,22 +78,26 @@ class Writes:
             None if min is None else require_integer("The min", min),
             None if max is None else require_integer("The max", max),
         )
-        key, actions = action.key, self._part(collection).actions
-        if key in actions:
-            raise ValueError(f"This transaction already writes {key}. Make it one action.")
-        actions[key] = action
+        collection = require_text("The collection", collection)
+        with self._lock:
+            self._require_unwritten(collection, action.key)
+            self._act(collection, action)
 
     def reserve(self, collection: str, key: str, counter: str, amount: int, ttl: Ttl) -> None:
         """Takes an amount from a counter, if it has that much, and records that under a new key of its collection.
 
         Unless that key is confirmed or released in time, it expires, and the counter gets the amount back.
         """
-        counter, amount = require_text("The counter", counter), require_integer("The amount", amount)
-        if amount <= 0:
+        collection, counter = require_text("The collection", collection), require_text("The counter", counter)
+        if (amount := require_integer("The amount", amount)) <= 0:
             raise ValueError("The amount must be more than 0.")
-        put = checked_put(key, Reservation(amount, counter).text(), ttl, [(collection, counter, amount)])
-        self._add_to(collection, counter, -amount, 0)
-        self.insert(collection, key, put.value, ttl=put.ttl, on_expiry=put.on_expiry)
+        if require_text("The key", key) == counter:
+            raise ValueError("A reservation needs a key other than its counter.")
+        text = Reservation(amount, counter).text()
+        with self._lock:
+            take = self._summed(collection, counter, -amount, 0)
+            self.insert(collection, key, text, ttl=ttl, on_expiry=[(collection, counter, amount)])
+            self._act(collection, take)
 
     def redo(self, missing: PartOutcome) -> None:
         """Takes on the adds of a partial's part that did not land. Their bounds apply again, but not its checks.
@@ -92,24 +109,57 @@ class Writes:
                 f"The part in {missing.collection} cannot be redone, because {obstacle}."
                 " Read the keys again and say what to write, or acknowledge the partial."
             )
-        for action in missing.actions:
-            if isinstance(action, Add):
-                self.add(missing.collection, action.key, action.delta, min=action.min, max=action.max)
+        adds = [action for action in missing.actions if isinstance(action, Add)]
+        with self._lock:
+            for add in adds:
+                self._require_unwritten(missing.collection, add.key)
+            for add in adds:
+                self._act(missing.collection, add)
 
-    def _add_to(self, collection: str, counter: str, delta: int, least: int | None) -> None:
+    def _summed(self, collection: str, counter: str, delta: int, least: int | None) -> Add:
         """Several reservations of one counter make one add, whose bounds hold for their sum."""
-        actions = self._part(collection).actions
-        if isinstance(earlier := actions.get(counter), Add):
+        if isinstance(earlier := self._action_on(collection, counter), Add):
             least = max((bound for bound in (least, earlier.min) if bound is not None), default=None)
-            actions[counter] = Add(counter, require_integer("The sum", earlier.delta + delta), least, earlier.max)
-        else:
-            self.add(collection, counter, delta, min=least)
+            return Add(counter, require_integer("The sum", earlier.delta + delta), least, earlier.max)
+        self._require_unwritten(collection, counter)
+        return Add(counter, delta, least, None)
+
+    def _keeping_reservation(self, collection: str, put: Put) -> Put:
+        """A put replaces the key's whole expiry, so one that extends a reservation repeats its add.
+
+        Text alone must never credit a counter, so the key has to be known to hold that reservation.
+        """
+        if put.ttl is None or put.on_expiry or (held := parse_reservation(put.value)) is None:
+            return put
+        if self._known(collection, put.key) != put.value:
+            raise ValueError(
+                f"{put.key} would read as a reservation, and give nothing back when it expires."
+                " To extend one, read it in the same transact. Otherwise give its expiry an add."
+            )
+        return put._replace(on_expiry=(ExpiryAdd(collection, held.counter, held.amount),))
+
+    def _known(self, collection: str, key: str) -> Value | None:
+        """What the key holds after this transaction's writes so far. None if it is absent, or that is not known."""
+        return value_after(self._action_on(collection, key), self._stored(collection, key))
+
+    def _stored(self, collection: str, key: str) -> Value | None:
+        return None
+
+    def _action_on(self, collection: str, key: str) -> Action | None:
+        part = self._parts.get(collection)
+        return part.actions.get(key) if part else None
+
+    def _require_unwritten(self, collection: str, key: str) -> None:
+        if self._action_on(collection, key) is not None:
+            raise ValueError(f"This transaction already writes {key}. Make it one action.")
+
+    def _act(self, collection: str, action: Action) -> None:
+        self._part(collection).actions[action.key] = action
 
     def _expect_absent(self, collection: str, part: PartDraft, key: str) -> None:
         raise NotImplementedError
 
     def _part(self, collection: str) -> PartDraft:
-        collection = require_text("The collection", collection)
         part = self._parts.get(collection)
         if part is None:
             part = self._parts[collection] = PartDraft()
@@ -121,13 +171,14 @@ class Draft(Writes):
 
     def expect(self, collection: str, key: str, revision: int) -> None:
         """Valid only while the key is at this revision. 0 means absent."""
-        key, revision = require_text("The key", key), require_revision(revision)
+        collection, key = require_text("The collection", collection), require_text("The key", key)
+        revision = require_revision(revision)
         if self._part(collection).checks.setdefault(key, revision) != revision:
             raise ValueError(f"This transaction already expects {key} to be at another revision.")
 
     def expect_collection(self, collection: str, revision: int) -> None:
         """Valid only while the whole collection is at this revision."""
-        revision = require_revision(revision)
+        collection, revision = require_text("The collection", collection), require_revision(revision)
         part = self._part(collection)
         if part.revision not in (None, revision):
             raise ValueError(f"This transaction already expects {collection} to be at another revision.")
@@ -135,6 +186,14 @@ class Draft(Writes):
 
     def _expect_absent(self, collection: str, part: PartDraft, key: str) -> None:
         self.expect(collection, key, 0)
+
+
+def value_after(action: Action | None, stored: Value | None) -> Value | None:
+    if action is None:
+        return stored
+    if isinstance(action, Add):
+        return as_int(action.key, stored) + action.delta
+    return action.value if isinstance(action, Put) else None
 
 
 def encode(writes: Writes, transaction: pb.Transaction) -> None:

@@ -26,11 +26,10 @@ class Reservation(NamedTuple):
         return f"reserved {self.amount} of {self.counter}"
 
 
-def reservation_of(key: str, value: Value) -> Reservation:
+def parse_reservation(value: Value | None) -> Reservation | None:
+    """None for any other value."""
     words = _RESERVATION.fullmatch(value) if isinstance(value, str) else None
-    if words is None:
-        raise TypeError(f"{key} does not hold a reservation.")
-    return Reservation(int(words[1]), words[2])
+    return None if words is None else Reservation(require_integer("A reservation's amount", int(words[1])), words[2])
 
 
 def checked_put(key: str, value: Value, ttl: Ttl | None, on_expiry: ExpiryAdds) -> Put:

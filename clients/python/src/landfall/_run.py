@@ -1,13 +1,14 @@
 """One run of a `transact` function: what it has read, written and decided."""
 
+import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeAlias, TypeVar
 
-from landfall._draft import PartDraft, Writes
-from landfall._expiry import reservation_of
+from landfall._draft import PartDraft, Writes, value_after
+from landfall._expiry import Reservation, parse_reservation
 from landfall._ledger import shortened
-from landfall._outcomes import Action, Add, Put
-from landfall._values import Value, as_int, require_keys, require_text, value_of
+from landfall._outcomes import Action, Add
+from landfall._values import Value, require_keys, require_text, value_of
 from landfall.v1 import landfall_pb2 as pb
 
 T = TypeVar("T")
@@ -50,6 +51,7 @@ class BaseTx(Writes):
     def __init__(self, run: Run) -> None:
         super().__init__()
         self._run = run
+        self._lock = threading.RLock()  # A blocking function may share its argument between threads.
 
     def give_up(self, why: str) -> None:
         """Submits nothing, and declines the name for good. Return after it.
@@ -61,60 +63,60 @@ class BaseTx(Writes):
         self._refuse(pb.Declined(note=shortened(require_text("The reason", why))))
 
     def _confirm(self, collection: str, key: str) -> Coroutine[Any, Any, int]:
-        key = require_text("The key", key)
+        collection, key = require_text("The collection", collection), require_text("The key", key)
 
-        def confirm(values: list[Value | None]) -> int:
-            if values[0] is None:
+        def confirm(_: object) -> int:
+            if (held := self._reservation_at(collection, key)) is None:
                 self.give_up(f"{key} is not reserved. It may have expired.")
                 return 0
-            amount, _ = reservation_of(key, values[0])
             self.delete(collection, key)
-            return amount
+            return held.amount
 
         return self._read(collection, (key,), confirm)
 
     def _release(self, collection: str, key: str) -> Coroutine[Any, Any, int]:
-        key = require_text("The key", key)
+        collection, key = require_text("The collection", collection), require_text("The key", key)
 
-        def release(values: list[Value | None]) -> int:
-            if values[0] is None:
+        def release(_: object) -> int:
+            if (held := self._reservation_at(collection, key)) is None:
                 return 0
-            amount, counter = reservation_of(key, values[0])
-            self._add_to(collection, counter, amount, None)
+            self._act(collection, self._summed(collection, held.counter, held.amount, None))
             self.delete(collection, key)
-            return amount
+            return held.amount
 
         return self._read(collection, (key,), release)
+
+    def _reservation_at(self, collection: str, key: str) -> Reservation | None:
+        """As the key is now, and not as a read gave it: another call may have ended the reservation meanwhile."""
+        value = self._known(collection, key)
+        if (held := parse_reservation(value)) is None and value is not None:
+            raise TypeError(f"{key} does not hold a reservation.")
+        return held
 
     def _read(
         self, collection: str, keys: Iterable[str], shape: Callable[[list[Value | None]], T]
     ) -> Coroutine[Any, Any, T]:
-        """The read is open from this call on, so that one which is never awaited is noticed."""
+        """The read is open from this call on, so that one which is never awaited is noticed. `shape` runs locked."""
         self._run.require_open()
-        listed = require_keys(keys)
-        collection = require_text("The collection", collection)
-        part = self._parts.get(collection)
-        own = [(key, part.actions.get(key) if part else None) for key in listed]
-        self._run.open_reads += 1
+        collection, listed = require_text("The collection", collection), require_keys(keys)
+        with self._lock:
+            own = [(key, self._action_on(collection, key)) for key in listed]
+            self._run.open_reads += 1
         return self._values(collection, own, shape)
 
     async def _values(
         self, collection: str, own: list[tuple[str, Action | None]], shape: Callable[[list[Value | None]], T]
     ) -> T:
         try:
-            needed = [key for key, action in own if action is None or isinstance(action, Add)]
-            seen = await self._run.load(collection, needed)
+            await self._run.load(collection, [key for key, action in own if action is None or isinstance(action, Add)])
         finally:
-            self._run.open_reads -= 1
-        values: list[Value | None] = []
-        for key, action in own:
-            if action is None:
-                values.append(seen[key][1])
-            elif isinstance(action, Add):
-                values.append(as_int(key, seen[key][1]) + action.delta)
-            else:
-                values.append(action.value if isinstance(action, Put) else None)
-        return shape(values)
+            with self._lock:
+                self._run.open_reads -= 1
+        with self._lock:
+            return shape([value_after(action, self._stored(collection, key)) for key, action in own])
+
+    def _stored(self, collection: str, key: str) -> Value | None:
+        return self._run.seen.get(collection, {}).get(key, (0, None))[1]
 
     def _expect_absent(self, collection: str, part: PartDraft, key: str) -> None:
         part.inserts[key] = 0

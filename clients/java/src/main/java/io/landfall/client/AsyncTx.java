@@ -20,12 +20,12 @@ public final class AsyncTx extends ReadingDraft {
 
     /** See {@link Tx#confirm}. */
     public CompletableFuture<Long> confirm(String collection, String key) {
-        return read(collection, key).thenApply(entry -> confirm(collection, entry));
+        return read(collection, key).thenApply(unused -> confirmAfterRead(collection, key));
     }
 
     /** See {@link Tx#release}. */
     public CompletableFuture<Long> release(String collection, String key) {
-        return read(collection, key).thenApply(entry -> release(collection, entry));
+        return read(collection, key).thenApply(unused -> releaseAfterRead(collection, key));
     }
 
     /** Reads several keys in one call. */

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.landfall.api.Action;
 import io.landfall.api.Add;
 import io.landfall.api.Check;
+import io.landfall.api.Entry;
 import io.landfall.api.Part;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Reason;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The checks and actions of a transaction, gathered into one part for each collection. Nothing is sent until it is
- * submitted. A later put or delete of a key replaces the earlier action on it.
+ * submitted. A later put or delete of a key replaces the earlier action on it. A method that throws has changed nothing.
  *
  * <pre>{@code
  * landfall.submit(new Draft().insert("orders", "order/81", "2 pallets").add("capacity", "lane/7", -2, 0).build("booking-81"));
@@ -70,23 +71,23 @@ public sealed class Draft permits ReadingDraft {
 
     /** A put that is valid only if the key is absent, or this transaction has deleted it. */
     public Draft insert(String collection, String key, String text) {
-        return expectAbsent(collection, key).put(collection, key, text);
+        return insert(collection, key, new DraftAction.PutText(requireNonNull(text)));
     }
 
     public Draft insert(String collection, String key, long integer) {
-        return expectAbsent(collection, key).put(collection, key, integer);
+        return insert(collection, key, new DraftAction.PutInt(integer));
     }
 
     public Draft insert(String collection, String key, byte[] bytes) {
-        return expectAbsent(collection, key).put(collection, key, bytes);
+        return insert(collection, key, new DraftAction.PutBytes(bytes));
     }
 
-    /** Puts a key that expires, unless it is written again first. */
-    public Draft put(String collection, String key, String text, Expiry expiry) {
-        return act(
-                collection,
-                key,
-                new DraftAction.Expiring(new DraftAction.PutText(requireNonNull(text)), requireNonNull(expiry)));
+    /**
+     * Puts a key that expires, unless it is written again first. To extend a {@linkplain #reserve reservation}, read it in
+     * a {@code transact}, and put its text again with an expiry that has no adds. It still gives its amount back.
+     */
+    public synchronized Draft put(String collection, String key, String text, Expiry expiry) {
+        return act(collection, key, expiringText(collection, key, text, expiry));
     }
 
     public Draft put(String collection, String key, long integer, Expiry expiry) {
@@ -97,16 +98,48 @@ public sealed class Draft permits ReadingDraft {
         return act(collection, key, new DraftAction.Expiring(new DraftAction.PutBytes(bytes), requireNonNull(expiry)));
     }
 
-    public Draft insert(String collection, String key, String text, Expiry expiry) {
-        return expectAbsent(collection, key).put(collection, key, text, expiry);
+    public synchronized Draft insert(String collection, String key, String text, Expiry expiry) {
+        return insert(collection, key, expiringText(collection, key, text, expiry));
     }
 
     public Draft insert(String collection, String key, long integer, Expiry expiry) {
-        return expectAbsent(collection, key).put(collection, key, integer, expiry);
+        return insert(
+                collection, key, new DraftAction.Expiring(new DraftAction.PutInt(integer), requireNonNull(expiry)));
     }
 
     public Draft insert(String collection, String key, byte[] bytes, Expiry expiry) {
-        return expectAbsent(collection, key).put(collection, key, bytes, expiry);
+        return insert(
+                collection, key, new DraftAction.Expiring(new DraftAction.PutBytes(bytes), requireNonNull(expiry)));
+    }
+
+    /** A key that this transaction has deleted is absent to it, whatever is stored. */
+    private synchronized Draft insert(String collection, String key, DraftAction put) {
+        requireOpen(key);
+        DraftAction earlier = actionOn(collection, key);
+        if (earlier == null) {
+            expectAbsent(collection, key);
+        } else if (!(earlier instanceof DraftAction.DeleteKey)) {
+            throw new IllegalStateException("This transaction already writes " + key + ", so it cannot insert it.");
+        }
+        return act(collection, key, put);
+    }
+
+    /**
+     * A put replaces the key's whole expiry, so one that extends a reservation repeats its add. Text alone must never
+     * credit a counter, so the key has to be known to hold that reservation.
+     */
+    private DraftAction expiringText(String collection, String key, String text, Expiry expiry) {
+        DraftAction put = new DraftAction.PutText(requireNonNull(text));
+        Reservation held = expiry.hasAdds() ? null : Reservation.parse(text);
+        if (held == null) {
+            return new DraftAction.Expiring(put, expiry);
+        }
+        if (!known(collection, key).getText().equals(text)) {
+            throw new IllegalArgumentException(
+                    key + " would read as a reservation, and give nothing back when it expires."
+                            + " To extend one, read it in the same transact. Otherwise give its expiry an add.");
+        }
+        return new DraftAction.Expiring(put, expiry.add(collection, held.counter(), held.amount()));
     }
 
     /**
@@ -114,19 +147,28 @@ public sealed class Draft permits ReadingDraft {
      * Unless that key is {@linkplain Tx#confirm confirmed} or {@linkplain Tx#release released} in time, it expires, and
      * the counter gets the amount back.
      */
-    public Draft reserve(String collection, String key, String counter, long amount, Duration ttl) {
+    public synchronized Draft reserve(String collection, String key, String counter, long amount, Duration ttl) {
+        if (key.equals(counter)) {
+            throw new IllegalArgumentException("A reservation needs a key other than its counter.");
+        }
         String text = new Reservation(amount, counter).text();
-        Expiry expiry = Expiry.after(ttl).add(collection, counter, amount);
-        return addTo(collection, counter, -amount, 0).insert(collection, key, text, expiry);
+        DraftAction take = summed(collection, counter, -amount, 0);
+        insert(collection, key, text, Expiry.after(ttl).add(collection, counter, amount));
+        return act(collection, counter, take);
+    }
+
+    synchronized void giveBack(String collection, Reservation held) {
+        act(collection, held.counter(), summed(collection, held.counter(), held.amount(), Long.MIN_VALUE));
     }
 
     /** Several reservations of one counter make one add, whose bounds hold for their sum. */
-    synchronized Draft addTo(String collection, String counter, long delta, long min) {
+    private DraftAction summed(String collection, String counter, long delta, long min) {
         if (actionOn(collection, counter) instanceof DraftAction.AddInt earlier) {
             long sum = Math.addExact(earlier.delta(), delta);
-            return act(collection, counter, new DraftAction.AddInt(sum, Math.max(min, earlier.min()), earlier.max()));
+            return new DraftAction.AddInt(sum, Math.max(min, earlier.min()), earlier.max());
         }
-        return add(collection, counter, delta, min);
+        requireUnwritten(collection, counter);
+        return new DraftAction.AddInt(delta, min, Long.MAX_VALUE);
     }
 
     public Draft delete(String collection, String key) {
@@ -145,9 +187,7 @@ public sealed class Draft permits ReadingDraft {
 
     /** An add that is valid only if the sum is within these bounds, both inclusive. */
     public synchronized Draft add(String collection, String key, long delta, long min, long max) {
-        if (actionOn(collection, key) != null) {
-            throw new IllegalStateException("This transaction already writes " + key + ". Make it one action.");
-        }
+        requireUnwritten(collection, key);
         return act(collection, key, new DraftAction.AddInt(delta, min, max));
     }
 
@@ -157,12 +197,16 @@ public sealed class Draft permits ReadingDraft {
      *
      * @throws IllegalArgumentException if the part puts or deletes, or if a check of it failed. Ask {@link
      *     Outcome.Partial#canBeRedone} first.
+     * @throws IllegalStateException if this transaction already writes one of the keys. It then takes on none.
      */
-    public Draft redo(PartOutcome missing) {
+    public synchronized Draft redo(PartOutcome missing) {
         String obstacle = obstacleToRedo(missing);
         if (obstacle != null) {
             throw new IllegalArgumentException("The part in " + missing.getCollection() + " cannot be redone, because "
                     + obstacle + ". Read the keys again and say what to write, or acknowledge the partial.");
+        }
+        for (Action action : missing.getActionsList()) {
+            requireUnwritten(missing.getCollection(), action.getAdd().getKey());
         }
         for (Action action : missing.getActionsList()) {
             Add add = action.getAdd();
@@ -265,19 +309,28 @@ public sealed class Draft permits ReadingDraft {
         }
     }
 
-    /** A key that this transaction has deleted is absent to it, whatever is stored. */
-    synchronized Draft expectAbsent(String collection, String key) {
-        if (deletes(collection, key)) {
-            return this;
-        }
-        if (actionOn(collection, key) != null) {
-            throw new IllegalStateException("This transaction already writes " + key + ", so it cannot insert it.");
-        }
-        return addCheck(collection, key, 0);
+    void expectAbsent(String collection, String key) {
+        addCheck(collection, key, 0);
     }
 
-    synchronized boolean deletes(String collection, String key) {
-        return actionOn(collection, key) instanceof DraftAction.DeleteKey;
+    /** What the key holds after this transaction's writes so far. It has no value if that is not known. */
+    synchronized Entry known(String collection, String key) {
+        return view(stored(collection, key), key, actionOn(collection, key));
+    }
+
+    /** Null unless this transaction has read the key. */
+    @Nullable
+    Entry stored(String collection, String key) {
+        return null;
+    }
+
+    /** The stored entry with this transaction's own action applied. */
+    static Entry view(@Nullable Entry stored, String key, @Nullable DraftAction own) {
+        if (stored != null && own == null) {
+            return stored;
+        }
+        Entry.Builder entry = stored == null ? Entry.newBuilder().setKey(key) : stored.toBuilder();
+        return own == null ? entry.build() : own.applyTo(entry);
     }
 
     void onContradiction(String collection, String key, boolean eitherIsAbsent) {
@@ -297,11 +350,21 @@ public sealed class Draft permits ReadingDraft {
         return parts.isEmpty();
     }
 
-    private synchronized Draft act(String collection, String key, DraftAction action) {
+    private synchronized void requireOpen(String key) {
         if (ended) {
             throw new IllegalStateException("The function has finished, so this write of " + key
                     + " would never be sent. Return a stage that completes after it.");
         }
+    }
+
+    private void requireUnwritten(String collection, String key) {
+        if (actionOn(collection, key) != null) {
+            throw new IllegalStateException("This transaction already writes " + key + ". Make it one action.");
+        }
+    }
+
+    private synchronized Draft act(String collection, String key, DraftAction action) {
+        requireOpen(key);
         int bytes = FRAMING_BYTES + key.length() + action.valueBytes();
         DraftAction replaced = part(collection).actions.put(key, action);
         expectedBytes += replaced == null ? bytes : action.valueBytes() - replaced.valueBytes();

@@ -41,6 +41,10 @@ public final class Expiry {
         return new Expiry(ttl, more);
     }
 
+    boolean hasAdds() {
+        return !adds.isEmpty();
+    }
+
     /** Writes its fields of a {@link Put}. */
     void write(FieldWriter out) {
         int duration = out.begin(Put.TTL_FIELD_NUMBER);

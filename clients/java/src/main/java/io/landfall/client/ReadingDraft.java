@@ -86,17 +86,18 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
 
     @Override
     public synchronized Draft expectCollection(String collection, long revision) {
+        super.expectCollection(collection, revision);
         byHand.add(new CheckByHand(collection, "", revision));
-        return super.expectCollection(collection, revision);
+        return this;
     }
 
     @Override
-    synchronized Draft expectAbsent(String collection, String key) {
+    synchronized void expectAbsent(String collection, String key) {
         Entry read = seen.get(new Key(collection, key));
-        if (read != null && read.getRevision() != 0 && !deletes(collection, key)) {
+        if (read != null && read.getRevision() != 0) {
             onContradiction(collection, key, true);
         }
-        return super.expectAbsent(collection, key);
+        super.expectAbsent(collection, key);
     }
 
     /** What was read already shows that an insert, or a check made by hand, cannot pass. */
@@ -178,32 +179,29 @@ public abstract sealed class ReadingDraft extends Draft permits Tx, AsyncTx {
         return entries;
     }
 
-    /** The stored entry with this attempt's own action applied. */
-    private static Entry view(@Nullable Entry stored, String key, @Nullable DraftAction own) {
-        if (stored != null && own == null) {
-            return stored;
-        }
-        Entry.Builder entry = stored == null ? Entry.newBuilder().setKey(key) : stored.toBuilder();
-        return own == null ? entry.build() : own.applyTo(entry);
+    @Override
+    synchronized @Nullable Entry stored(String collection, String key) {
+        return seen.get(new Key(collection, key));
     }
 
-    long confirm(String collection, Entry reservation) {
-        if (reservation.getValueCase() == Entry.ValueCase.VALUE_NOT_SET) {
-            giveUp(reservation.getKey() + " is not reserved. It may have expired.");
+    /** It goes by the key as it is now, and not as the read gave it: another call may have ended it meanwhile. */
+    synchronized long confirmAfterRead(String collection, String key) {
+        Reservation held = Reservation.in(known(collection, key));
+        if (held == null) {
+            giveUp(key + " is not reserved. It may have expired.");
             return 0;
         }
-        long amount = Reservation.of(reservation).amount();
-        delete(collection, reservation.getKey());
-        return amount;
+        delete(collection, key);
+        return held.amount();
     }
 
-    long release(String collection, Entry reservation) {
-        if (reservation.getValueCase() == Entry.ValueCase.VALUE_NOT_SET) {
+    synchronized long releaseAfterRead(String collection, String key) {
+        Reservation held = Reservation.in(known(collection, key));
+        if (held == null) {
             return 0;
         }
-        Reservation held = Reservation.of(reservation);
-        addTo(collection, held.counter(), held.amount(), Long.MIN_VALUE);
-        delete(collection, reservation.getKey());
+        giveBack(collection, held);
+        delete(collection, key);
         return held.amount();
     }
 

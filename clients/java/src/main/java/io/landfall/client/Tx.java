@@ -64,12 +64,14 @@ public final class Tx extends ReadingDraft {
      * this returns 0 and {@linkplain #giveUp gives up}, so nothing else that the function writes lands either.
      */
     public long confirm(String collection, String key) {
-        return confirm(collection, read(collection, key));
+        read(collection, key);
+        return confirmAfterRead(collection, key);
     }
 
     /** Ends a reservation, gives its amount back, and returns that. If it is gone, this does nothing and returns 0. */
     public long release(String collection, String key) {
-        return release(collection, read(collection, key));
+        read(collection, key);
+        return releaseAfterRead(collection, key);
     }
 
     private List<Entry> await(String collection, List<String> keys, boolean mayWrite) {

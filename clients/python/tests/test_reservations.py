@@ -1,0 +1,116 @@
+"""Random functions, judged by what their calls returned: once every hold has lapsed, only what was sold is missing."""
+
+import asyncio
+import random
+import unittest
+from collections import Counter
+
+from landfall import AsyncTx, Draft, Partial
+from landfall._draft import encode
+from landfall._run import Run
+from landfall.v1 import landfall_pb2 as pb
+
+HELD = {"h0": ("a", 2), "h1": ("a", 3), "h2": ("b", 5)}
+KEYS = [*HELD, "new0", "new1", "a"]
+COUNTERS = ["a", "b", "text"]
+
+
+def parts_of(writes):
+    transaction = pb.Transaction()
+    encode(writes, transaction)
+    return list(transaction.parts)
+
+
+def change_after_every_lapse(parts):
+    change, timers = Counter(), {key: [held] for key, held in HELD.items()}
+    for action in (action for part in parts for action in part.actions):
+        if action.HasField("add"):
+            change[action.add.key] += action.add.delta
+        else:
+            timers[action.put.key or action.delete.key] = [(add.key, add.delta) for add in action.put.on_expiry]
+    for counter, amount in (add for adds in timers.values() for add in adds):
+        change[counter] += amount
+    return change
+
+
+class Function:
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        self.tx = AsyncTx(Run(self.fetch))
+        self.tx.put("c", "text", "no counter")
+        self.expected = change_after_every_lapse([]).total()
+        self.changed_by_an_error = []
+
+    async def fetch(self, _, keys):
+        for _ in range(self.random.randrange(4)):
+            await asyncio.sleep(0)
+        held = {key: {"revision": 1, "text": f"reserved {amount} of {lane}"} for key, (lane, amount) in HELD.items()}
+        return pb.ReadResponse(entries=[{"key": key, **held.get(key, {})} for key in keys])
+
+    def attempt(self, write, change):
+        before = parts_of(self.tx)
+        try:
+            write()
+            self.expected += change
+        except ValueError as error:
+            if parts_of(self.tx) != before:
+                self.changed_by_an_error.append(error)
+
+    async def step(self, verb):
+        tx, key, counter = self.tx, self.random.choice(KEYS), self.random.choice(COUNTERS)
+        if verb == "reserve":
+            self.attempt(lambda: tx.reserve("c", key.replace("h", "other"), counter, 7, 60), 0)
+        elif verb == "redo":
+            adds = [{"add": {"key": each, "delta": -11}} for each in self.random.sample(COUNTERS, 2)]
+            partial = Partial(pb.Outcome(parts=[{"collection": "c", "state": "NOT_LANDED", "actions": adds}]))
+            self.attempt(lambda: tx.redo(partial.missing[0]), -22)
+        elif verb == "confirm":
+            sold = await tx.confirm("c", key)
+            self.expected -= sold
+        elif verb == "release":
+            await tx.release("c", key)
+        elif isinstance(text := await tx.read("c", key), str):
+            self.attempt(lambda: tx.put("c", key, text, ttl=60), 0)
+
+    async def run(self, verbs):
+        steps = (self.step(self.random.choice(verbs)) for _ in range(8))
+        return [end for end in await asyncio.gather(*steps, return_exceptions=True) if end is not None]
+
+
+class ReservationsTest(unittest.IsolatedAsyncioTestCase):
+    async def check(self, *verbs):
+        for seed in range(200):
+            function = Function(seed)
+            for error in await function.run(verbs):
+                self.assertRegex(str(error), r"^a does not hold a reservation|already writes a\.")
+            self.assertEqual(function.changed_by_an_error, [], seed)
+            self.assertEqual(change_after_every_lapse(parts_of(function.tx)).total(), function.expected, seed)
+
+    async def test_ends_that_run_side_by_side_count_once(self):
+        await self.check("confirm", "release")
+
+    async def test_a_reserve_that_raises_takes_nothing(self):
+        await self.check("reserve")
+
+    async def test_a_redo_that_raises_takes_nothing(self):
+        await self.check("redo")
+
+    async def test_all_of_them_together_with_extensions(self):
+        await self.check("reserve", "redo", "confirm", "release", "extend")
+
+    async def test_an_extension_keeps_the_add_on_expiry(self):
+        tx = Function(0).tx
+        tx.put("c", "h0", await tx.read("c", "h0"), ttl=60)
+        add = pb.ExpiryAdd(collection="c", key="a", delta=2)
+        self.assertEqual(list(parts_of(tx)[0].actions[-1].put.on_expiry), [add])
+
+    async def test_text_alone_credits_no_counter(self):
+        tx = Function(0).tx
+        await tx.read("c", "h0")
+        for writes, key in ((tx, "h0"), (tx, "h1"), (Draft(), "h1")):
+            before = parts_of(writes)
+            for write in (writes.put, writes.insert):
+                self.assertRaisesRegex(ValueError, "give nothing back", write, "c", key, "reserved 3 of a", ttl=60)
+            self.assertEqual(parts_of(writes), before)
+            writes.put("c", key, "reserved 3 of a", ttl=60, on_expiry=[("d", "a", 3)])
+            self.assertEqual([add.collection for add in parts_of(writes)[0].actions[-1].put.on_expiry], ["d"])
