@@ -21,6 +21,11 @@ import java.util.function.BiConsumer;
 public final class Checkpointer {
     private static final int LONGEST_HEALING_GAP_TICKS = 256 * TimeoutTicks.HEARTBEAT;
 
+    /// A start holds every entry since the last checkpoint on the heap. So many intervals are at most a third of that.
+    private static final int REPLAYABLE_INTERVALS = 4;
+
+    private static final long LEAST_REPLAYABLE_BYTES = 16 << 20;
+
     private record Saved(SnapshotMetadata point, int resets) {}
 
     private final List<RaftWorker> workers;
@@ -36,8 +41,14 @@ public final class Checkpointer {
         this.workers = workers;
         first = workers.getFirst();
         log = first.sharedLog();
-        lastStart = lastPosition;
+        beginInterval(lastPosition);
+    }
+
+    private void beginInterval(long position) {
+        lastStart = position;
         dueAfterBytes = nextInterval();
+        long replayable = REPLAYABLE_INTERVALS * first.settings().checkpointBytes();
+        first.disk().setReplayableEnd(position + Math.max(LEAST_REPLAYABLE_BYTES, replayable));
     }
 
     /// Every node's log grows at the same pace, and they must not all flush at once.
@@ -129,8 +140,7 @@ public final class Checkpointer {
             long forced = Math.max(log.end() - indexable, log.damageEnd());
             log.trim(Math.min(keepFrom.get(), Math.max(wanted, forced)));
             first.count(RaftEvent.CHECKPOINTS);
-            lastStart = start;
-            dueAfterBytes = nextInterval();
+            beginInterval(start);
             first.loop().schedule(first.tickNanos(), Checkpointer.this::watch);
         }
 

@@ -87,6 +87,7 @@ public final class DiskMonitor {
     private int idleTicks;
     private long overdueAt;
     private volatile boolean stalled;
+    private volatile long replayableEnd = Long.MAX_VALUE;
 
     public DiskMonitor(StateStore store) {
         this.store = store;
@@ -111,6 +112,15 @@ public final class DiskMonitor {
     /// may call.
     void noteBacklog() {
         sawBacklog.set(true);
+    }
+
+    /// Beyond this position the log takes no entries, until the [Checkpointer] moves it. Any thread may call.
+    long replayableEnd() {
+        return replayableEnd;
+    }
+
+    void setReplayableEnd(long position) {
+        replayableEnd = position;
     }
 
     /// Call at each tick of the first loop.

@@ -1,0 +1,9 @@
+# A hung flush left a log that no start could replay
+
+- **Found by:** a tester of storage.
+- **Symptom:** the fsyncs of `state/` hung while those of `log/` went on, under bookings that were refused. The log grew to 278 MiB beside a heap of 256 MiB, and every later start ended in `OutOfMemoryError`.
+- **Cause:** a start holds all entries since the last checkpoint on the heap, and nothing bounded those while a checkpoint waited for its flush. A load that stores what it logs fills the store's buffers, and those push back first.
+- **Fix:** once the log is four checkpoint intervals past the last finished checkpoint, its `LogWriter` is backlogged. That is at most a third of the heap. The node then takes no entries and leads nothing, as with a slow log, and catches up afterwards.
+- **Cost:** one more comparison for each append. If the flushes of three members hang, their group stops writing at that point.
+- **Test:** `HungFlushTest`, in which the log reached 32 MiB beside a heap of 48.
+- **Not covered:** a log that is too long already still needs a larger heap once. `landfall dev` has no such bound.

@@ -1,0 +1,33 @@
+package io.landfall.simulator.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.replication.RaftSettings;
+import io.landfall.replication.log.SharedLog;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/// A start holds the log since the last checkpoint on the heap, and a checkpoint waits for a flush.
+class HungFlushTest {
+    private static final long HEAP_BYTES = 48 << 20;
+
+    @Test
+    void aNodeLogsNoMoreThanItCouldReplayAndCatchesUpOnceItsFlushEnds() {
+        Cluster cluster = new Cluster(1, 1, RaftSettings.defaults().forHeap(HEAP_BYTES));
+        Cluster.FOUNDERS.forEach(node -> cluster.machine(node).configure(2, 1 << 20));
+        cluster.bootAll().awaitConvergence();
+        SharedLog hung = cluster.machine(0).process().log();
+        SharedLog sound = cluster.machine(1).process().log();
+        CompletableFuture<Void> hang = new CompletableFuture<>();
+        cluster.flushesWaitFor.put(0, hang);
+        cluster.extraEntryBytes = 100_000;
+
+        cluster.await("the others go on", Duration.ofMinutes(5), () -> sound.end() > HEAP_BYTES * 2 / 3);
+
+        assertThat(hung.end()).isLessThan(HEAP_BYTES / 2);
+        cluster.extraEntryBytes = 0;
+        hang.complete(null);
+        cluster.awaitConvergence();
+    }
+}
