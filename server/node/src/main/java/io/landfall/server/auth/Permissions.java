@@ -16,6 +16,7 @@ import io.landfall.api.LockedKey;
 import io.landfall.api.Outcome;
 import io.landfall.api.OutcomeRequest;
 import io.landfall.api.OverviewRequest;
+import io.landfall.api.PartOutcome;
 import io.landfall.api.StatusRequest;
 import io.landfall.security.Grant;
 import io.landfall.security.Token;
@@ -310,11 +311,18 @@ final class Permissions implements Caller {
 
     private boolean mayInAll(Grant.Level level, Outcome outcome) {
         for (int i = 0; i < outcome.getPartsCount(); i++) {
-            if (!may(level, outcome.getParts(i).getCollection())) {
+            if (!may(level, outcome.getParts(i).getCollection()) || !maySeeExpiries(outcome.getParts(i))) {
                 return false;
             }
         }
         return !outcome.hasDeclined() || maySee(outcome.getDeclined(), outcome.getId());
+    }
+
+    /// A part that did not land is shown with its actions, whose expiries may name keys of other collections.
+    private boolean maySeeExpiries(PartOutcome part) {
+        return part.getActionsList().stream()
+                .flatMap(action -> action.getPut().getOnExpiryList().stream())
+                .allMatch(add -> add.getCollection().isEmpty() || may(READ, add.getCollection()));
     }
 
     /// The reason for a decline may quote the data that led to it.

@@ -103,6 +103,25 @@ class PermissionsTest {
         assertThat(hidden.body()).doesNotContain("payroll", "PARTIAL");
     }
 
+    @Test
+    void thatIncludesThoseThatAMissingPutWouldAddToOnExpiry() throws Exception {
+        Answer.Builder partial = outcome(Outcome.Kind.PARTIAL, "orders-1").toBuilder();
+        var put = partial.getOutcomeBuilder()
+                .getPartsBuilder(0)
+                .addActionsBuilder()
+                .getPutBuilder();
+        put.addOnExpiryBuilder().setKey("in its own collection");
+        put.addOnExpiryBuilder().setCollection("payroll").setKey("bonus");
+        secured.node.answer = partial.build();
+
+        assertThat(get("/v1/transactions/a", secured.bearer("", "read:orders-", "read:pay"))
+                        .body())
+                .contains("bonus");
+        SecuredNode.Reply hidden = get("/v1/transactions/a", secured.bearer("", "admin:orders-"));
+        assertThat(hidden.code()).isEqualTo(PERMISSION_DENIED);
+        assertThat(hidden.body()).doesNotContain("payroll", "bonus");
+    }
+
     /// A page token is the ID of a page's last partial.
     @Test
     void pagingThroughPartialsGivesEveryVisibleOneOnceAndNamesNoOther() throws Exception {
