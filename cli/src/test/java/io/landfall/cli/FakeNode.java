@@ -28,7 +28,7 @@ final class FakeNode extends AdminGrpc.AdminImplBase {
     /// That round alone asks for no groups.
     volatile boolean missesTheRoundForTheVersion;
 
-    private final NodeStatus status;
+    volatile NodeStatus status;
 
     FakeNode(NodeStatus.Builder status) throws IOException {
         this.status = status.build();

@@ -59,6 +59,29 @@ class LeavingNodesTest {
         assertThat(reasons).singleElement().asString().contains("keep a voter");
     }
 
+    @Test
+    void aReplaceEndsOnceItsDrainIsCancelled() throws IOException {
+        NodeStatus.Builder cancelled = member.status.toBuilder()
+                .addNodes(NodeInfo.newBuilder().setId(2).setApi(retired.address()));
+        member.status = cancelled.build();
+        FakeNode fresh = new FakeNode(NodeStatus.newBuilder()
+                .setState(NodeStatus.State.EMPTY)
+                .setSelf(NodeInfo.newBuilder().setPeer("fresh:7500")));
+        try (Admins admins = new Admins()) {
+            Replacement replacement = new Replacement(admins, List.of(member.address()), 2);
+            replacement.decide(fresh.address());
+            member.status = cancelled
+                    .addNodes(
+                            NodeInfo.newBuilder().setId(3).setPeer("fresh:7500").setApi(fresh.address()))
+                    .build();
+
+            assertThatThrownBy(() -> replacement.await(fresh.address(), Duration.ofSeconds(20), _ -> {}))
+                    .hasMessageContaining("was cancelled");
+        } finally {
+            fresh.server.shutdownNow();
+        }
+    }
+
     private static NodeStatus.Builder status(int id, NodeStatus.State state) {
         return NodeStatus.newBuilder()
                 .setCluster("c")

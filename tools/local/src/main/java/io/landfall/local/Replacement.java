@@ -62,6 +62,7 @@ public final class Replacement {
         Set<String> said = new HashSet<>();
         boolean done = Poll.until(limit, () -> {
             Health health = Health.ask(admins, cluster);
+            requireNotCancelled(health, replacementApi);
             List<NodeStatus> statuses = health.nodes().stream()
                     .filter(node -> !node.getRetired())
                     .flatMap(node -> health.statusOf(node).stream())
@@ -86,6 +87,19 @@ public final class Replacement {
                 .status(StatusRequest.getDefaultInstance())
                 .getSelf()
                 .getId();
+    }
+
+    /// The old node begins to drain before the new one is added, so a catalog that has the new one is late enough.
+    private void requireNotCancelled(Health health, String replacementApi) {
+        boolean isAdded = admins.status(replacementApi, false)
+                .filter(fresh -> health.nodes().stream()
+                        .anyMatch(node -> node.getId() > dead
+                                && !node.getRetired()
+                                && node.getPeer().equals(fresh.getSelf().getPeer())))
+                .isPresent();
+        if (isAdded && health.nodes().stream().anyMatch(node -> node.getId() == dead && !isLeaving(node))) {
+            throw Resizing.cancelled(dead);
+        }
     }
 
     private static boolean isLeaving(NodeInfo node) {

@@ -83,7 +83,7 @@ public final class Resizing {
             if (views.stream().anyMatch(NodeInfo::getDraining)) {
                 seenDraining.set(true);
             } else if (seenDraining.get() && !views.isEmpty()) {
-                throw new ClusterException("the drain of node " + node.getId() + " was cancelled; do not remove it");
+                throw cancelled(node.getId());
             }
             watch.stillDraining(own.map(NodeStatus::getGroupsHeld));
             return false;
@@ -113,6 +113,10 @@ public final class Resizing {
                 .filter(status -> status.getNodesCount() > node.getId())
                 .limit(WITNESSES)
                 .toList();
+    }
+
+    static ClusterException cancelled(int node) {
+        return new ClusterException("the drain of node " + node + " was cancelled; do not remove it");
     }
 
     static ClusterException noDirectory() {
