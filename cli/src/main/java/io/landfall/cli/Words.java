@@ -1,11 +1,13 @@
 package io.landfall.cli;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Durations;
 import io.landfall.api.Action;
 import io.landfall.api.Add;
 import io.landfall.api.Before;
 import io.landfall.api.Closure;
 import io.landfall.api.Entry;
+import io.landfall.api.ExpiryAdd;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.Put;
 import io.landfall.api.Reason;
@@ -54,7 +56,7 @@ final class Words {
     static String of(Action action) {
         Add add = action.getAdd();
         return switch (action.getKindCase()) {
-            case PUT -> "put " + action.getPut().getKey() + " = " + of(action.getPut());
+            case PUT -> "put " + action.getPut().getKey() + " = " + of(action.getPut()) + expiry(action.getPut());
             case DELETE -> "delete " + action.getDelete().getKey();
             case ADD ->
                 "add " + add.getDelta() + " to " + add.getKey() + (add.hasMin() ? ", min " + add.getMin() : "")
@@ -98,6 +100,15 @@ final class Words {
             case BYTES -> bytes(put.getBytes());
             case INT, VALUE_NOT_SET -> Long.toString(put.getInt());
         };
+    }
+
+    private static String expiry(Put put) {
+        StringBuilder words = new StringBuilder(put.hasTtl() ? ", ttl " + Durations.toString(put.getTtl()) : "");
+        for (ExpiryAdd add : put.getOnExpiryList()) {
+            words.append(", on expiry add " + add.getDelta() + " to " + add.getKey())
+                    .append(add.getCollection().isEmpty() ? "" : " in " + add.getCollection());
+        }
+        return words.toString();
     }
 
     private static String text(String text) {
