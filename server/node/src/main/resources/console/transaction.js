@@ -159,10 +159,15 @@ function list(title, lines) {
 }
 
 function describe({put, add, delete: deletion}) {
-  if (put) return [put.key, `= ${valueOf(put)}`];
+  if (put) return [put.key, `= ${valueOf(put)}${expiryOf(put)}`];
   if (deletion) return [deletion.key, 'deleted'];
   const bounds = [add.min && `at least ${add.min}`, add.max && `at most ${add.max}`].filter(Boolean).join(' and ');
   return [add.key, `add ${add.delta ?? 0}${bounds && `, leaving ${bounds}`}`];
+}
+
+function expiryOf({ttl, onExpiry = []}) {
+  const adds = onExpiry.map(({collection, key, delta = 0}) => `, on expiry add ${delta} to ${key}${collection ? ` in ${collection}` : ''}`);
+  return ttl ? `, ttl ${ttl}${adds.join('')}` : '';
 }
 
 function causeOf({delta, before}) {
