@@ -1,6 +1,5 @@
 package io.landfall.cli;
 
-import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Timestamps;
 import io.landfall.api.Change;
 import io.landfall.api.ClusterChangesRequest;
@@ -105,18 +104,17 @@ final class ChangesCommand implements Runnable {
 
     /// Up to a cut that is taken now.
     private Stream<ClusterEvent> eventsSoFar(Landfall landfall) {
-        Timestamp now = landfall.async()
+        long now = landfall.async()
                 .takeCut(CutRequest.newBuilder().setFollow(true).build())
                 .join()
-                .getTime();
+                .getNumber();
         var request = ClusterChangesRequest.newBuilder().setCursor(cursor).setLimit(PAGE);
         return Stream.iterate(
                         Optional.of(landfall.clusterChanges(request.build())),
                         Optional::isPresent,
                         last -> last.filter(page -> !page.getCaughtUp()
                                         && page.getEventsList().stream()
-                                                .noneMatch(event -> event.hasResolved()
-                                                        && Timestamps.compare(event.getTime(), now) >= 0))
+                                                .noneMatch(event -> event.hasResolved() && event.getResolved() >= now))
                                 .map(page -> landfall.clusterChanges(
                                         request.setCursor(page.getCursor()).build())))
                 .flatMap(page -> page.orElseThrow().getEventsList().stream());

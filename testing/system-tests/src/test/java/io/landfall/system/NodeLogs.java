@@ -60,7 +60,8 @@ public final class NodeLogs implements TestWatcher, AfterAllCallback {
         }
         try {
             if (failed || context.getExecutionException().isPresent() || !bugs.isEmpty()) {
-                show(Path.of("target", "node-logs", context.getRequiredTestClass().getSimpleName()));
+                show(Path.of(
+                        "target", "node-logs", context.getRequiredTestClass().getSimpleName()));
             }
             assertThat(bugs).as("what went wrong in the nodes").isEmpty();
         } finally {
@@ -74,7 +75,9 @@ public final class NodeLogs implements TestWatcher, AfterAllCallback {
         for (Log log : logs) {
             Path kept = Files.write(Files.createDirectories(folder).resolve(log.name), log.lines);
             System.err.println("--- The end of " + kept.toAbsolutePath());
-            log.lines.stream().skip(Math.max(0, log.lines.size() - PRINTED_LINES)).forEach(System.err::println);
+            log.lines.stream()
+                    .skip(Math.max(0, log.lines.size() - PRINTED_LINES))
+                    .forEach(System.err::println);
         }
     }
 }

@@ -1,9 +1,5 @@
 package io.landfall.system;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.google.protobuf.Duration;
 import io.landfall.api.Faults;
 import io.landfall.api.GroupStatus;
@@ -12,7 +8,6 @@ import io.landfall.client.Landfall;
 import io.landfall.client.Settings;
 import io.landfall.local.Health;
 import io.landfall.local.LocalCluster;
-import io.landfall.local.LocalNode;
 import io.landfall.local.LocalSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,7 +78,8 @@ final class TestCluster implements BeforeAllCallback, AfterEachCallback, AfterAl
             String test = context.getRequiredTestMethod().getName();
             System.err.println(test + " failed at " + Instant.now());
             Path kept = Files.createDirectories(Path.of("target", "node-logs"));
-            Files.writeString(kept.resolve(test + "-status.txt"), statuses().toList().toString());
+            Files.writeString(
+                    kept.resolve(test + "-status.txt"), statuses().toList().toString());
         }
         nodes.members().forEach(nodes::resume);
         nodes.members().forEach(nodes::launch);

@@ -90,8 +90,9 @@ final class CutCalls {
                     .addAllAlso(included.also());
         }
         return request.getFollow()
-                ? response.setCursor(ClusterCursor.atCut(clusterHash, taken.cut.position(), 0)
-                        .toString())
+                ? response.setNumber(taken.cut.number())
+                        .setCursor(ClusterCursor.atCut(clusterHash, taken.cut.position(), 0)
+                                .toString())
                 : response;
     }
 
