@@ -185,11 +185,12 @@ def checks_provisionally(part, key):
 
 
 def latest_reason(loss):
-    """The loss's own reason, unless an attempt with a higher number has run since."""
+    """The loss's own reason, unless a later attempt has run, or any has and this one was resolved unseen."""
     def number(id):
         return int(id[len(name_of(id)) + 1:] or 1)
+    after = 0 if loss.get("reason") == "RESOLVED" else number(loss["id"])
     later = [attempt.get("reason") for attempt in loss.get("fate", {}).get("attempts", [])
-             if number(attempt["id"]) > number(loss["id"]) and attempt.get("reason") not in ("RESOLVED", "OTHER_ATTEMPT")]
+             if number(attempt["id"]) > after and attempt.get("reason") not in ("RESOLVED", "OTHER_ATTEMPT")]
     return later[-1] if later else loss.get("reason")
 
 

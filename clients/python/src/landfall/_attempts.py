@@ -8,7 +8,7 @@ from landfall._clock import ClusterClock, Since
 from landfall._draft import encode
 from landfall._errors import Code, LandfallError, failed_with, is_unanswered
 from landfall._ledger import Ledger, id_for_checks, id_under, is_timed, shortened
-from landfall._name_walk import NameWalk
+from landfall._name_walk import NameWalk, is_lost_for_good
 from landfall._nodes import Nodes
 from landfall._run import BaseTx, Run
 from landfall._settings import Settings
@@ -117,7 +117,7 @@ class Attempts(Generic[TxT]):
         # Nor may staged values be followed for ever: their writers may be giving way to this call's own turns.
         if run.read_provisional_value and (self._losses or any(part.reason in _FAILED_ADDS for part in loss.parts)):
             self._torn_runs += 1
-        if (insert := self._insert_that_would_fail_again(run, loss)) is not None:
+        if not is_lost_for_good(loss) and (insert := self._insert_that_would_fail_again(run, loss)) is not None:
             self._walk.number += 1
             return await self._on_insert_refused(run, tx, insert, loss)
         outcome = await self._walk.on_known(loss)

@@ -1,6 +1,6 @@
 """Walks through a name's IDs, `name`, `name~2` and so on, until the ledger has an outcome for the name.
 
-Invariant: it moves on only once the present ID is known to be lost, and no other attempt holds the name. Each loss is
+Invariant: it moves on only once the present ID is known to be lost, and the ledger advises a retry. Each loss is
 read with its name's fate, so a later call with the same name, which begins at 1 again, finds whichever attempt landed.
 
 Nothing is asked after the deadline. What the ledger has not confirmed by then is reported as pending.
@@ -57,12 +57,14 @@ class NameWalk:
                 return ended
             # The open attempt lost too, so the ledger is asked afresh what this loss means.
             outcome = await self._ledger.resolve(outcome.id, self._deadline)
-        if outcome.outcome == _LOST and (
-            outcome.retryable or outcome.reason == pb.OTHER_ATTEMPT or _has_later_loss(outcome)
-        ):
+        if outcome.outcome != _LOST:
+            return outcome
+        if outcome.retryable:
             self._move_past(outcome)
             return None
-        return outcome
+        if (deciding := self._deciding_id(outcome)) == outcome.id:
+            return outcome
+        return await self.on_known(await self._ledger.resolve(deciding, self._deadline))
 
     async def skip_lost_repairs(self) -> pb.Outcome | None:
         """A booking that was refused stays refused. A partial still needs its repair, so this finds an unused ID."""
@@ -150,6 +152,12 @@ class NameWalk:
         """The final outcome, or a pending one if the deadline comes first."""
         return await self._ledger.resolve(so_far.id, self._deadline) if so_far.outcome == _PENDING else so_far
 
+    def _deciding_id(self, loss: pb.Outcome) -> str:
+        """The attempt whose loss speaks for the name: one that was undone, or else the last that met any data."""
+        ran = [each for each in loss.fate.attempts if each.reason not in (pb.RESOLVED, pb.OTHER_ATTEMPT)]
+        undone = [each for each in ran if each.reason == pb.UNDONE and not self.is_repair]
+        return (undone or ran)[-1].id if ran else loss.id
+
     def _move_past(self, loss: pb.Outcome) -> None:
         """Skips the losses of earlier calls. Unless the advice is to retry, it stops at the last, which decides."""
         lost = len(loss.fate.attempts) + loss.fate.unlisted if loss.fate.state == pb.Fate.LOST else 0
@@ -160,5 +168,6 @@ def _is_name_held(loss: pb.Outcome) -> bool:
     return loss.HasField("fate") and loss.fate.state != pb.Fate.LOST
 
 
-def _has_later_loss(loss: pb.Outcome) -> bool:
-    return bool(loss.fate.attempts) and loss.fate.attempts[-1].id != loss.id
+def is_lost_for_good(loss: pb.Outcome) -> bool:
+    """Whether every attempt is lost, and the ledger advises against another."""
+    return loss.fate.state == pb.Fate.LOST and not loss.retryable

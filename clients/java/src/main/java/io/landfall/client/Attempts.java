@@ -238,7 +238,7 @@ final class Attempts {
      * chance, because it may have made the key from a stale read, such as of the next free number.
      */
     private @Nullable PartOutcome insertThatWouldFailAgain(Outcome.Lost loss, ReadingDraft draft) {
-        PartOutcome insert = draft.blindInsert(loss);
+        PartOutcome insert = NameWalk.isLostForGood(loss) ? null : draft.blindInsert(loss);
         return insert != null && (!draft.readOrCheckedAnything() || !failedInserts.add(insert)) ? insert : null;
     }
 

@@ -1,6 +1,7 @@
 package io.landfall.client;
 
 import io.grpc.Status;
+import io.landfall.api.Attempt;
 import io.landfall.api.Declined;
 import io.landfall.api.Fate.State;
 import io.landfall.api.LockedKey;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Walks through a name's IDs, {@code name}, {@code name~2} and so on, until the ledger has an outcome for the name.
  *
- * <p>Invariant: it moves on only once the present ID is known to be lost, and no other attempt holds the name. Each loss
+ * <p>Invariant: it moves on only once the present ID is known to be lost, and the ledger advises a retry. Each loss
  * is read with its name's fate, so a later call with the same name, which begins at 1 again, finds whichever attempt
  * landed.
  *
@@ -97,12 +98,33 @@ final class NameWalk {
             result.complete(outcome);
         } else if (isNameHeld(loss)) {
             followHolder(loss, next);
-        } else if (loss.retryable() || loss.reason() == Reason.OTHER_ATTEMPT || loss.hasLaterLoss()) {
+        } else if (loss.retryable()) {
             movePast(loss);
             next.run();
-        } else {
+        } else if (decidingId(loss).equals(loss.id())) {
             result.complete(loss);
+        } else {
+            whenFinal(Ledger.pending(decidingId(loss), ""), deciding -> onKnown(deciding, next));
         }
+    }
+
+    /** The attempt whose loss speaks for the name: one that was undone, or else the last that met any data. */
+    private String decidingId(Outcome.Lost loss) {
+        String lastToRun = loss.id();
+        String undone = null;
+        for (Attempt attempt : loss.answer().getFate().getAttemptsList()) {
+            if (attempt.getReason() == Reason.UNDONE && !isRepair) {
+                undone = attempt.getId();
+            } else if (attempt.getReason() != Reason.RESOLVED && attempt.getReason() != Reason.OTHER_ATTEMPT) {
+                lastToRun = attempt.getId();
+            }
+        }
+        return undone == null ? lastToRun : undone;
+    }
+
+    /** Whether every attempt is lost, and the ledger advises against another. */
+    static boolean isLostForGood(Outcome.Lost loss) {
+        return loss.answer().getFate().getState() == State.LOST && !loss.retryable();
     }
 
     /**

@@ -30,14 +30,14 @@ public final class RetryAdvice {
     public static void give(Outcome.Builder loss, Fate fate) {
         boolean isFree = fate.getState() == Fate.State.LOST;
         String cause = cause(loss.getReason());
-        Optional<Attempt> deciding = undone(fate).or(() -> lastToRunAfter(loss.getId(), fate));
-        Optional<Attempt> later = deciding.filter(attempt -> !attempt.getId().equals(loss.getId()));
+        Optional<Attempt> deciding = undone(fate).or(() -> lastToRun(loss, fate));
+        Optional<Attempt> other = deciding.filter(attempt -> !attempt.getId().equals(loss.getId()));
         Reason latest = deciding.map(Attempt::getReason).orElse(loss.getReason());
         loss.setRetryable(isFree && RETRYABLE.contains(latest));
         if (loss.getReason() == Reason.DECLINED) {
             loss.setMessage(cause + "; no attempt of it can land");
         } else if (isFree) {
-            String story = later.map(last -> "this attempt was lost (" + cause + "), and so was '" + last.getId()
+            String story = other.map(last -> "this attempt was lost (" + cause + "), and so was '" + last.getId()
                             + "' (" + cause(latest) + ")")
                     .orElse(cause);
             String next = fate.getNextId().isEmpty() ? "a lower attempt that is unused" : "'" + fate.getNextId() + "'";
@@ -72,10 +72,12 @@ public final class RetryAdvice {
     }
 
     /// An attempt that was resolved unseen, or shut out by another, met no data, and so says nothing about a retry.
-    private static Optional<Attempt> lastToRunAfter(String id, Fate fate) {
+    /// Only those after this loss count, unless it was itself resolved unseen, and would revive a sold-out name.
+    private static Optional<Attempt> lastToRun(Outcome.Builder loss, Fate fate) {
         return fate.getAttemptsList().reversed().stream()
-                .takeWhile(attempt ->
-                        !attempt.getId().equals(id) && !attempt.getId().equals(fate.getName()))
+                .takeWhile(attempt -> loss.getReason() == Reason.RESOLVED
+                        || (!attempt.getId().equals(loss.getId())
+                                && !attempt.getId().equals(fate.getName())))
                 .filter(attempt ->
                         attempt.getReason() != Reason.RESOLVED && attempt.getReason() != Reason.OTHER_ATTEMPT)
                 .findFirst();

@@ -112,14 +112,15 @@ final class AnswersAreWellFormed extends Promise {
         };
     }
 
-    /// The loss's own reason, unless its name is free and an attempt with a higher number has run since.
+    /// The loss's own reason, unless its name is free and an attempt with a higher number has run since. For an ID
+    /// that was resolved unseen, one with a lower number counts too.
     private static Reason latestReason(Outcome loss) {
         Reason latest = loss.getReason();
         boolean isExplained = latest != Reason.NO_ACTIONS && latest != Reason.REASON_UNSPECIFIED;
         if (isExplained && loss.getFate().getState() == Fate.State.LOST) {
             for (Attempt attempt : loss.getFate().getAttemptsList()) {
                 boolean ran = attempt.getReason() != Reason.RESOLVED && attempt.getReason() != Reason.OTHER_ATTEMPT;
-                if (ran && number(attempt.getId()) > number(loss.getId())) {
+                if (ran && (loss.getReason() == Reason.RESOLVED || number(attempt.getId()) > number(loss.getId()))) {
                     latest = attempt.getReason();
                 }
             }
