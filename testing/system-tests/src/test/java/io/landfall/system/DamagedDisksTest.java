@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,11 @@ class DamagedDisksTest {
 
     private final LocalCluster nodes = cluster.nodes();
     private final Path data = nodes.data(VICTIM);
+
+    @BeforeEach
+    void expectDamage() {
+        nodes.expectDamage(VICTIM);
+    }
 
     @Test
     void aTornLogTailIsRepairedWithoutHelp() throws IOException {

@@ -49,7 +49,7 @@ class RecordedClustersTest {
                     assertThat(nodes.data(node).resolve("set-aside")).doesNotExist();
                 }
             } finally {
-                nodes.destroy();
+                NodeLogs.collectAndDestroy(nodes);
             }
         }
     }
@@ -88,7 +88,7 @@ class RecordedClustersTest {
                     .succeeded();
             assertAnswers(new Http(nodes.node(0).api()), recorded);
         } finally {
-            nodes.destroy();
+            NodeLogs.collectAndDestroy(nodes);
         }
     }
 
