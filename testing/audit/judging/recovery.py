@@ -98,9 +98,9 @@ def five_voters_again(record):
 
 @promise
 def stays_up(record):
-    """A node stops only when it is told to."""
+    """A node stops only when it is told to, and finds no damage that nobody did."""
     for note in record.notes("stopped_by_themselves"):
-        yield expect(not note["stopped_by_themselves"], "a node stopped by itself", note)
+        yield expect(not note["stopped_by_themselves"], "a node stopped by itself, or found damage", note)
 
 
 @promise

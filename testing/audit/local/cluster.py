@@ -14,6 +14,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from local.mishaps import mishaps_in
 from local.network import MOST_NODES, Network
 
 FOUNDERS = 5
@@ -37,6 +38,7 @@ class Cluster:
         self.authority, self.token_ids = None, {}
         self.environment = {"LANDFALL_NODE_JAVA_OPTS": SMALL_JVM, **os.environ}
         self.stopped_by_themselves, self.stops = [], []
+        self.rotten = set()  # The nodes whose files have been damaged on purpose.
         self.preloaded, self.loops = [], {}
         self.ids = list(range(FOUNDERS))
 
@@ -128,6 +130,8 @@ class Cluster:
         """Starts a stopped node's folder on another machine, which has no note of it."""
         self.forget_memory(node)
         self.data(node).rename(self.data(self.started))
+        if node in self.rotten:
+            self.rotten.add(self.started)
         return self.start_another((), self.ids[node])
 
     def start_another(self, options, id=None):
@@ -172,6 +176,9 @@ class Cluster:
             death = {"node": node, "pid": process.pid, "code": process.poll()}
             if death["code"] is not None and death not in self.stopped_by_themselves:
                 self.stopped_by_themselves.append(death)
+            for line in [] if node in self.rotten else mishaps_in(self.output(node)):
+                if (mishap := {"node": node, "logged": line}) not in self.stopped_by_themselves:
+                    self.stopped_by_themselves.append(mishap)
 
     def forget_memory(self, *nodes):
         """What a reboot does to the note that a node keeps in /dev/shm. Unsynced writes survive, though."""

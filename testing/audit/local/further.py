@@ -50,6 +50,7 @@ class FurtherFaults(FaultsAndMoves):
             await asyncio.to_thread(unsynced.lose, self.cluster.undo(node), self.random, self.random.random() < 0.5)
             done.append("power cut")
         if may_go_bad and self.random.random() < 0.6:
+            self.cluster.rotten.add(node)
             done.append(rot.spoil(self.cluster.data(node), self.random))
         elif may_go_bad and self.cluster.data(node).exists():
             old = self.cluster.old_disk(node).exists()

@@ -6,6 +6,7 @@ import io.landfall.checker.Findings;
 import io.landfall.local.ClusterException;
 import io.landfall.local.LocalCluster;
 import io.landfall.local.LocalNode;
+import io.landfall.local.Mishaps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +25,7 @@ final class Nodes {
     private final Run run;
     private final LocalCluster cluster;
     private final Findings staysUp;
+    private final Set<String> mishaps = ConcurrentHashMap.newKeySet();
     private final Set<Integer> killed = ConcurrentHashMap.newKeySet();
     private final Set<Integer> dead = ConcurrentHashMap.newKeySet();
     private final Set<Integer> paused = ConcurrentHashMap.newKeySet();
@@ -38,7 +40,7 @@ final class Nodes {
     Nodes(Run run, LocalCluster cluster) {
         this.run = run;
         this.cluster = cluster;
-        staysUp = run.promise("stays-up", "No node stops unless it is killed.");
+        staysUp = run.promise("stays-up", "No node stops unless it is killed, or finds damage that nobody did.");
     }
 
     static Faults stall(Faults.Stall.Step step, List<String> collections) {
@@ -183,11 +185,15 @@ final class Nodes {
     /// Kills the node, spoils its disk and starts it.
     synchronized void damage(int node, Runnable harm) {
         kill(List.of(node));
+        cluster.expectDamage(node);
         harm.run();
         restart();
     }
 
     synchronized void noticeExits() {
+        for (String mishap : Mishaps.of(cluster)) {
+            staysUp.require(!mishaps.add(mishap), "%s", mishap);
+        }
         for (int node : all()) {
             if (!killed.contains(node)) {
                 String lastWords = "";

@@ -133,6 +133,7 @@ final class StoreRot {
     }
 
     private void rot(int node, String collection) {
+        cluster.expectDamage(node);
         int flips = 0;
         for (Path table : tables(node)) {
             int position = content(table).indexOf(marker(collection));
@@ -146,6 +147,7 @@ final class StoreRot {
     }
 
     private void rotEveryFile(int node) {
+        cluster.expectDamage(node);
         run.note("rot in every file of the store on " + node);
         Disks.filesIn(cluster.data(node).resolve("state")).stream()
                 .filter(file -> file.toFile().length() > 0)
