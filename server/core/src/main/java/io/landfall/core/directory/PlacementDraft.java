@@ -25,18 +25,25 @@ final class PlacementDraft {
     final GroupReports groupReports;
 
     private final HeapCapacity heaps;
+    private final RestartedNodes restarted;
     private final Catalog catalog;
     private final List<Group> groups;
     private final List<ReplicaCounts> shares = new ArrayList<>();
     private final Map<Integer, SortedMap<Integer, Group>> byCell = new HashMap<>();
 
     PlacementDraft(
-            Catalog catalog, CellPlanner cells, NodeLiveness liveness, GroupReports groupReports, HeapCapacity heaps) {
+            Catalog catalog,
+            CellPlanner cells,
+            NodeLiveness liveness,
+            GroupReports groupReports,
+            HeapCapacity heaps,
+            RestartedNodes restarted) {
         this.catalog = catalog;
         this.cells = cells;
         this.liveness = liveness;
         this.groupReports = groupReports;
         this.heaps = heaps;
+        this.restarted = restarted;
         groups = new ArrayList<>(catalog.groups());
         for (Kind _ : Kind.values()) {
             shares.add(new ReplicaCounts(catalog.nodes(), List.of()));
@@ -162,10 +169,14 @@ final class PlacementDraft {
         return cells.byNumber().getOrDefault(cell, List.of());
     }
 
-    /// The cells whose nodes all answer. Only those are evened out.
+    boolean mayBeGivenGroups(Node node) {
+        return liveness.isHeard(node) && !restarted.mayLackItsDisk(node.id(), catalog);
+    }
+
+    /// The cells whose nodes may all be given groups. Only those are evened out.
     List<Integer> healthyCells() {
         return cells.byNumber().keySet().stream()
-                .filter(cell -> nodesOf(cell).stream().allMatch(liveness::isHeard))
+                .filter(cell -> nodesOf(cell).stream().allMatch(this::mayBeGivenGroups))
                 .toList();
     }
 

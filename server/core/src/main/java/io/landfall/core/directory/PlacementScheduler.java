@@ -32,6 +32,7 @@ final class PlacementScheduler {
     private final NodeLiveness liveness;
     private final GroupReports groupReports;
     private final HeapCapacity heaps;
+    private final RestartedNodes restarted;
     private final RetainedVoters retainedVoters;
     private final MoveHysteresis hysteresis;
     private final LeaderPlacer leaders;
@@ -71,6 +72,7 @@ final class PlacementScheduler {
         liveness = new NodeLiveness(settings, startNanos);
         groupReports = new GroupReports(settings, catalog.version());
         retainedVoters = new RetainedVoters(settings, startNanos);
+        restarted = new RestartedNodes(catalog);
         heaps = new HeapCapacity(settings);
         catalog.heaps().forEach(heaps::assume);
         nowNanos = startNanos;
@@ -162,14 +164,21 @@ final class PlacementScheduler {
     }
 
     /// The group to create, unless too few of its founders could elect a leader without waiting for the others,
-    /// or one is not known to have room.
+    /// or are known to have their own disks, or one is not known to have room.
     ///
     /// @param hasKnownRun whether the catalog's run of that node is its present one
     Optional<Group> plan(String name, Predicate<Integer> hasKnownRun) {
         Group group = place(name, hasKnownRun);
-        boolean canBeBorn = group.members().stream().filter(hasKnownRun).count() >= majority()
+        boolean canBeBorn = group.members().stream()
+                                .filter(hasKnownRun.and(this::hasItsDisk))
+                                .count()
+                        >= majority()
                 && group.members().stream().map(catalog.nodes()::get).noneMatch(isFullForNewGroups());
         return canBeBorn ? Optional.of(group) : Optional.empty();
+    }
+
+    private boolean hasItsDisk(int node) {
+        return !restarted.mayLackItsDisk(node, catalog);
     }
 
     /// The best spread five may need a full node. Any five with room will do then, if they keep what is promised.
@@ -192,7 +201,8 @@ final class PlacementScheduler {
 
     private Group placeAmong(
             Map<Integer, List<Node>> candidates, String name, Predicate<Integer> hasKnownRun, Predicate<Node> isFull) {
-        Predicate<Node> isAble = node -> !liveness.isSilent(node) && hasKnownRun.test(node.id());
+        Predicate<Node> isAble =
+                node -> !liveness.isSilent(node) && hasKnownRun.test(node.id()) && hasItsDisk(node.id());
         // A node that answers is no use as a home if too few of the five that its cell would give do, or one is full.
         Map<Integer, Boolean> canElect = new HashMap<>();
         candidates.forEach((number, cell) -> {
@@ -234,6 +244,9 @@ final class PlacementScheduler {
         hasNews |= !missed.isEmpty();
         hasNews |= leaders.reported(node, report.condition());
         hasNews |= groupReports.take(report, catalog.groups().size());
+        for (ToDirectory.Report.Led led : report.groups()) {
+            Optional.ofNullable(catalog.group(led.group())).ifPresent(restarted::reportedALeader);
+        }
         hasNews |= catalog.nodes().get(node).state() == Node.State.ABSENT;
         boolean weighs = nowNanos - weighedNanos >= settings.periodNanos() * 9 / 10;
         if (weighs || (hasNews && nowNanos - lookedNanos >= BETWEEN_LOOKS_NANOS)) {
@@ -270,7 +283,7 @@ final class PlacementScheduler {
             weighedNanos = nowNanos;
             hysteresis.nextWeighing();
         }
-        PlacementDraft draft = new PlacementDraft(catalog, cells, liveness, groupReports, heaps);
+        PlacementDraft draft = new PlacementDraft(catalog, cells, liveness, groupReports, heaps, restarted);
         CellAssigner cellAssigner = new CellAssigner(draft, hysteresis);
         ReplicaBalancer replicaBalancer = new ReplicaBalancer(draft, scanner, settings.movesPerNode());
         cellAssigner.adoptStrays();
@@ -304,7 +317,7 @@ final class PlacementScheduler {
     }
 
     private void placeLeaders() {
-        PlacementDraft draft = new PlacementDraft(catalog, cells, liveness, groupReports, heaps);
+        PlacementDraft draft = new PlacementDraft(catalog, cells, liveness, groupReports, heaps, restarted);
         leaders.place(draft);
         decide(draft.changes());
     }
@@ -355,6 +368,8 @@ final class PlacementScheduler {
                     && !old.members().equals(group.members())) {
                 groupReports.membersChanged(group.id(), catalog.version());
                 metrics.accept(Metric.MEMBER_SWAPPED);
+            } else if (event instanceof Catalog.Run run) {
+                restarted.beganRun(run.node(), catalog);
             }
         }
         log.accept(events);

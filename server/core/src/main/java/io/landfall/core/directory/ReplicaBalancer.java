@@ -280,7 +280,7 @@ final class ReplicaBalancer {
     }
 
     private boolean hasRoom(Node node) {
-        return draft.liveness.isHeard(node)
+        return draft.mayBeGivenGroups(node)
                 && arriving.getOrDefault(node.id(), 0) < movesPerNode
                 && !draft.isFull(node);
     }
