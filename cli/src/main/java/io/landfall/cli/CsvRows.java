@@ -78,16 +78,18 @@ final class CsvRows {
     }
 
     private static List<CsvRows> withHeader(RowFile file, char separator, Set<String> needed) throws IOException {
+        List<CsvRows> readings = new ArrayList<>();
         try (CsvReader<CsvRecord> records =
                 open(file, CsvReader.builder().fieldSeparator(separator).allowUnclosedQuote(true))) {
-            return records.stream()
+            records.stream()
                     .limit(MOST_ROWS_TO_HEADER)
                     .map(header -> new CsvRows(separator, header))
                     .filter(reading -> reading.places.keySet().containsAll(needed))
-                    .toList();
+                    .forEach(readings::add);
         } catch (CsvParseException _) {
-            return List.of();
+            // If a header came first and this is its separator, reading the rows names the line.
         }
+        return readings;
     }
 
     private static CsvReader<CsvRecord> open(RowFile file, CsvReader.CsvReaderBuilder dialect) throws IOException {

@@ -107,6 +107,7 @@ class RowFilesTest {
                 .matches(".*line 4: the key 'a' is also in .*line 2");
         assertThat(dryRun("key,value\na,1\n\nb,\"2\nc,3\n").getFirst())
                 .contains("line 4: a quoted cell is never closed");
+        assertThat(dryRun("key,value\na,\"1\"x\nb,2\n").getFirst()).contains("line 2: a quoted cell");
         assertThat(dryRun("a,1\nb,2\n").getFirst()).contains("no header with the columns [key]");
         assertThat(dryRun("key,a,A\nb,2,3\n").getFirst()).contains("line 1: two columns have the same name");
         assertThat(dryRun("{\"key\":\"a\"}\n{\"key\":\"b\"\n{\"key\":\"c\"}").getFirst())
