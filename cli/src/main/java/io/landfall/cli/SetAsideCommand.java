@@ -36,12 +36,16 @@ final class SetAsideCommand implements Callable<Integer> {
                         + " its group is a collection.");
             } else if (!copy.isCollection()) {
                 errors.println("landfall: this is not a copy of a collection, so it has no changes to show");
+            } else if (copy.prunedThrough() > 0) {
+                errors.println("landfall: the changes up to revision " + copy.prunedThrough()
+                        + " had been pruned, and are not shown. The file still holds the keys that they wrote.");
             }
+            copy.holes().forEach(hole -> errors.println("landfall: this copy is damaged, and lacks " + hole));
             if (copy.hasLaterEntries()) {
                 errors.println("landfall: the file holds later log entries that had not been applied."
                         + " They are not shown, and may have been confirmed.");
             }
-            return copy.isCollection() ? 0 : 1;
+            return copy.isCollection() && copy.holes().isEmpty() ? 0 : 1;
         }
     }
 }

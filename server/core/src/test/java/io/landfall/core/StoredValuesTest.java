@@ -1,5 +1,6 @@
 package io.landfall.core;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.collection.CollectionReplica;
@@ -7,6 +8,7 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToCollection.Step.Verb;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
 import io.landfall.core.model.Action;
 import io.landfall.core.model.Change;
 import io.landfall.core.model.KeyState;
@@ -35,6 +37,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredValuesTest {
     private static final Retention TEN_SECONDS = new Retention(Retention.FOR_EVER, 10_000, 0);
     private static final int[] SIZES = {0, 47, 48, 200, 480, 500, 520, 5_000, 20_000};
+
+    private static final int DISPLACED = 0;
+    private static final int COMMITS = 1;
 
     private final Rig rig = new Rig(20, CollectionReplica::new);
     private final List<Change> changes = new ArrayList<>();
@@ -71,6 +76,65 @@ class StoredValuesTest {
         rig.reload();
         assertChangesAfter(0);
         assertKeys();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void membersWithDifferentHolesHealEachOther(int seed) {
+        StoredValuesTest other = new StoredValuesTest();
+        random = new SplittableRandom(seed);
+        for (int step = 1; step <= 200; step++) {
+            commitAnything();
+            other.commit(
+                    new String(changes.getLast().transaction().array(), UTF_8),
+                    changes.getLast().writes());
+            (random.nextBoolean() ? rig : other.rig).pass(random.nextInt(4) == 0 ? 1_000 : 0);
+        }
+        rig.members.addAll(List.of(_ -> null, other.rig::answerLocally));
+        other.rig.members.add(rig::answerLocally);
+        lose(DISPLACED, 0, 60);
+        lose(COMMITS, 40, 80);
+        lose(COMMITS, 180, 201);
+        other.lose(COMMITS, 120, 140);
+
+        assertChangesAfter(70);
+        assertChangesAfter(0);
+        other.assertChangesAfter(0);
+        rig.members.clear();
+        rig.reload();
+        assertChangesAfter(0);
+    }
+
+    @Test
+    void aPageEndsBeforeAHoleWhichIsCalledLostOnlyIfEveryMemberLacksIt() {
+        for (int step = 0; step < 9; step++) {
+            commitAnything();
+            rig.pass(1_000);
+        }
+        lose(COMMITS, 4, 8);
+        Message inTheHole = new ToCollection.ListChanges(3, 50, false);
+
+        assertThat(ask(new ToCollection.ListChanges(0, 50, false)))
+                .isEqualTo(new ToGateway.Changes(9, changes.subList(0, 3)));
+        rig.members.add(_ -> new ToGateway.Missing(4, 5, false));
+        assertThat(ask(inTheHole)).isEqualTo(new ToGateway.Missing(4, 5, true));
+        assertThat(ask(new ToGroup.CopyLog(3, 50))).isEqualTo(new ToGateway.Missing(4, 5, true));
+        assertThat(ask(new ToCollection.FetchChanges(3, 6, true))).isEqualTo(new ToGateway.Missing(4, 5, true));
+        rig.members.add(_ -> null);
+        assertThat(ask(inTheHole)).isEqualTo(new ToGateway.Missing(4, 5, false));
+        assertChangesAfter(7);
+        assertKeys();
+    }
+
+    /// Deletes the history's rows of one kind, from a revision up to but not including another.
+    private void lose(int kind, long from, long to) {
+        rig.pass(1_000);
+        int before = rig.count(GroupRows.Table.HISTORY);
+        rig.deleteRange(
+                GroupRows.Table.HISTORY,
+                new Encoder().number(kind).fixed(from).toArray(),
+                new Encoder().number(kind).fixed(to).toArray());
+        assertThat(rig.count(GroupRows.Table.HISTORY)).isLessThan(before);
     }
 
     @Test

@@ -106,8 +106,7 @@ public final class Node implements NodeService {
                 settings.balancing(),
                 catalog.founded(),
                 clusterClock::nowMicros,
-                (loop, submit, outcome) -> gateways.get(loop)
-                        .submitOwn(catalog.get().shardOf(submit.header().id().name()), submit, outcome));
+                new GatewayRequests(gateways, catalog));
         isAlone = identity.isAlone();
         groups = isAlone
                 ? SoloGroups.start(

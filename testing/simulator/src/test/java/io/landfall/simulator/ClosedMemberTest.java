@@ -3,12 +3,16 @@ package io.landfall.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.directory.Catalog;
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.TransactionOutcome;
 import io.landfall.replication.StateMachine;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.TenantNumbers;
 import io.landfall.server.common.NodeSettings;
 import io.landfall.server.group.LocalGroups;
+import io.landfall.server.group.OwnRequests;
 import io.landfall.server.messaging.DetourRouter;
 import io.landfall.server.messaging.InjectedStalls;
 import io.landfall.server.messaging.LeaderCache;
@@ -21,7 +25,9 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ClosedMemberTest {
@@ -72,6 +78,13 @@ class ClosedMemberTest {
                 settings.balancing(),
                 CATALOG,
                 process::wallMicros,
-                (_, _, _) -> {});
+                new OwnRequests() {
+                    @Override
+                    public void submit(int on, ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {}
+
+                    @Override
+                    public void askMember(
+                            int on, int group, int node, Message request, Consumer<@Nullable Message> answer) {}
+                });
     }
 }

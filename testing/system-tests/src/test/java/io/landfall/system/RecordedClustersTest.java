@@ -1,7 +1,5 @@
 package io.landfall.system;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.landfall.local.FreePorts;
 import io.landfall.local.LocalCluster;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -34,24 +31,12 @@ class RecordedClustersTest {
         Path recorded = dir.resolve("answers.jsonl");
         assertThat(recorded).content().contains("PARTIAL", "LOST", "half-landed", "state-staged");
 
-        // A recording has its own ports and cluster ID, so other runs on this machine take turns with it.
-        Path turn =
-                Path.of("/tmp", "landfall-" + System.getProperty("user.name") + "-" + archive.getFileName() + ".lock");
-        try (FileChannel lock = FileChannel.open(turn, CREATE, WRITE)) {
-            lock.lock();
-            LocalCluster nodes = LocalCluster.open(dir);
-            try {
-                nodes.setSettings(nodes.settings().withJvmOptions("-XX:TieredStopAtLevel=1", "-ea:io.landfall..."));
-                nodes.members().forEach(nodes::forgetPosition);
-                nodes.up();
-                assertAnswers(new Http(nodes.node(0).api()), recorded);
-                for (int node : nodes.members()) {
-                    assertThat(nodes.data(node).resolve("set-aside")).doesNotExist();
-                }
-            } finally {
-                NodeLogs.collectAndDestroy(nodes);
+        RecordedCluster.run(archive, dir, nodes -> {
+            assertAnswers(new Http(nodes.node(0).api()), recorded);
+            for (int node : nodes.members()) {
+                assertThat(nodes.data(node).resolve("set-aside")).doesNotExist();
             }
-        }
+        });
     }
 
     @ParameterizedTest

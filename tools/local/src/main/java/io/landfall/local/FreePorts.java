@@ -22,8 +22,8 @@ public final class FreePorts {
     private static final int USUAL_NODES = 16;
     private static final int MOST_NODES = 99;
 
-    /// The range of the clusters that are recorded for tests. Their folders name their addresses.
-    private static final int RECORDED = 10_800;
+    /// The ranges of the clusters that are recorded for tests. Their folders name their addresses.
+    private static final List<Integer> RECORDED = List.of(3_800, 10_800);
 
     /// A range's last port stays bound until this process ends, which keeps other processes from picking the range.
     private static final List<ServerSocket> claims = new ArrayList<>();
@@ -38,7 +38,7 @@ public final class FreePorts {
         int start = ThreadLocalRandom.current().nextInt(ranges);
         for (int i = 0; i < ranges; i++) {
             int base = first + (start + i) % ranges * RANGE;
-            if (base != RECORDED && claim(base, MOST_NODES)) {
+            if (RECORDED.stream().allMatch(recorded -> Math.abs(base - recorded) >= RANGE) && claim(base, MOST_NODES)) {
                 return base;
             }
         }

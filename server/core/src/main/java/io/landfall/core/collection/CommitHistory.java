@@ -38,6 +38,7 @@ final class CommitHistory {
     private final UnsavedRecords unsaved;
     private final SizeLimits sizes;
 
+    private final long lastSuspect;
     private long revision;
 
     /// The commits after this one are all in the fresh part of [#unsaved].
@@ -48,6 +49,7 @@ final class CommitHistory {
         unsaved = new UnsavedRecords(spares);
         revision = revision(saved);
         takenThrough = revision;
+        lastSuspect = lastSuspect(saved);
     }
 
     long revision() {
@@ -79,7 +81,7 @@ final class CommitHistory {
         long savedThrough = takenThrough;
         List<Encoder> taken = unsaved.take();
         takenThrough = revision;
-        byte[] revisionRow = new Encoder().number(revision).toArray();
+        byte[] revisionRow = new Encoder().number(revision).number(lastSuspect).toArray();
         return rows -> {
             HistoryRows.save(taken, savedThrough, prunedThrough, sizes, rows);
             rows.put(GroupRows.Table.STATE, REVISION_ROW.array(), revisionRow);
@@ -95,6 +97,19 @@ final class CommitHistory {
         return row == null ? 0 : new Decoder(row).number();
     }
 
+    /// The last revision that was stored in a format up to 9, for the [HistoryScrubber]. Those formats do not record
+    /// it.
+    static long lastSuspect(GroupRows.View rows) {
+        byte[] row = rows.get(GroupRows.Table.STATE, REVISION_ROW.array());
+        if (row == null) {
+            return 0;
+        }
+        Decoder in = new Decoder(row);
+        long revision = in.number();
+        return in.hasMore() ? in.number() : revision;
+    }
+
+    /// A page ends before a hole, and one that would begin in a hole is [ToGateway.Missing].
     static ToGateway changes(GroupRows.View rows, ToCollection.ListChanges request, SizeLimits sizes) {
         long prunedThrough = new RevisionAges(rows).prunedThrough();
         if (request.after() < prunedThrough) {
@@ -102,11 +117,17 @@ final class CommitHistory {
         }
         List<Change> changes = new ArrayList<>();
         PageBudget budget = new PageBudget(request.limit(), sizes);
-        if (request.detail()) {
-            HistoryRows.scanInDetail(
-                    rows, request.after(), prunedThrough, sizes, change -> add(change, changes, budget));
-        } else {
-            HistoryRows.scan(rows, request.after(), change -> add(change, changes, budget));
+        try {
+            if (request.detail()) {
+                HistoryRows.scanInDetail(
+                        rows, request.after(), prunedThrough, sizes, change -> add(change, changes, budget));
+            } else {
+                HistoryRows.scan(rows, request.after(), change -> add(change, changes, budget));
+            }
+        } catch (HistoryHole hole) {
+            if (changes.isEmpty()) {
+                return new ToGateway.Missing(hole.first, hole.last, false);
+            }
         }
         return new ToGateway.Changes(revision(rows), changes);
     }

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -118,8 +119,10 @@ final class HistoryRows {
     }
 
     /// Visits the commits after a revision, which must not be pruned, until the visitor returns false.
+    ///
+    /// @throws HistoryHole at the first that is missing
     static void scan(GroupRows.View rows, long after, Predicate<Change> visitor) {
-        rows.scan(HISTORY, key(COMMITS, after + 1), (key, row) -> read(key, row, rows, after, visitor));
+        scanRows(rows, after, (key, row) -> read(key, row, rows, after, visitor));
     }
 
     /// The same, with what each key held before.
@@ -127,22 +130,93 @@ final class HistoryRows {
             GroupRows.View rows, long after, long prunedThrough, SizeLimits sizes, Predicate<Change> visitor) {
         Consumer<PriorValues> lookUp = priors -> priors.lookUp(
                 (revision, keys) -> revision <= prunedThrough ? List.of() : writesAt(rows, revision, keys), sizes);
-        rows.scan(
-                HISTORY,
-                key(COMMITS, after + 1),
-                (key, row) -> read(key, row, rows, after, _ -> true, lookUp, visitor));
+        scanRows(rows, after, (key, row) -> read(key, row, rows, after, _ -> true, lookUp, visitor));
     }
 
+    /// Finds none in a hole, which must not keep readers from the changes after it.
     private static List<Change.Write> writesAt(GroupRows.View rows, long revision, Set<Bytes> keys) {
         List<Change.Write> found = new ArrayList<>();
-        rows.scan(
-                HISTORY,
-                key(COMMITS, revision),
-                (key, row) -> read(key, row, rows, revision - 1, keys::contains, null, change -> {
-                    found.addAll(change.writes());
-                    return false;
-                }));
-        return found;
+        try {
+            scanRows(
+                    rows,
+                    revision - 1,
+                    (key, row) -> read(key, row, rows, revision - 1, keys::contains, null, change -> {
+                        found.addAll(change.writes());
+                        return false;
+                    }));
+            return found;
+        } catch (HistoryHole _) {
+            return List.of();
+        }
+    }
+
+    /// Each row that it visits follows the last without a gap, up to the collection's revision.
+    private static void scanRows(GroupRows.View rows, long after, BiPredicate<byte[], byte[]> visitor) {
+        long[] reached = {after};
+        rows.scan(HISTORY, key(COMMITS, after + 1), (key, row) -> {
+            if (firstRevision(row) - 1 > reached[0]) {
+                throw new HistoryHole(reached[0] + 1, firstRevision(row) - 1);
+            }
+            boolean wantsMore = visitor.test(key, row);
+            reached[0] = wantsMore ? new Decoder(key, 1, key.length).fixed() : Long.MAX_VALUE;
+            return wantsMore;
+        });
+        long revision = CommitHistory.revision(rows);
+        if (reached[0] < revision) {
+            throw new HistoryHole(reached[0] + 1, revision);
+        }
+    }
+
+    private static long firstRevision(byte[] row) {
+        return new Decoder(row).number();
+    }
+
+    /// Stores what the rows lack of the first of these changes, and of those after it in the same hole. Returns the
+    /// revision of the last of them.
+    ///
+    /// @param changes one after another, with what their keys held before
+    static long fill(List<Change> changes, GroupRows.View rows, GroupRows.Writer out) {
+        long[] nextStored = {CommitHistory.revision(rows) + 1};
+        rows.scan(HISTORY, key(COMMITS, changes.getFirst().revision()), (_, row) -> {
+            nextStored[0] = firstRevision(row);
+            return false;
+        });
+        List<Change> lacking = changes.stream()
+                .takeWhile(change -> change.revision() < nextStored[0])
+                .toList();
+        if (lacking.isEmpty()) {
+            fillDisplaced(changes.getFirst(), out);
+            return changes.getFirst().revision();
+        }
+        lacking.forEach(change -> out.put(HISTORY, key(COMMITS, change.revision()), wholeRow(change)));
+        return lacking.getLast().revision();
+    }
+
+    private static void fillDisplaced(Change change, GroupRows.Writer out) {
+        Encoder row = new Encoder();
+        for (Change.Write write : change.writes()) {
+            if (WriteMetadata.mayBeLeftOut(write.value())) {
+                KeyRows.writeRow(write.key(), change.state(write), true, row.clear());
+                out.put(HISTORY, displacedKey(change.revision(), write.key()), row);
+            }
+        }
+    }
+
+    /// A row of one commit, which leaves nothing out.
+    private static Encoder wholeRow(Change change) {
+        Encoder row = new Encoder().number(change.revision());
+        byte[] id = change.transaction().array();
+        ShortIds.write(id, 0, id.length, row);
+        for (Change.Write write : change.writes()) {
+            writeWholeKey(write.key().array(), 0, write.key().array().length, row);
+            if (write.delta() != null) {
+                row.number(DELTA).signed(write.delta());
+            } else if (write.before() != null) {
+                PriorValues.noteHeld(write.before(), row);
+            }
+            write.value().write(row);
+        }
+        return row.number(END_OF_WRITES);
     }
 
     /// As [#scan], for one row. Says whether the visitor wants more.
@@ -206,7 +280,7 @@ final class HistoryRows {
             state = KeyRows.state(key, rows.get(HISTORY, displacedKey(revision, key)));
         }
         if (state.revision() != revision) {
-            throw new IllegalStateException("the rows lack the value that revision " + revision + " gave " + key);
+            throw new HistoryHole(revision, revision);
         }
         return state.value();
     }
@@ -214,7 +288,7 @@ final class HistoryRows {
     /// A key starts with twice its stored length, plus 2, plus 1 if the ID was cut out of it. Then comes that place.
     private static void writeKey(AppliedCommits write, int idInKey, Encoder out) {
         if (idInKey < 0) {
-            out.number(2L * write.keyBytes + 2).raw(write.bytes, write.keyAt, write.keyBytes);
+            writeWholeKey(write.bytes, write.keyAt, write.keyBytes, out);
         } else {
             int afterId = idInKey + write.idBytes;
             out.number(2L * (write.keyBytes - write.idBytes) + 3)
@@ -222,6 +296,10 @@ final class HistoryRows {
                     .raw(write.bytes, write.keyAt, idInKey)
                     .raw(write.bytes, write.keyAt + afterId, write.keyBytes - afterId);
         }
+    }
+
+    private static void writeWholeKey(byte[] bytes, int at, int length, Encoder out) {
+        out.number(2L * length + 2).raw(bytes, at, length);
     }
 
     private static Bytes readKey(int head, Decoder in, byte[] id) {

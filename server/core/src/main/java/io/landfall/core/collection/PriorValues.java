@@ -48,10 +48,14 @@ final class PriorValues {
         if (prior.revision() == 0) {
             noteAbsent(out);
         } else if (prior.value().size() <= MOST_HELD_BYTES && !KeyRows.isElsewhere(prior)) {
-            prior.value().write(out.number(HELD));
+            noteHeld(prior.value(), out);
         } else {
             out.number(WAS_WRITTEN_AT).number(prior.revision());
         }
+    }
+
+    static void noteHeld(Value prior, Encoder out) {
+        prior.write(out.number(HELD));
     }
 
     static void noteAbsent(Encoder out) {

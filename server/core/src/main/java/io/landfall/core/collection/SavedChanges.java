@@ -1,8 +1,11 @@
 package io.landfall.core.collection;
 
+import io.landfall.core.message.ToGateway;
 import io.landfall.core.model.Change;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.RevisionAges;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /// Finds a collection's changes in its rows, for tools that have no replica.
@@ -14,12 +17,22 @@ public final class SavedChanges {
         return rows.get(GroupRows.Table.STATE, CommitHistory.REVISION_ROW.array()) != null;
     }
 
-    /// All that have not been pruned, oldest first.
-    public static void forEach(GroupRows.View rows, Consumer<Change> visitor) {
-        HistoryRows.scan(rows, new RevisionAges(rows).prunedThrough(), change -> {
-            visitor.accept(change);
-            return true;
-        });
+    /// All that have not been pruned, oldest first. Returns the holes among them.
+    public static List<ToGateway.Missing> forEach(GroupRows.View rows, Consumer<Change> visitor) {
+        List<ToGateway.Missing> holes = new ArrayList<>();
+        for (long after = new RevisionAges(rows).prunedThrough();
+                ;
+                after = holes.getLast().last()) {
+            try {
+                HistoryRows.scan(rows, after, change -> {
+                    visitor.accept(change);
+                    return true;
+                });
+                return holes;
+            } catch (HistoryHole hole) {
+                holes.add(new ToGateway.Missing(hole.first, hole.last, false));
+            }
+        }
     }
 
     /// Those in a row of [GroupRows.Table#HISTORY] that the latest save has written.

@@ -87,6 +87,8 @@ public final class MessageCodec {
             new Kind(108, ToLedger.BackedUp.class, in -> new ToLedger.BackedUp(in.number())),
             new Kind(109, ToLedger.NextCut.class, in -> new ToLedger.NextCut(in.number(), in.integer(), in.integer())),
             new Kind(110, ToCollection.FetchChanges.class, ToCollection.FetchChanges::read),
+            new Kind(120, ToCollection.ShareChanges.class, ToCollection.ShareChanges::read),
+            new Kind(121, ToGateway.Missing.class, in -> new ToGateway.Missing(in.number(), in.number(), in.flag())),
             new Kind(47, ToGateway.Cancel.class, _ -> new ToGateway.Cancel()),
             new Kind(48, ToGateway.Saturated.class, ToGateway.Saturated::read),
             new Kind(49, ToLedger.Blocked.class, ToLedger.Blocked::read),

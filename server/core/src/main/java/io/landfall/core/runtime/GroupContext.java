@@ -5,7 +5,9 @@ import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.wire.Bytes;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// All that a group's member has of the outside world. Everything, callbacks too, runs on the group's one thread.
 public interface GroupContext {
@@ -70,6 +72,19 @@ public interface GroupContext {
     default void submit(ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {
         throw new UnsupportedOperationException("this group is in no cluster");
     }
+
+    /// The nodes of this group's other members.
+    default List<Integer> otherMembers() {
+        return List.of();
+    }
+
+    /// Asks one of those, as a gateway would. The answer is null if none comes within a few seconds.
+    default void askMember(int node, Message request, Consumer<@Nullable Message> answer) {
+        throw new UnsupportedOperationException("this group is in no cluster");
+    }
+
+    /// Tells the operator of something about this group.
+    default void warn(String what) {}
 
     /// Changes whenever the group's leader may have, so that what was sent to it should be sent again.
     int route(int group);

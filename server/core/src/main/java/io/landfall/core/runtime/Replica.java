@@ -153,7 +153,15 @@ public abstract class Replica {
     }
 
     private void answerNow(ReplyAddress to, Function<GroupRows.View, Message> reader) {
-        read(to, rows -> Optional.of(reader.apply(rows)), answer -> context.reply(to, answer.orElseThrow()));
+        read(
+                to,
+                rows -> Optional.of(reader.apply(rows)),
+                answer -> answerWith(to, answer.orElseThrow(), () -> answerNow(to, reader)));
+    }
+
+    /// Sends what was read from the rows, or mends them and has them read again.
+    protected void answerWith(ReplyAddress to, Message found, Runnable readAgain) {
+        context.reply(to, found);
     }
 
     /// Reads the rows on another thread. If this member closes meanwhile there is no result, since the rows that

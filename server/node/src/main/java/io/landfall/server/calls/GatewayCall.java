@@ -79,6 +79,8 @@ final class GatewayCall {
             decline(declined);
         } else if (answer instanceof ToGateway.Pruned(long through)) {
             fellBehind(through);
+        } else if (answer instanceof ToGateway.Missing hole) {
+            fail(refusalOf(hole).toFailure());
         } else if (answer instanceof ToGateway.Saturated saturated) {
             refuseTurn(saturated);
         } else if (answer instanceof ToGateway.Locked locked) {
@@ -236,6 +238,18 @@ final class GatewayCall {
 
     static Failure failureOf(ToGateway.Declined declined) {
         return refusalOf(declined).toFailure();
+    }
+
+    static ApiException refusalOf(ToGateway.Missing hole) {
+        return hole.isLost()
+                ? new ApiException(
+                        Status.Code.DATA_LOSS,
+                        "the collection's history is damaged, and no replica has " + hole.revisions()
+                                + ". Its keys are intact: scan it, and go on from the revision of the scan's first page")
+                : new ApiException(
+                        Status.Code.UNAVAILABLE,
+                        "the replicas that answered lack " + hole.revisions()
+                                + " of the collection's history; send this again once its other nodes are back");
     }
 
     static ApiException refusalOf(ToGateway.Declined declined) {

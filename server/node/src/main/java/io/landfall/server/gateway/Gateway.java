@@ -60,6 +60,8 @@ public final class Gateway {
     /// Left for a leader's last word to arrive.
     private static final long RETURN_TRIP_NANOS = MILLISECONDS.toNanos(100);
 
+    private static final long MEMBER_DEADLINE_NANOS = MILLISECONDS.toNanos(5_000);
+
     private static final class Pending {
         final Errand errand;
         final ReplyAddress address;
@@ -169,6 +171,11 @@ public final class Gateway {
                 () -> outcome.accept(unknown));
     }
 
+    /// Asks one member, leader or not, for this node's own. The answer is null if none comes in time.
+    public void askMember(int group, int node, Message request, Consumer<@Nullable Message> answer) {
+        ask(new MemberErrand(group, node, request, answer), loop().nanoTime() + MEMBER_DEADLINE_NANOS);
+    }
+
     public void answered(long call, ToGateway answer) {
         if (answer instanceof ToGateway.Locked locked) {
             if (pending.get(call) instanceof Pending open) {
@@ -228,7 +235,9 @@ public final class Gateway {
     }
 
     private void transmit(Pending call, Message message) {
-        if (call.errand.isLocal()) {
+        if (call.errand instanceof MemberErrand errand) {
+            bus.sendTo(errand.node, errand.group, call.address, message);
+        } else if (call.errand.isLocal()) {
             bus.sendTo(bus.self(), call.errand.group(), call.address, message);
         } else {
             bus.send(call.errand.group(), call.address, message);
@@ -273,6 +282,24 @@ public final class Gateway {
         }
         ticking = false;
         keepTicking();
+    }
+
+    private record MemberErrand(int group, int node, Message message, Consumer<@Nullable Message> answer)
+            implements Errand {
+        @Override
+        public Message request(int waitMillis) {
+            return message;
+        }
+
+        @Override
+        public void answered(ToGateway given) {
+            answer.accept(given);
+        }
+
+        @Override
+        public void timedOut() {
+            answer.accept(null);
+        }
     }
 
     public record SimpleErrand(

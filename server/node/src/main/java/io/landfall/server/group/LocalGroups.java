@@ -47,7 +47,7 @@ public final class LocalGroups implements StateMachine.Factory {
     private final BalancingSettings balancing;
     private final Catalog founded;
     private final LongSupplier wallMicros;
-    private final OwnSubmits submits;
+    private final OwnRequests ownRequests;
 
     private final Map<Integer, GroupStateMachine> byGroup = new ConcurrentHashMap<>();
 
@@ -61,8 +61,8 @@ public final class LocalGroups implements StateMachine.Factory {
             BalancingSettings balancing,
             Catalog founded,
             LongSupplier wallMicros,
-            OwnSubmits submits) {
-        this.submits = submits;
+            OwnRequests ownRequests) {
+        this.ownRequests = ownRequests;
         this.wallMicros = wallMicros;
         this.loops = loops;
         byLoop = loops.stream()
@@ -100,7 +100,7 @@ public final class LocalGroups implements StateMachine.Factory {
                 requests,
                 settings,
                 wallMicros,
-                submits);
+                ownRequests);
         Replica replica = store.readNow(group, view -> load(host, StoredRows.view(view)));
         // A member that has left its group would otherwise keep its open parts for ever, and uncharged.
         GroupStateMachine member = new GroupStateMachine(group, services, host, replica, () -> {

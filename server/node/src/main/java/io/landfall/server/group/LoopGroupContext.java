@@ -20,11 +20,17 @@ import io.landfall.server.messaging.LeaderCache;
 import io.landfall.server.messaging.LoopServices;
 import io.landfall.server.messaging.MessageBus;
 import io.landfall.server.metrics.LoopMetrics;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Gives a group the loop, network and store that it shares with others.
 final class LoopGroupContext implements GroupContext {
+    private static final Logger LOG = LoggerFactory.getLogger(LoopGroupContext.class);
+
     private final int group;
     private final MessageBus bus;
     private final LeaderCache leaderCache;
@@ -39,7 +45,7 @@ final class LoopGroupContext implements GroupContext {
     private final ProtocolSettings settings;
     private final SizeLimits sizes;
     private final LongSupplier wallMicros;
-    private final OwnSubmits submits;
+    private final OwnRequests ownRequests;
     private final ReplyAddress address;
     private final ContentionStats contention = new ContentionStats();
 
@@ -57,8 +63,8 @@ final class LoopGroupContext implements GroupContext {
             OpenRequests requests,
             ProtocolSettings settings,
             LongSupplier wallMicros,
-            OwnSubmits submits) {
-        this.submits = submits;
+            OwnRequests ownRequests) {
+        this.ownRequests = ownRequests;
         this.wallMicros = wallMicros;
         this.group = group;
         bus = services.bus();
@@ -173,7 +179,24 @@ final class LoopGroupContext implements GroupContext {
 
     @Override
     public void submit(ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {
-        submits.submit(bus.loop().index(), submit, outcome);
+        ownRequests.submit(bus.loop().index(), submit, outcome);
+    }
+
+    @Override
+    public List<Integer> otherMembers() {
+        return leaderCache.members(group).stream()
+                .filter(node -> node != bus.self())
+                .toList();
+    }
+
+    @Override
+    public void askMember(int node, Message request, Consumer<@Nullable Message> answer) {
+        ownRequests.askMember(bus.loop().index(), group, node, request, answer);
+    }
+
+    @Override
+    public void warn(String what) {
+        LOG.warn("Group {}: {}.", group, what);
     }
 
     @Override

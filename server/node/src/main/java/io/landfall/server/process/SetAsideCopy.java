@@ -4,6 +4,7 @@ import io.landfall.api.Change;
 import io.landfall.core.collection.SavedChanges;
 import io.landfall.core.message.ToGateway;
 import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.RevisionAges;
 import io.landfall.server.calls.ResponseMapper;
 import io.landfall.server.group.StoredRows;
 import io.landfall.storage.RocksStore;
@@ -20,7 +21,10 @@ import java.util.function.Consumer;
 ///
 /// @param hasRows if not, the file may be of any kind of group
 /// @param hasLaterEntries whether log entries follow the changes
-public record SetAsideCopy(boolean hasRows, boolean isCollection, boolean hasLaterEntries) {
+/// @param prunedThrough the changes up to this revision were past their retention
+/// @param holes the revisions that the file should have and lacks, in words
+public record SetAsideCopy(
+        boolean hasRows, boolean isCollection, boolean hasLaterEntries, long prunedThrough, List<String> holes) {
     private static final int GROUP = 0;
 
     /// Shows the visitor each change in the file, oldest first. A change may need its key's row, so the file is first
@@ -29,9 +33,13 @@ public record SetAsideCopy(boolean hasRows, boolean isCollection, boolean hasLat
         Path scratch = Files.createTempDirectory("landfall-set-aside");
         try (Store store = RocksStore.open(scratch, _ -> {})) {
             byte[] entries = SetAsideFile.load(file, store.startImport(GROUP));
-            boolean isCollection = store.readNow(GROUP, stored -> show(StoredRows.view(stored), visitor));
+            boolean isCollection = store.readNow(GROUP, stored -> SavedChanges.isCollection(StoredRows.view(stored)));
+            List<String> holes =
+                    isCollection ? store.readNow(GROUP, stored -> show(StoredRows.view(stored), visitor)) : List.of();
             boolean hasRows = store.readNow(GROUP, stored -> hasRows(StoredRows.view(stored)));
-            return new SetAsideCopy(hasRows, isCollection, entries.length > 0);
+            long prunedThrough =
+                    store.readNow(GROUP, stored -> new RevisionAges(StoredRows.view(stored)).prunedThrough());
+            return new SetAsideCopy(hasRows, isCollection, entries.length > 0, prunedThrough, holes);
         } finally {
             new FileTree.Local().delete(scratch);
         }
@@ -48,14 +56,11 @@ public record SetAsideCopy(boolean hasRows, boolean isCollection, boolean hasLat
         return found.get();
     }
 
-    private static boolean show(GroupRows.View rows, Consumer<Change> visitor) {
-        boolean isCollection = SavedChanges.isCollection(rows);
-        if (isCollection) {
-            SavedChanges.forEach(
-                    rows,
-                    change -> visitor.accept(ResponseMapper.changes(new ToGateway.Changes(0, List.of(change)), false)
-                            .getChanges(0)));
-        }
-        return isCollection;
+    private static List<String> show(GroupRows.View rows, Consumer<Change> visitor) {
+        List<ToGateway.Missing> holes = SavedChanges.forEach(
+                rows,
+                change -> visitor.accept(ResponseMapper.changes(new ToGateway.Changes(0, List.of(change)), false)
+                        .getChanges(0)));
+        return holes.stream().map(ToGateway.Missing::revisions).toList();
     }
 }

@@ -1,0 +1,24 @@
+package io.landfall.server;
+
+import io.landfall.core.message.Message;
+import io.landfall.core.message.ToLedger;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.gateway.Gateway;
+import io.landfall.server.group.OwnRequests;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// @param gateways one for each loop
+record GatewayRequests(List<Gateway> gateways, CatalogCache catalog) implements OwnRequests {
+    @Override
+    public void submit(int loop, ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {
+        gateways.get(loop).submitOwn(catalog.get().shardOf(submit.header().id().name()), submit, outcome);
+    }
+
+    @Override
+    public void askMember(int loop, int group, int node, Message request, Consumer<@Nullable Message> answer) {
+        gateways.get(loop).askMember(group, node, request, answer);
+    }
+}
