@@ -4,6 +4,7 @@ import io.landfall.core.runtime.Replica;
 import io.landfall.replication.StateStore;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.storage.Store;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /// The node's [Store], as replication sees it.
@@ -35,6 +36,17 @@ final class StateStoreAdapter implements StateStore {
     @Override
     public CompletableFuture<Void> setAside(int group, byte[] entries) {
         return store.setAside(group, entries);
+    }
+
+    @Override
+    public boolean canSalvage() {
+        return store.canSalvage();
+    }
+
+    @Override
+    public CompletableFuture<Optional<Import>> salvage(int group, long leastIndex) {
+        return store.salvage(group, Replica.APPLIED_ROW.array(), row -> Replica.appliedIndex(row) >= leastIndex)
+                .thenApply(rows -> rows.map(Imported::new));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.landfall.replication;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /// Where state machines save, as replication sees it. Any thread may call, and futures complete on any thread.
@@ -15,6 +16,16 @@ public interface StateStore {
 
     /// Durably keeps a copy of the group's saved state and of these log entries, which nothing automatic deletes.
     CompletableFuture<Void> setAside(int group, byte[] entries);
+
+    /// Whether a damaged store has been set aside, from which [#salvage] may yet read something.
+    default boolean canSalvage() {
+        return false;
+    }
+
+    /// A whole copy of the group's state from there, if one that has reached the index can be read now.
+    default CompletableFuture<Optional<Import>> salvage(int group, long leastIndex) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
 
     /// Stands for the read or write that has been under way the longest, and is 0 if there is none. It stays the
     /// same only while that one hangs.

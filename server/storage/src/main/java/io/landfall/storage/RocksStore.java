@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ public final class RocksStore implements Store {
     private final StoreWorkers copying = new StoreWorkers("copy", RowCopies.THREADS);
     private final StoreWorkers flushes = new StoreWorkers("flush", 1);
     private final StoreWorkers settingAside = new StoreWorkers("set-aside", 1);
+    private final StoreWorkers salvaging = new StoreWorkers("salvage", 1);
     private final StoreWorkers upkeep = new StoreWorkers("upkeep", 4);
 
     /// The flush that has been asked for and has not begun. Guarded by this.
@@ -257,6 +260,24 @@ public final class RocksStore implements Store {
     }
 
     @Override
+    public boolean canSalvage() {
+        return !formerStates().isEmpty();
+    }
+
+    @Override
+    public CompletableFuture<Optional<Import>> salvage(int group, byte[] stateKey, Predicate<byte[]> isWanted) {
+        return supply(
+                salvaging,
+                () -> formerStates().stream()
+                        .flatMap(former -> Salvage.stage(former, this, group, stateKey, isWanted).stream())
+                        .findFirst());
+    }
+
+    private List<Path> formerStates() {
+        return SetAsideStates.ownIn(database.folder().resolveSibling("."));
+    }
+
+    @Override
     public long oldestTask() {
         return StoreWorkers.oldestTask(Stream.concat(lanes.stream(), Stream.of(lookups, slowLookups, slowReads))
                 .toList());
@@ -290,6 +311,7 @@ public final class RocksStore implements Store {
             upkeep.shutdownNow();
             reclaimer.cancel();
         }
+        salvaging.close();
         lanes.forEach(ExecutorService::close);
         List.of(copying, lookups, slowLookups, slowReads, flushes, settingAside, upkeep)
                 .forEach(ExecutorService::close);

@@ -5,8 +5,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -20,6 +22,10 @@ import org.rocksdb.RocksIterator;
 public final class Salvage {
     /// More groups than a cluster can have. It bounds the search when the damage hides which groups there are.
     private static final int MOST_GROUPS = 1 << 15;
+
+    private interface Work<T> {
+        T on(Salvage salvage) throws RocksDBException;
+    }
 
     private static final class Unreadable extends RuntimeException {
         Unreadable(RocksDBException cause) {
@@ -44,6 +50,16 @@ public final class Salvage {
 
     /// The same, for only some of the groups.
     public static List<Integer> copy(Path damaged, Store into, IntPredicate wanted) {
+        return from(damaged, salvage -> salvage.copyGroups(into, wanted), List.of());
+    }
+
+    /// Copies one group if it can be read and its rows are wanted, and leaves that import for the caller to end.
+    static Optional<Store.Import> stage(
+            Path damaged, Store into, int group, byte[] stateKey, Predicate<byte[]> isWanted) {
+        return from(damaged, salvage -> salvage.stageIfWanted(into, group, stateKey, isWanted), Optional.empty());
+    }
+
+    private static <T> T from(Path damaged, Work<T> work, T ifUnreadable) {
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try (RocksOptions tuning = new RocksOptions();
                 RocksDB rocks = new StoreReadRetries()
@@ -53,13 +69,20 @@ public final class Salvage {
                                 ColumnFamilies.describe(tuning),
                                 families))) {
             try {
-                return new Salvage(rocks, new ColumnFamilies(families)).copyGroups(into, wanted);
+                return work.on(new Salvage(rocks, new ColumnFamilies(families)));
             } finally {
                 families.forEach(ColumnFamilyHandle::close);
             }
         } catch (RocksDBException e) {
-            return List.of();
+            return ifUnreadable;
         }
+    }
+
+    private Optional<Store.Import> stageIfWanted(Store into, int group, byte[] stateKey, Predicate<byte[]> isWanted)
+            throws RocksDBException {
+        KeyPrefix prefix = Generations.readLive(rocks).of(group);
+        byte[] row = rocks.get(families.of(Table.STATE, group), prefix.before(stateKey));
+        return row != null && isWanted.test(row) ? stageGroup(prefix, into) : Optional.empty();
     }
 
     private List<Integer> copyGroups(Store into, IntPredicate wanted) throws RocksDBException {
@@ -94,6 +117,12 @@ public final class Salvage {
     }
 
     private boolean copyGroup(KeyPrefix prefix, Store into) {
+        Optional<Store.Import> copy = stageGroup(prefix, into);
+        copy.ifPresent(whole -> whole.finish().join());
+        return copy.isPresent();
+    }
+
+    private Optional<Store.Import> stageGroup(KeyPrefix prefix, Store into) {
         SnapshotPages pages = new SnapshotPages((table, start, visitor) -> scan(prefix, table, start, visitor));
         Store.Import copy = null;
         try {
@@ -105,12 +134,9 @@ public final class Salvage {
             if (copy != null) {
                 copy.abandon();
             }
-            return false;
+            return Optional.empty();
         }
-        if (copy != null) {
-            copy.finish().join();
-        }
-        return copy != null;
+        return Optional.ofNullable(copy);
     }
 
     private void scan(KeyPrefix prefix, Table table, byte[] start, BiPredicate<byte[], byte[]> visitor) {

@@ -3,12 +3,14 @@ package io.landfall.storage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// The rows of every group on one node. It has no log of its own: a crash takes each group back to some earlier
@@ -125,6 +127,17 @@ public interface Store extends AutoCloseable {
     /// Durably keeps a copy of the group's rows and of these log entries outside the store, where nothing deletes
     /// it. The rows are no older than the last write that finished.
     CompletableFuture<Void> setAside(int group, byte[] entries);
+
+    /// Whether this store has replaced a damaged one, from which [#salvage] may yet read something.
+    default boolean canSalvage() {
+        return false;
+    }
+
+    /// Copies a group from the newest such store in which all of it can be read now, and in which that row of
+    /// [Table#STATE] passes the test. The caller finishes or abandons the copy.
+    default CompletableFuture<Optional<Import>> salvage(int group, byte[] stateKey, Predicate<byte[]> isWanted) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
 
     /// Stands for the read or write that has been under way the longest, and is 0 if there is none. It stays the
     /// same only while that one hangs. It never waits for the disk.

@@ -2,6 +2,7 @@ package io.landfall.server.process;
 
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
@@ -33,8 +34,10 @@ import io.landfall.server.common.Build;
 import io.landfall.server.common.NodeIdentity;
 import io.landfall.server.common.NodeSettings;
 import io.landfall.server.common.Platform;
+import io.landfall.storage.FalteringDisk;
 import io.landfall.storage.RocksStore;
 import io.landfall.storage.Salvage;
+import io.landfall.storage.SetAsideStates;
 import io.landfall.storage.Store;
 import io.landfall.storage.StoreFailure;
 import java.io.IOException;
@@ -79,6 +82,8 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     private static final Duration STOP_STEP_LIMIT = Duration.ofSeconds(3);
     /// For the last answers and forwarded messages to leave the process.
     private static final Duration LAST_WORDS = Duration.ofMillis(200);
+
+    private static final Duration DISK_POLL = Duration.ofSeconds(1);
 
     private final long startNanos = System.nanoTime();
     private final Options options;
@@ -191,12 +196,21 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     }
 
     @Override
-    public void awaitRoomToSalvage() throws IOException {
+    public void awaitUsableDisk() throws IOException {
+        if (FalteringDisk.failsEveryRead(folder.fullestState())) {
+            LOG.error(
+                    "The disk of {} fails every read. This node keeps its state, and starts once it can be read.",
+                    folder.root());
+            while (FalteringDisk.failsEveryRead(folder.fullestState())) {
+                Uninterruptibles.sleepUninterruptibly(DISK_POLL);
+            }
+        }
         SalvageRoom.await(folder);
     }
 
     @Override
-    public List<Integer> salvage(Path damaged, Store into) {
+    public List<Integer> salvage(Path damaged, Store into) throws IOException {
+        SetAsideStates.markAsOwn(damaged);
         return Salvage.copy(damaged, into);
     }
 
@@ -246,7 +260,8 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     private synchronized void restartIfDamaged(Throwable thrown) {
         NodeStartup.damageBehind(thrown).ifPresent(cause -> {
             // Only once, since a failing sector may read now and then.
-            if (Restart.inARow() == 0 && cause instanceof StoreFailure failure && failure.hasPassed()) {
+            boolean hasPassed = Restart.inARow() == 0 && cause instanceof StoreFailure failure && failure.hasPassed();
+            if (hasPassed || FalteringDisk.failsEveryRead(folder.state())) {
                 String reason = "its disk failed a read for a moment, so it seemed that " + cause.getMessage();
                 throw Halt.because("%s, and %s. Start it again".formatted(reason, Restart.because(reason)), null);
             }

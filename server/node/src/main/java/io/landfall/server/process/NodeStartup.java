@@ -30,11 +30,11 @@ public final class NodeStartup {
         /// @throws StoreFailure if it cannot be opened
         Store openStore(Path folder);
 
-        /// Blocks for as long as a salvage is due and the disk has no room for it.
-        default void awaitRoomToSalvage() throws IOException {}
+        /// Blocks for as long as the disk fails every read, or has no room for a salvage that is due.
+        default void awaitUsableDisk() throws IOException {}
 
         /// Durably copies every group that can still be read, and returns those.
-        List<Integer> salvage(Path damaged, Store into);
+        List<Integer> salvage(Path damaged, Store into) throws IOException;
 
         SharedLog openLog(Path folder, NodeIdentity identity) throws IOException;
 
@@ -114,7 +114,7 @@ public final class NodeStartup {
     }
 
     private Store openStoreOnce(Parts parts) throws IOException {
-        parts.awaitRoomToSalvage();
+        parts.awaitUsableDisk();
         Optional<Path> damaged = folder.takeDamagedState();
         folder.makeParts();
         Store store = parts.openStore(folder.state());

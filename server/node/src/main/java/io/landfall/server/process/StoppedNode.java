@@ -14,6 +14,7 @@ import io.landfall.server.common.NodeIdentity;
 import io.landfall.server.group.StoredRows;
 import io.landfall.storage.RocksStore;
 import io.landfall.storage.Salvage;
+import io.landfall.storage.SetAsideStates;
 import io.landfall.storage.Store;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,8 +91,8 @@ public final class StoppedNode implements AutoCloseable {
                         + " is damaged: copy that file from any other node of the cluster"));
         isLogDamaged = FileSharedLog.inspect(folder.log(), replay) == SharedLog.Condition.DAMAGED;
         store = RocksStore.open(scratch, _ -> {});
-        var _ = Salvage.copy(
-                folder.fullestState(), store, group -> group == CatalogCache.ROWS || group == Catalog.DIRECTORY);
+        salvage(CatalogCache.ROWS);
+        salvage(Catalog.DIRECTORY);
         findNames(CatalogCache.saved(identity, store));
     }
 
@@ -158,11 +159,18 @@ public final class StoppedNode implements AutoCloseable {
 
     /// Only once for each group, since it leaves the log applied to the scratch store.
     private Optional<Copy> load(int id) {
-        var _ = Salvage.copy(folder.fullestState(), store, other -> other == id);
+        salvage(id);
         OfflineCollection copy = store.readNow(id, rows -> new OfflineCollection(id, StoredRows.view(rows)));
         replay.forEachEntry(id, copy::apply);
         store.write(id, rows -> copy.save(StoredRows.writer(rows))).join();
         return copy.index() == 0 ? Optional.empty() : Optional.of(new Copy(id, copy));
+    }
+
+    /// Takes the group from the newest state in which it can be read, also if the node has set that aside.
+    private void salvage(int id) {
+        var _ = Stream.concat(Stream.of(folder.fullestState()), SetAsideStates.in(folder.root()).stream())
+                .anyMatch(state ->
+                        !Salvage.copy(state, store, group -> group == id).isEmpty());
     }
 
     @Override

@@ -100,8 +100,8 @@ public final class Checkpointer {
         }
 
         private void save(RaftMember member, Runnable done) {
-            // A state that is on its way to set-aside/ may be behind the log, and must not move its base.
-            if (member.machine().isOpen() && !member.isReplacingState()) {
+            // A state that is in set-aside/, or on its way there, may be behind the log, and must not move its base.
+            if (member.machine().isOpen() && !member.isReplacingState() && !member.awaitsItsState()) {
                 MemberLog own = member.log();
                 saved.put(member.group(), new Saved(own.index().pointAt(own.committed()), own.resets()));
                 member.machine().save(done);
@@ -118,7 +118,8 @@ public final class Checkpointer {
                 own.forgetBelow(log.start());
                 long base = own.base().index();
                 // A group that cannot commit must not pin the log for ever, so its last entries are written again.
-                if (base == own.committed() && own.index().positionAfter(base) < previousStart) {
+                if ((base == own.committed() || member.awaitsItsState())
+                        && own.index().positionAfter(base) < previousStart) {
                     member.rewriteUncommitted();
                 }
                 keepFrom.accumulateAndGet(own.index().positionAfter(base), Math::min);

@@ -54,14 +54,17 @@ final class RaftMember {
     private final Fencing fencing;
     private final SnapshotSender sender;
     private final SnapshotReceiver receiver;
+    private final SalvageRetries salvage;
     /// The commit index at each of the host's last few marks, oldest first.
     private final Deque<Long> heapMarks = new ArrayDeque<>();
-    /// The uncommitted entries, while there is no consensus to hold them.
+    /// The uncommitted entries, while there is no consensus to hold them. All after the base, while it awaits its
+    /// state.
     private List<LogEntry> uncommitted = List.of();
 
     private @Nullable MicroRaftAdapter consensus;
     private Groups.@Nullable Placement placement;
     private boolean replacingState;
+    private boolean awaitsItsState;
     /// Until this tick, the lack of a leader is put down to a handover. A dead leader would be believed in for as long.
     private long successorDueAt;
 
@@ -81,6 +84,7 @@ final class RaftMember {
         fencing = new Fencing(this);
         sender = new SnapshotSender(this);
         receiver = new SnapshotReceiver(this);
+        salvage = new SalvageRetries(this);
     }
 
     /// @param replayed the entries after the log's base
@@ -91,10 +95,13 @@ final class RaftMember {
         machine.open();
         if (machine.appliedIndex() < log.base().index()) {
             // The state is older than the log says: it was damaged, or they were not copied at the same moment.
-            worker.count(RaftEvent.LOGS_DISCARDED);
-            log.write(log.hardState().afterLoss());
             uncommitted = List.copyOf(replayed);
-            setAside(LogEnd.UNKNOWN, () -> {});
+            awaitsItsState = worker.store().canSalvage();
+            if (!awaitsItsState) {
+                worker.count(RaftEvent.LOGS_DISCARDED);
+                log.write(log.hardState().afterLoss());
+                setAside(LogEnd.UNKNOWN, () -> {});
+            }
             return;
         }
         LogEnd applied = machine.applied();
@@ -110,6 +117,23 @@ final class RaftMember {
         startConsensus();
         recovery.review();
         recovery.tick(0);
+    }
+
+    /// Whether its log follows a state that cannot be read for now. See [SalvageRetries].
+    boolean awaitsItsState() {
+        return awaitsItsState;
+    }
+
+    /// Starts as if the state that it has awaited had always been there.
+    void resumeFrom(StateStore.Import salvaged) {
+        LOG.info("The state of group {} can be read again.", group);
+        recovery.endProbe();
+        replacingState = true;
+        machine.replaceState(salvaged, () -> {
+            replacingState = false;
+            awaitsItsState = false;
+            start(uncommitted);
+        });
     }
 
     void place(Groups.Placement next) {
@@ -154,6 +178,9 @@ final class RaftMember {
                 leaveRetirement();
             }
             return;
+        }
+        if (awaitsItsState) {
+            salvage.tick();
         }
         recovery.review();
         giveUpOnASilentLeader();
@@ -463,6 +490,7 @@ final class RaftMember {
 
     private void empty(HardState next, Runnable emptied) {
         stopConsensus();
+        awaitsItsState = false;
         log.reset(next, SnapshotMetadata.beginning(next.founders()));
         replacingState = true;
         // If the state went first, a crash would leave a log that looks as if it came from another disk.

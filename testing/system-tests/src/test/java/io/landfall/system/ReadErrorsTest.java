@@ -1,0 +1,106 @@
+package io.landfall.system;
+
+import static io.landfall.system.Command.landfall;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.landfall.local.LocalCluster;
+import io.landfall.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/// Reads fail for a while under most nodes, and no byte is damaged.
+class ReadErrorsTest {
+    /// With so little log, the state is flushed early and the log alone cannot rebuild it.
+    @RegisterExtension
+    static final TestCluster cluster = new TestCluster(5, settings -> settings.withNodeOptions("--tiny-log"));
+
+    private final LocalCluster nodes = cluster.nodes();
+    private final String orders = cluster.newCollection("orders");
+    private final List<Command> sick = new ArrayList<>();
+
+    @AfterEach
+    void killTheSick() {
+        sick.forEach(Command::close);
+        sick.clear();
+    }
+
+    @Test
+    void nodesWaitForDisksThatFailEveryRead(@TempDir Path temp) throws IOException {
+        writeAndKill(List.of(2, 3, 4));
+        Path failing = Files.createFile(temp.resolve("failing"));
+
+        startUntil("fails every read", List.of(2, 3, 4), failing);
+        Files.delete(failing);
+
+        assertThatItServes();
+        assertThat(sick).noneMatch(node -> node.errorsSoFar().contains("set-aside"));
+    }
+
+    @Test
+    void statesThatAllFiveHaveSetAsideAreExportedAndTakenUpAgain(@TempDir Path temp) throws IOException {
+        writeAndKill(nodes.members());
+        Path failing = Files.writeString(temp.resolve("failing"), "old tables");
+        startUntil("This is node", nodes.members(), failing);
+        assertThat(sick).allMatch(node -> node.errorsSoFar().contains("0 groups were intact"));
+        killTheSick();
+
+        assertThat(landfall("export", nodes.data(0), orders).succeeded().out()).contains("in the state");
+
+        startUntil("This is node", nodes.members(), failing);
+        Files.delete(failing);
+        assertThatItServes();
+    }
+
+    private void writeAndKill(List<Integer> some) {
+        put("first", "in the state");
+        for (int node : some) {
+            long before = cluster.status(node).getCountersOrDefault("checkpoints", 0);
+            Await.until("node " + node + " has trimmed that from its log", () -> {
+                put("filler", "x".repeat(20_000));
+                return cluster.status(node).getCountersOrDefault("checkpoints", 0) > before + 2;
+            });
+        }
+        put("last", "in the log");
+        some.forEach(nodes::expectDamage);
+        some.forEach(nodes::kill);
+    }
+
+    private void put(String key, String text) {
+        var _ = cluster.client().transact(TestCluster.unique(key), tx -> tx.put(orders, key, text));
+    }
+
+    private void startUntil(String said, List<Integer> some, Path failing) {
+        Map<String, String> environment = Map.of(
+                "LD_PRELOAD", Shim.compile("failing-reads", failing.resolveSibling(".")),
+                "FAILING", failing.toString(),
+                "LANDFALL_NODE_JAVA_OPTS", Command.SMALL_JVM);
+        for (int index : some) {
+            LocalNode node = nodes.node(index);
+            sick.add(new Command(
+                    environment,
+                    List.of(
+                            Command.LANDFALL,
+                            "node",
+                            "--tiny-log",
+                            "--data=" + node.data(),
+                            "--api=" + node.api(),
+                            "--peer=" + node.peer())));
+        }
+        sick.forEach(
+                node -> Await.until("it says: " + said, () -> node.errorsSoFar().contains(said)));
+    }
+
+    private void assertThatItServes() {
+        cluster.awaitFullStrength();
+        assertThat(cluster.client().read(orders, "first").getText()).isEqualTo("in the state");
+        assertThat(cluster.client().read(orders, "last").getText()).isEqualTo("in the log");
+    }
+}
