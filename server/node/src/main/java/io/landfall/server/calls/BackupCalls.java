@@ -243,6 +243,11 @@ public final class BackupCalls {
                     loaded.progress() == null ? response : response.setProgress(describe(loaded.progress()));
                 case ToGateway.Done _ -> response;
                 case ToGateway.NoCut(int awaited) -> throw noCut(awaited, catalog.get());
+                // As for pruned changes, a new full backup can begin after lost ones.
+                case ToGateway.Missing hole
+                when hole.isLost() ->
+                    throw new ApiException(Status.Code.OUT_OF_RANGE, "no replica has " + hole.revisions());
+                case ToGateway.Missing hole -> throw GatewayCall.refusalOf(hole);
                 case ToGateway.Pruned(long through) ->
                     throw new ApiException(
                             Status.Code.OUT_OF_RANGE, "entries up to " + through + " are no longer kept");
