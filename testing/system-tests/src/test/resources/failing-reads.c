@@ -1,5 +1,5 @@
 /* Preloaded into a node, this makes reads of its tables fail with EIO while the file FAILING exists. If that is not
- * empty, tables that are younger than it are spared, as they are on a disk of which only a part has failed. */
+ * empty, only the first half of each older table fails, as if its sectors were bad. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -19,7 +19,8 @@ ssize_t pread64(int fd, void *to, size_t count, off64_t at) {
     char link[40], path[4096] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     if (stat(getenv("FAILING"), &failing) == 0 && readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".sst") &&
-        fstat(fd, &table) == 0 && (failing.st_size == 0 || changed_at(&table) <= changed_at(&failing))) {
+        fstat(fd, &table) == 0 &&
+        (failing.st_size == 0 || (at < table.st_size / 2 && changed_at(&table) <= changed_at(&failing)))) {
         errno = EIO;
         return -1;
     }

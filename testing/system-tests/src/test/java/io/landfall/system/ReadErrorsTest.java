@@ -47,7 +47,7 @@ class ReadErrorsTest {
     @Test
     void statesThatAllFiveHaveSetAsideAreExportedAndTakenUpAgain(@TempDir Path temp) throws IOException {
         writeAndKill(nodes.members());
-        Path failing = Files.writeString(temp.resolve("failing"), "old tables");
+        Path failing = Files.writeString(temp.resolve("failing"), "bad sectors");
         startUntil("This is node", nodes.members(), failing);
         assertThat(sick).allMatch(node -> node.errorsSoFar().contains("0 groups were intact"));
         killTheSick();
@@ -99,6 +99,7 @@ class ReadErrorsTest {
     }
 
     private void assertThatItServes() {
+        nodes.members().forEach(cluster::status);
         cluster.awaitFullStrength();
         assertThat(cluster.client().read(orders, "first").getText()).isEqualTo("in the state");
         assertThat(cluster.client().read(orders, "last").getText()).isEqualTo("in the log");
