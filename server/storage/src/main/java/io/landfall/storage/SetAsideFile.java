@@ -24,7 +24,10 @@ import java.util.zip.CheckedOutputStream;
 /// has its length before it. After an empty page come a magic number, the format, and a checksum of it all.
 public final class SetAsideFile {
     /// Raise it with that of the data folder, since the rows and entries are the folder's.
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 10;
+
+    /// Folders of formats up to 9 all gave their files this number.
+    private static final int OLDEST_FORMAT = 5;
 
     private static final int MAGIC = 0x4c4e4453; // "LNDS"
     private static final int TRAILER_BYTES = 12;
@@ -110,7 +113,7 @@ public final class SetAsideFile {
             if (in.readInt() != expected) {
                 throw new IOException(file + " is damaged: its content does not match its checksum");
             }
-            if (format != FORMAT) {
+            if (format < OLDEST_FORMAT || format > FORMAT) {
                 throw new IOException(
                         "%s has format %d, and this version reads format %d: run the version that wrote it"
                                 .formatted(file, format, FORMAT));
