@@ -6,12 +6,13 @@ import static java.nio.file.StandardOpenOption.READ;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.util.JsonFormat;
-import io.landfall.api.Entry;
+import io.landfall.server.process.ExportedKey;
 import io.landfall.server.process.OwnerOnly;
+import io.landfall.server.process.UnderWay;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -20,19 +21,24 @@ import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 
 /// One collection's keys, as `export` writes them and `import` reads them: one JSON object to a line.
 ///
 /// ```
-/// {"landfallExport":1,"cluster":"…","collection":"orders","term":3,"index":120,"revision":57}
+/// {"landfallExport":2,"cluster":"…","collection":"orders","term":3,"index":120,"revision":57,"underWay":[…]}
 /// {"key":"order/81","revision":"1","text":"2 pallets","transaction":"booking-81"}
 /// {"keys":1,"sha256":"…"}
 /// ```
 ///
-/// The digest covers every earlier line with its newline. The same copy always gives the same file.
-record ExportFile(Path path, Origin origin, long keys, String sha256) {
-    static final int FORMAT = 1;
+/// The digest covers every earlier line with its newline. The same folder always gives the same file.
+record ExportFile(Path path, Origin origin, List<UnderWay> underWay, long keys, String sha256) {
+    static final int FORMAT = 2;
+
+    /// In place of a collection's name, for the file that has no keys and tells of the ledger. No collection can have
+    /// it.
+    static final String LEDGER = "_ledger";
 
     private static final String FIRST_LINE = "{\"landfallExport\":";
     private static final String LAST_LINE = "{\"keys\":";
@@ -41,10 +47,13 @@ record ExportFile(Path path, Origin origin, long keys, String sha256) {
     /// Which collection the keys are from, and where the log of that copy ended.
     record Origin(String cluster, String collection, int term, long index, long revision) {}
 
+    private record Header(Origin origin, List<UnderWay> underWay) {}
+
     /// The file gets its name only once it is whole and durable, and never replaces another.
     ///
     /// @param entries gives each key to the consumer that it is passed
-    static ExportFile write(Path path, Origin origin, Consumer<Consumer<Entry>> entries) throws IOException {
+    static ExportFile write(Path path, Origin origin, List<UnderWay> underWay, Consumer<Consumer<ExportedKey>> entries)
+            throws IOException {
         Path draft = path.resolveSibling(path.getFileName() + ".unfinished");
         ExportFile written;
         Files.deleteIfExists(draft);
@@ -57,17 +66,17 @@ record ExportFile(Path path, Origin origin, long keys, String sha256) {
                     .put("term", origin.term)
                     .put("index", origin.index)
                     .put("revision", origin.revision)
+                    .putRawValue("underWay", new RawValue(ExportLines.of(underWay)))
                     .toString();
             out.write(digest.add(header));
-            JsonFormat.Printer printer = JsonFormat.printer().omittingInsignificantWhitespace();
             entries.accept(entry -> {
                 try {
-                    out.write(digest.add(printer.print(entry)));
+                    out.write(digest.add(ExportLines.of(entry)));
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
             });
-            written = digest.finish(path, origin);
+            written = digest.finish(path, origin, underWay);
             out.write(written.lastLine() + "\n");
         }
         sync(draft);
@@ -80,25 +89,30 @@ record ExportFile(Path path, Origin origin, long keys, String sha256) {
     /// acting on them.
     ///
     /// @throws IOException in words, unless the file is a whole and intact export
-    static ExportFile read(Path path, Consumer<Entry> visitor) throws IOException {
+    static ExportFile read(Path path, Consumer<ExportedKey> visitor) throws IOException {
         if (Files.exists(path) && !Files.isRegularFile(path)) {
             throw new IOException(path + " is not a file: name the files that `landfall export --to` wrote");
         }
         // Bytes that are no UTF-8 become other characters, which the digest then shows.
         try (var in = new BufferedReader(new InputStreamReader(Files.newInputStream(path), UTF_8))) {
             Digest digest = new Digest();
-            String header = readHeader(path, in);
-            Origin origin = origin(path, header);
-            var _ = digest.add(header);
+            String first = readHeader(path, in);
+            Header header = parseHeader(path, first);
+            var _ = digest.add(first);
             String line = in.readLine();
             for (String next = in.readLine(); next != null; line = next, next = in.readLine()) {
-                var _ = digest.add(String.valueOf(line));
-                visitor.accept(entry(path, String.valueOf(line), digest.lines));
+                String text = String.valueOf(line);
+                var _ = digest.add(text);
+                try {
+                    visitor.accept(ExportLines.key(text));
+                } catch (IOException _) {
+                    throw refusal(path, "is damaged in line " + digest.lines);
+                }
             }
             if (line == null || !line.startsWith(LAST_LINE) || !line.endsWith("}")) {
                 throw refusal(path, "is unfinished: it lacks the last line, which has its checksum");
             }
-            ExportFile found = digest.finish(path, origin);
+            ExportFile found = digest.finish(path, header.origin, header.underWay);
             if (!found.lastLine().equals(line)) {
                 throw refusal(path, "is damaged: its content does not match its checksum");
             }
@@ -130,17 +144,21 @@ record ExportFile(Path path, Origin origin, long keys, String sha256) {
         return found + rest;
     }
 
-    private static Origin origin(Path path, String line) throws IOException {
-        JsonNode header;
+    private static Header parseHeader(Path path, String line) throws IOException {
         try {
-            header = JSON.readTree(line);
-        } catch (JacksonException _) {
+            JsonNode header = JSON.readTree(line);
+            return new Header(origin(path, header), ExportLines.underWay(header.path("underWay")));
+        } catch (JacksonException | InvalidProtocolBufferException _) {
             throw refusal(path, "is damaged in line 1");
         }
+    }
+
+    private static Origin origin(Path path, JsonNode header) throws IOException {
         int format = header.path("landfallExport").asInt();
-        if (format != FORMAT) {
-            throw new IOException("%s has format %d, and this version reads format %d: run the version that wrote it"
-                    .formatted(path, format, FORMAT));
+        if (format < 1 || format > FORMAT) {
+            throw new IOException(
+                    "%s has format %d, and this version reads up to format %d: run the version that wrote it"
+                            .formatted(path, format, FORMAT));
         }
         return new Origin(
                 header.path("cluster").asText(),
@@ -148,16 +166,6 @@ record ExportFile(Path path, Origin origin, long keys, String sha256) {
                 header.path("term").asInt(),
                 header.path("index").asLong(),
                 header.path("revision").asLong());
-    }
-
-    private static Entry entry(Path path, String line, long number) throws IOException {
-        try {
-            Entry.Builder entry = Entry.newBuilder();
-            JsonFormat.parser().merge(line, entry);
-            return entry.build();
-        } catch (InvalidProtocolBufferException _) {
-            throw refusal(path, "is damaged in line " + number);
-        }
     }
 
     private static IOException refusal(Path path, String what) {
@@ -182,8 +190,9 @@ record ExportFile(Path path, Origin origin, long keys, String sha256) {
             return whole;
         }
 
-        ExportFile finish(Path path, Origin origin) {
-            return new ExportFile(path, origin, lines - 1, hasher.hash().toString());
+        ExportFile finish(Path path, Origin origin, List<UnderWay> underWay) {
+            return new ExportFile(
+                    path, origin, underWay, lines - 1, hasher.hash().toString());
         }
     }
 }

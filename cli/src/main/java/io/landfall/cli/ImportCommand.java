@@ -10,20 +10,18 @@ import io.landfall.client.Landfall;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.BinaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -40,10 +38,6 @@ import picocli.CommandLine.Parameters;
         })
 final class ImportCommand implements Callable<Integer> {
     private static final int CREATED_TOGETHER = 32;
-    /// Raft's own rule for which of two logs is the more up to date.
-    private static final Comparator<ExportFile> BY_LOG_END = Comparator.comparing(
-            ExportFile::origin,
-            Comparator.comparingInt(ExportFile.Origin::term).thenComparingLong(ExportFile.Origin::index));
 
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "CSV with a header, JSON Lines, or an export.")
     List<Path> paths = new ArrayList<>();
@@ -67,6 +61,9 @@ final class ImportCommand implements Callable<Integer> {
     boolean dryRun;
 
     @Mixin
+    DoubtOptions doubts = new DoubtOptions();
+
+    @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
     @Override
@@ -75,6 +72,10 @@ final class ImportCommand implements Callable<Integer> {
         if (mapping == null) {
             loadExports();
             return 0;
+        }
+        if (doubts.areGiven()) {
+            throw new ParameterException(
+                    rows.command.commandLine(), "--in-doubt and --except are for exports, and take no --into");
         }
         List<RowFile> files = paths.stream().map(rows::file).toList();
         System.err.println("Checking every row");
@@ -144,26 +145,70 @@ final class ImportCommand implements Callable<Integer> {
     }
 
     private void loadExports() throws IOException {
-        Map<String, ExportFile> files = checkAndChoose();
+        ExportSet exports = new ExportSet(paths, doubts::choice);
+        for (ExportFile file : exports.files()) {
+            StagedWrites.report(exports.verdicts(file));
+            if (file.underWay().isEmpty()) {
+                System.err.println("landfall: " + file.path() + " has format 1, which lacks expiries and staged writes."
+                        + " If you have its node's folder, export that with this version.");
+            }
+        }
+        doubts.requireChoiceFor(exports.inDoubt());
         List<String> leftOut = new ArrayList<>();
         try (Landfall landfall = connection.open()) {
-            createCollections(landfall, files.keySet());
-            for (ExportFile file : files.values()) {
-                String collection = file.origin().collection();
-                Importer importer = new Importer(landfall, connection.deadline, overwrite, collection, file.keys());
-                Importer.Target target = importer.into(collection, labelled(file.sha256()));
-                if (!ExportFile.read(file.path(), target::add).equals(file)) {
-                    throw new IOException(file.path() + " was changed while it was being loaded");
+            requireTargetsOfExpiries(landfall, exports);
+            createCollections(landfall, exports.collections());
+            for (ExportFile file : exports.files()) {
+                leftOut.addAll(load(landfall, exports, file, false));
+            }
+            for (ExportFile file : exports.files()) {
+                if (!exports.addedToBy(file).isEmpty()) {
+                    leftOut.addAll(load(landfall, exports, file, true));
                 }
-                importer.finish();
-                report(file.path().toString(), target);
-                target.tooLarge.forEach(key -> leftOut.add("'" + Words.printable(key) + "' in " + collection));
             }
         }
         if (!leftOut.isEmpty()) {
             throw new IOException("all is loaded but " + String.join(", ", leftOut) + ", too large for a transaction"
                     + " with an import's name and check: put each with `landfall submit`, under a short ID");
         }
+    }
+
+    private static void requireTargetsOfExpiries(Landfall landfall, ExportSet exports) throws IOException {
+        Set<String> known = new TreeSet<>(exports.collections());
+        landfall.listCollections().forEach(collection -> known.add(collection.getName()));
+        for (ExportFile file : exports.files()) {
+            for (String target : exports.addedToBy(file)) {
+                if (!known.contains(target)) {
+                    throw new IOException(
+                            "keys of " + file.path() + " add to " + target + " when they expire, so nothing was loaded:"
+                                    + " name that collection's export too, or create it if you have none");
+                }
+            }
+        }
+    }
+
+    /// Returns the keys that were too large.
+    ///
+    /// @param adding whether to load the keys that add when they expire, or all the others. The former come
+    ///     last, since they may lapse at once, and what they add to must be there
+    private List<String> load(Landfall landfall, ExportSet exports, ExportFile file, boolean adding)
+            throws IOException {
+        String collection = file.origin().collection();
+        Importer importer = new Importer(landfall, connection.deadline, overwrite, collection, file.keys());
+        String digest = adding
+                ? Hashing.sha256().hashString(exports.digest(file), UTF_8).toString()
+                : exports.digest(file);
+        Importer.Target target = importer.into(collection, labelled(digest));
+        exports.read(file, key -> {
+            if (adding == (key.expiry().getOnExpiryCount() > 0)) {
+                target.add(key.entry(), key.expiry());
+            }
+        });
+        importer.finish();
+        report(file.path().toString(), target);
+        return target.tooLarge.stream()
+                .map(key -> "'" + Words.printable(key) + "' in " + collection)
+                .toList();
     }
 
     private String labelled(String digest) {
@@ -178,22 +223,6 @@ final class ImportCommand implements Callable<Integer> {
         for (List<String> some : Iterables.partition(missing, CREATED_TOGETHER)) {
             some.stream().map(landfall.async()::createCollection).toList().forEach(CompletableFuture::join);
         }
-    }
-
-    /// The file to load for each collection.
-    private Map<String, ExportFile> checkAndChoose() throws IOException {
-        Map<String, ExportFile> best = new TreeMap<>();
-        for (Path path : paths) {
-            System.err.println("Checking " + path);
-            ExportFile file = ExportFile.read(path, _ -> {});
-            ExportFile other = best.get(file.origin().collection());
-            if (other != null && !other.origin().cluster().equals(file.origin().cluster())) {
-                throw new IOException("%s and %s are both %s, but from different clusters: name only one"
-                        .formatted(other.path(), path, file.origin().collection()));
-            }
-            best.merge(file.origin().collection(), file, BinaryOperator.maxBy(BY_LOG_END));
-        }
-        return best;
     }
 
     private void report(String source, Importer.Target result) {

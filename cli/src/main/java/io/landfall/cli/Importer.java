@@ -1,5 +1,6 @@
 package io.landfall.cli;
 
+import com.google.protobuf.ByteString;
 import io.landfall.api.Action;
 import io.landfall.api.Check;
 import io.landfall.api.Entry;
@@ -15,7 +16,9 @@ import io.landfall.server.common.RequestLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +81,7 @@ final class Importer {
 
         private final String digest;
         private List<Entry> batch = new ArrayList<>();
+        private Map<ByteString, Put> expiries = new HashMap<>();
         private int batchBytes;
         private long batched;
 
@@ -87,12 +91,20 @@ final class Importer {
         }
 
         void add(Entry entry) {
+            add(entry, Put.getDefaultInstance());
+        }
+
+        /// @param expiry has the `ttl` and `on_expiry` of the key's put, if any
+        void add(Entry entry, Put expiry) {
             // The key is sent twice, in its check and in its put.
-            int bytes = entry.getSerializedSize() + entry.getKeyBytes().size();
+            int bytes = entry.getSerializedSize() + entry.getKeyBytes().size() + expiry.getSerializedSize();
             if (batch.size() == BATCH_KEYS || batchBytes + bytes > BATCH_BYTES) {
                 send();
             }
             batch.add(entry);
+            if (expiry.hasTtl()) {
+                expiries.put(entry.getKeyBytes(), expiry);
+            }
             batchBytes += bytes;
         }
 
@@ -101,16 +113,18 @@ final class Importer {
                 return;
             }
             List<Entry> entries = batch;
+            Map<ByteString, Put> ofEntries = expiries;
             String name = "import-" + digest + "-" + (batched + 1) + "-" + (batched + entries.size());
             awaitAllBut(BATCHES_IN_FLIGHT - 1);
             inFlight.add(new Sent(
                     this,
                     entries,
                     CompletableFuture.supplyAsync(
-                            () -> land(collection, transaction(name, collection, entries)),
+                            () -> land(collection, transaction(name, collection, entries, ofEntries)),
                             Thread::startVirtualThread)));
             batched += entries.size();
             batch = new ArrayList<>();
+            expiries = new HashMap<>();
             batchBytes = 0;
         }
     }
@@ -126,13 +140,17 @@ final class Importer {
     }
 
     /// A draft would encode it, only for it to be parsed and encoded again.
-    private Transaction transaction(String name, String collection, List<Entry> entries) {
+    private Transaction transaction(
+            String name, String collection, List<Entry> entries, Map<ByteString, Put> expiries) {
         Part.Builder part = Part.newBuilder().setCollection(collection);
         for (Entry entry : entries) {
             if (!overwrite) {
                 part.addChecks(Check.newBuilder().setKeyBytes(entry.getKeyBytes()));
             }
             Put.Builder put = Put.newBuilder().setKeyBytes(entry.getKeyBytes());
+            if (expiries.get(entry.getKeyBytes()) instanceof Put expiry) {
+                put.mergeFrom(expiry);
+            }
             switch (entry.getValueCase()) {
                 case TEXT -> put.setTextBytes(entry.getTextBytes());
                 case INT -> put.setInt(entry.getInt());
@@ -155,7 +173,9 @@ final class Importer {
             done += oldest.batch.size();
             if (System.nanoTime() - reportAtNanos >= 0) {
                 reportAtNanos = System.nanoTime() + BETWEEN_REPORTS.toNanos();
-                System.err.printf("%s: %d of %d keys (%d%%)%n", label, done, keys, 100 * done / keys);
+                // Staged parts may add keys that an export did not count.
+                long all = Math.max(done, keys);
+                System.err.printf("%s: %d of %d keys (%d%%)%n", label, done, all, 100 * done / all);
             }
         }
     }

@@ -74,20 +74,22 @@ final class Listing<T extends Message> implements AutoCloseable {
         printJson(Map.of(), message);
     }
 
-    /// @param first fields to put before the message's own
-    static void printJson(Map<String, String> first, Message message) {
+    /// @param first fields to put before those of the messages
+    static void printJson(Map<String, String> first, Message... messages) {
         try {
             ObjectNode line = JSON.createObjectNode();
             first.forEach(line::put);
-            print(line.setAll((ObjectNode) JSON.readTree(JsonFormat.printer().print(message)))
-                    .toString());
+            for (Message message : messages) {
+                line.setAll((ObjectNode) JSON.readTree(JsonFormat.printer().print(message)));
+            }
+            print(line.toString());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     /// A stream would otherwise go on for ever after `| head`.
-    private static void print(String line) {
+    static void print(String line) {
         System.out.println(line);
         if (System.out.checkError()) {
             throw new IllegalStateException("the output was closed");

@@ -3,13 +3,22 @@ package io.landfall.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.protobuf.util.Durations;
 import io.landfall.api.Entry;
+import io.landfall.api.ExpiryAdd;
+import io.landfall.api.Put;
+import io.landfall.client.Draft;
+import io.landfall.core.model.Ticket;
+import io.landfall.server.process.ExportedKey;
+import io.landfall.server.process.UnderWay;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,27 +40,72 @@ class ExportFileTest {
                     .setTransaction("two")
                     .build());
 
+    private static final List<ExportedKey> KEYS = List.of(
+            new ExportedKey(ENTRIES.get(0)),
+            new ExportedKey(
+                    ENTRIES.get(1),
+                    Put.newBuilder()
+                            .setTtl(Durations.fromMillis(1500))
+                            .addOnExpiry(ExpiryAdd.newBuilder()
+                                    .setCollection("c")
+                                    .setKey(",\"ttl\":\"")
+                                    .setDelta(2))
+                            .build()));
+    private static final Ticket TICKET = new Ticket(1, 2, 3);
+    private static final UnderWay.Group SHARD = new UnderWay.Group(1, 2, 9);
+    private static final List<UnderWay> UNDER_WAY = List.of(
+            new UnderWay.Group(7, 3, 120),
+            new UnderWay.Staged(
+                    TICKET,
+                    "three",
+                    true,
+                    false,
+                    new Draft().put("orders", "c", 1).build("three").getParts(0)),
+            new UnderWay.Begun(TICKET, SHARD, List.of(7, 8)),
+            new UnderWay.Ended(TICKET, SHARD, new TreeMap<>(Map.of(7, 58L))),
+            new UnderWay.Unknown(TICKET, SHARD),
+            new UnderWay.Receipt(TICKET, true));
+
     private Path path;
     private byte[] whole;
 
     @BeforeEach
     void write(@TempDir Path folder) throws IOException {
         path = folder.resolve("orders.jsonl");
-        var _ = ExportFile.write(path, ORIGIN, ENTRIES::forEach);
+        var _ = ExportFile.write(path, ORIGIN, UNDER_WAY, KEYS::forEach);
         whole = Files.readAllBytes(path);
     }
 
     /// An import's names come from the digest, so a change to these bytes needs a new format.
     @Test
     void theFormatIsPinned() throws IOException {
-        assertThat(Files.readString(path)).isEqualTo("""
+        assertThat(Files.readString(path)).startsWith("""
+                {"landfallExport":2,"cluster":"tide","collection":"orders","term":3,"index":120,"revision":57,"underWay":[\
+                {"kind":"group","group":7,"term":3,"index":120},\
+                {"kind":"staged","ticket":{"shard":1,"term":2,"sequence":3},"id":"three","atomic":true,"revoked":false,"part":{"collection":"orders","actions":[{"put":{"key":"c","int":"1"}}]}},\
+                {"kind":"begun","ticket":{"shard":1,"term":2,"sequence":3},"shard":{"kind":"group","group":1,"term":2,"index":9},"collections":[7,8]},\
+                {"kind":"ended","ticket":{"shard":1,"term":2,"sequence":3},"shard":{"kind":"group","group":1,"term":2,"index":9},"revisions":{"7":58}},\
+                {"kind":"unknown","ticket":{"shard":1,"term":2,"sequence":3},"shard":{"kind":"group","group":1,"term":2,"index":9}},\
+                {"kind":"receipt","ticket":{"shard":1,"term":2,"sequence":3},"committed":true}]}
+                {"key":"a","revision":"1","int":"0","transaction":"one"}
+                {"key":"b","revision":"57","text":"Zürich\\n","transaction":"two","ttl":"1.500s","onExpiry":[{"collection":"c","key":",\\"ttl\\":\\"","delta":"2"}]}
+                {"keys":2,"sha256":""");
+        List<ExportedKey> read = new ArrayList<>();
+        assertThat(ExportFile.read(path, read::add).underWay()).isEqualTo(UNDER_WAY);
+        assertThat(read).isEqualTo(KEYS);
+    }
+
+    /// A folder that this build cannot open is exported by the build that wrote it.
+    @Test
+    void theFirstFormatIsStillRead() throws IOException {
+        Files.writeString(path, """
                 {"landfallExport":1,"cluster":"tide","collection":"orders","term":3,"index":120,"revision":57}
                 {"key":"a","revision":"1","int":"0","transaction":"one"}
                 {"key":"b","revision":"57","text":"Zürich\\n","transaction":"two"}
                 {"keys":2,"sha256":"d9e3c9a4bc2bf386acf12012d56ff76134b87e57c12398e1bf65f49657aff005"}
                 """);
         List<Entry> read = new ArrayList<>();
-        assertThat(ExportFile.read(path, read::add).origin()).isEqualTo(ORIGIN);
+        assertThat(ExportFile.read(path, key -> read.add(key.entry())).origin()).isEqualTo(ORIGIN);
         assertThat(read).isEqualTo(ENTRIES);
     }
 
@@ -76,8 +130,8 @@ class ExportFileTest {
         String text = Files.readString(path);
         Files.writeString(path, text.substring(text.indexOf('\n') + 1));
         assertRefused(Files.readAllBytes(path), ".* is not a file that `landfall export --to` wrote.*");
-        Files.writeString(path, text.replace("Export\":1", "Export\":2"));
-        assertRefused(Files.readAllBytes(path), ".* has format 2.* run the version that wrote it");
+        Files.writeString(path, text.replace("Export\":2", "Export\":3"));
+        assertRefused(Files.readAllBytes(path), ".* has format 3.* run the version that wrote it");
     }
 
     private void assertRefused(byte[] content, String pattern) throws IOException {

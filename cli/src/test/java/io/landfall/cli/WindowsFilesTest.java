@@ -12,6 +12,7 @@ import io.landfall.local.Hosts;
 import io.landfall.security.Authority;
 import io.landfall.security.NodeKeys;
 import io.landfall.server.api.Json;
+import io.landfall.server.process.ExportedKey;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +59,11 @@ class WindowsFilesTest {
     void anExport() throws Exception {
         Path file = temp.resolve("orders.jsonl");
         Entry entry = Entry.newBuilder().setKey("k").setText("K\u00f6ln").build();
-        ExportFile.write(file, new ExportFile.Origin("tide", "orders", 1, 1, 1), each -> each.accept(entry));
+        ExportFile.write(
+                file,
+                new ExportFile.Origin("tide", "orders", 1, 1, 1),
+                List.of(),
+                each -> each.accept(new ExportedKey(entry)));
         assertSameOrNamed(file, () -> ExportFile.read(file, _ -> {}));
     }
 

@@ -7,6 +7,7 @@ import static io.landfall.system.TestCluster.unique;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.landfall.api.Entry;
 import io.landfall.client.Draft;
 import io.landfall.client.Expiry;
 import io.landfall.client.Landfall;
@@ -75,26 +76,58 @@ class StoppedNodeTest {
     }
 
     @Test
-    void knownIssueAnExportLacksExpiriesAndAConfirmedAtomicWriteThatIsOnlyStaged() throws IOException {
-        var quote = new Draft().put(orders, "quote", "950", Expiry.after(Duration.ofHours(1)));
+    void expiriesAndAConfirmedAtomicWriteThatIsOnlyStagedAreExportedAndImported(@TempDir Path to) {
+        String capacity = cluster.newCollection("capacity");
+        Expiry hour = Expiry.after(Duration.ofHours(1));
+        var quote = new Draft()
+                .put(orders, "quote", "950", hour)
+                .put(orders, "kept", 1, hour)
+                .put(capacity, "lane", 10);
         assertThat(landfall.submit(quote.build("quoted"))).isInstanceOf(Outcome.Committed.class);
+        put(orders, "kept", "for good");
         cluster.setFaults(stall(orders, COMMIT));
-        var order = new Draft().put(orders, "order", "was confirmed").atomic();
+        var order = new Draft()
+                .put(orders, "order", "was confirmed")
+                .put(orders, "hold", 2, Expiry.after(Duration.ofMillis(1)).add(capacity, "lane", 2))
+                .add(capacity, "lane", -5)
+                .atomic();
         assertThat(landfall.submit(order.build("ordered"))).isInstanceOf(Outcome.Committed.class);
         int leader = cluster.leaderOf(orders);
-        Await.until(
-                "its log has the staged part", () -> holds(nodes.data(leader).resolve("log"), "was confirmed"));
-        nodes.kill(leader);
+        nodes.killAll();
 
-        Command.Result listed =
-                landfall("export", nodes.data(leader), orders, "--json").succeeded();
+        Command.Result listed = landfall("export", nodes.data(leader), orders, "--json");
+        assertThat(listed.exit()).as("one copy cannot show the order whole").isEqualTo(1);
+        assertThat(listed.out()).containsPattern("950.*\"ttl\":\"3\\d{3}").doesNotContainPattern("for good.*ttl");
+        for (int node : nodes.members()) {
+            var _ = landfall("export", nodes.data(node), orders, capacity, "--to", to.resolve("node-" + node));
+        }
+        LocalCluster fresh = LocalCluster.up(to.resolve("new"), TestCluster.settings(5));
+        try (Landfall client = Landfall.connect(fresh.addresses()).withDeadline(Await.LIMIT)) {
+            Path half = to.resolve("node-" + leader + "/" + orders + ".jsonl");
+            Command.Result stopped = landfall("import", half, "--cluster", String.join(",", fresh.addresses()));
+            assertThat(stopped.exit()).isEqualTo(1);
+            assertThat(stopped.err()).contains("'ordered' is only staged", "nothing was loaded", "--in-doubt");
+            assertThat(client.listCollections()).isEmpty();
 
-        assertThat(listed.out()).contains("950");
-        assertThat(listed.err()).contains("'ordered' is only staged", "confirmed");
-        KnownIssue.stillBreaks(
-                "An export is not a backup", () -> assertThat(listed.out()).contains("was confirmed"));
-        KnownIssue.stillBreaks(
-                "An export is not a backup", () -> assertThat(listed.out()).containsPattern("ttl|xpir"));
+            Stream<Path> files =
+                    nodes.members().stream().flatMap(node -> contents(to.resolve("node-" + node)).keySet().stream());
+            var _ = landfall(Stream.concat(
+                                    Stream.of(
+                                            "import",
+                                            "--deadline",
+                                            "90s",
+                                            "--cluster",
+                                            String.join(",", fresh.addresses())),
+                                    files)
+                            .toArray())
+                    .succeeded();
+
+            Await.until("the hold has lapsed", () -> client.read(orders, "hold").getRevision() == 0);
+            assertThat(client.scan(orders, "").map(Entry::getText)).containsExactly("for good", "was confirmed", "950");
+            assertThat(client.read(capacity, "lane").getInt()).isEqualTo(7);
+        } finally {
+            fresh.destroy();
+        }
     }
 
     /// A node flushes its catalog after it changes, so a crash can leave the writes of a collection without its name.

@@ -1,46 +1,33 @@
 package io.landfall.core.collection;
 
-import io.landfall.core.message.Message;
-import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToGateway;
-import io.landfall.core.runtime.GroupContext;
+import io.landfall.core.model.KeyState;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.Timer;
+import io.landfall.core.model.TransactionHeader;
 import io.landfall.core.runtime.GroupRows;
-import io.landfall.core.runtime.Metric;
-import io.landfall.core.runtime.ProtocolSettings;
+import io.landfall.core.runtime.OfflineReplica;
 import io.landfall.core.runtime.SizeLimits;
 import io.landfall.core.wire.Bytes;
-import io.landfall.core.wire.Decoder;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/// A member's rows and the entries after them, outside any cluster.
-public final class OfflineCollection {
+/// A member's copy of a collection, outside any cluster.
+public final class OfflineCollection extends OfflineReplica<CollectionReplica> {
     private static final int PAGE = 1000;
 
-    private final CollectionReplica replica;
-    private long index;
-    private int term;
+    /// A part that has not landed in this copy, and still could.
+    public record Open(Ticket ticket, TransactionHeader header, byte[] body, boolean revoked) {}
 
     public OfflineCollection(int group, GroupRows.View saved) {
-        replica = new CollectionReplica(new Nowhere(group), saved);
-        index = replica.appliedIndex();
-        term = replica.appliedTerm();
-    }
-
-    /// Skips an entry that the rows hold, and any after a gap.
-    public void apply(long entryIndex, int entryTerm, byte[] entry) {
-        if (entryIndex == index + 1) {
-            for (Decoder decisions = new Decoder(entry); decisions.hasMore(); ) {
-                replica.applyDecision(decisions);
-            }
-            index = entryIndex;
-            term = entryTerm;
-        }
-    }
-
-    public void save(GroupRows.Writer rows) {
-        replica.takeUnsaved().accept(rows);
+        super(group, context -> new CollectionReplica(context, saved));
     }
 
     public void scan(GroupRows.View rows, Consumer<ToGateway.Page> visitor) {
@@ -53,68 +40,57 @@ public final class OfflineCollection {
         } while (!next.isEmpty());
     }
 
-    public int term() {
-        return term;
-    }
-
-    public long index() {
-        return index;
+    /// The timers that still count, by the keys that they end. Each has the time that it has left.
+    public Map<Bytes, Timer> timers(GroupRows.View rows) {
+        Map<Bytes, KeyState> timerRows = new HashMap<>();
+        rows.scan(GroupRows.Table.KEYS, Timer.row(0, Bytes.EMPTY).array(), (stored, value) -> {
+            Bytes row = new Bytes(stored);
+            if (Timer.isRow(row)) {
+                timerRows.put(row, KeyRows.state(row, value));
+            }
+            return Timer.isRow(row);
+        });
+        Map<Bytes, Timer> timers = new HashMap<>();
+        timerRows.forEach((row, state) -> {
+            Bytes key = Timer.keyOf(row);
+            if (KeyRows.state(key, rows.get(GroupRows.Table.KEYS, key.array())).revision() == state.revision()) {
+                Timer timer = Timer.of(state.value());
+                long leftMillis = Timer.deadlineMillis(row) - replica.timerClockMillis();
+                timers.put(key, new Timer(Math.clamp(leftMillis, 1, timer.ttlMillis()), timer.adds()));
+            }
+        });
+        return timers;
     }
 
     public long revision() {
         return replica.revision();
     }
 
-    /// The IDs of the transactions whose parts are open.
-    public List<String> staged() {
-        return replica.openParts().values().stream()
-                .map(part -> part.header().id().toString())
-                .sorted()
+    /// In an order in which they could land. A revoked part can do so only before its rivals.
+    public List<Open> openParts() {
+        return replica.openParts().entrySet().stream()
+                .filter(open -> open.getValue().overtakenAt() == null)
+                .sorted(Map.Entry.<Ticket, CollectionReplica.OpenPart>comparingByValue(
+                                Comparator.comparing((CollectionReplica.OpenPart part) -> !part.revoked())
+                                        .thenComparingLong(CollectionReplica.OpenPart::place))
+                        .thenComparing(Map.Entry.comparingByKey()))
+                .map(open -> new Open(
+                        open.getKey(),
+                        open.getValue().header(),
+                        open.getValue().body(),
+                        open.getValue().revoked()))
                 .toList();
     }
 
-    private record Nowhere(int group) implements GroupContext {
-        @Override
-        public ProtocolSettings settings() {
-            return ProtocolSettings.defaults();
-        }
-
-        @Override
-        public GroupRows rows() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public long nanoTime() {
-            return 0;
-        }
-
-        @Override
-        public long wallMillis() {
-            return 0;
-        }
-
-        @Override
-        public void schedule(long delayNanos, Runnable task) {}
-
-        @Override
-        public void soon(Runnable task) {}
-
-        @Override
-        public void send(int to, Message message) {}
-
-        @Override
-        public void reply(ReplyAddress to, Message message) {}
-
-        @Override
-        public int route(int to) {
-            return 0;
-        }
-
-        @Override
-        public void doubt(int to) {}
-
-        @Override
-        public void mark(Metric metric, long amount) {}
+    /// For each recent ticket whose end has reached this copy, whether that was a COMMIT.
+    public SortedMap<Ticket, Boolean> receipts() {
+        SortedMap<Ticket, Boolean> committed = new TreeMap<>();
+        replica.receipts().forEach((ticket, end) -> committed.put(ticket, end instanceof PartState.Committed));
+        replica.openParts().forEach((ticket, part) -> {
+            if (part.committing()) {
+                committed.put(ticket, true);
+            }
+        });
+        return committed;
     }
 }

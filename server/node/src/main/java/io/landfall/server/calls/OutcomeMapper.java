@@ -24,10 +24,11 @@ import io.landfall.core.wire.Bytes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Turns a [TransactionOutcome] into the API's form.
-final class OutcomeMapper {
+public final class OutcomeMapper {
     private OutcomeMapper() {}
 
     /// Whether the catalog can name every collection in it.
@@ -119,7 +120,7 @@ final class OutcomeMapper {
                         .setKeyBytes(ResponseMapper.wrap(InternalKeys.shown(key)))
                         .addAllActions(
                                 kind == TransactionOutcome.Kind.PARTIAL && body.length > 0
-                                        ? actions(body, catalog)
+                                        ? actions(body, namesIn(catalog))
                                         : List.of());
             case PartState.Staged _ -> out.setState(PartOutcome.State.STAGED);
             case PartState.Absent _, PartState.Revoked _ ->
@@ -127,13 +128,18 @@ final class OutcomeMapper {
         };
     }
 
-    private static List<io.landfall.api.Action> actions(byte[] body, Catalog catalog) {
+    private static IntFunction<String> namesIn(Catalog catalog) {
+        return group -> requireNonNull(catalog.group(group)).name();
+    }
+
+    /// @param names of collections, by group
+    public static List<io.landfall.api.Action> actions(byte[] body, IntFunction<String> names) {
         List<Part.Touch> writes =
                 Part.decode(body).touches().stream().filter(Part.Touch::writes).toList();
         Map<Bytes, Timer> timers = timers(writes);
         return writes.stream()
                 .filter(touch -> !InternalKeys.contain(touch.key()))
-                .map(touch -> withTimer(action(touch), timers.get(touch.key()), catalog))
+                .map(touch -> withTimer(action(touch), timers.get(touch.key()), names))
                 .toList();
     }
 
@@ -156,19 +162,22 @@ final class OutcomeMapper {
     }
 
     private static io.landfall.api.Action withTimer(
-            io.landfall.api.Action action, @Nullable Timer timer, Catalog catalog) {
-        if (timer == null) {
-            return action;
-        }
-        Put.Builder put = action.getPut().toBuilder().setTtl(Durations.fromMillis(timer.ttlMillis()));
+            io.landfall.api.Action action, @Nullable Timer timer, IntFunction<String> names) {
+        return timer == null
+                ? action
+                : action.toBuilder().mergePut(expiry(timer, names)).build();
+    }
+
+    /// A put that has only the timer's `ttl` and `on_expiry`.
+    public static Put expiry(Timer timer, IntFunction<String> names) {
+        Put.Builder put = Put.newBuilder().setTtl(Durations.fromMillis(timer.ttlMillis()));
         for (Timer.Add add : timer.adds()) {
             put.addOnExpiryBuilder()
-                    .setCollection(
-                            requireNonNull(catalog.group(add.collection())).name())
+                    .setCollection(names.apply(add.collection()))
                     .setKeyBytes(ResponseMapper.wrap(add.key()))
                     .setDelta(add.delta());
         }
-        return action.toBuilder().setPut(put).build();
+        return put.build();
     }
 
     private static io.landfall.api.Action action(Part.Touch touch) {

@@ -1,12 +1,23 @@
 package io.landfall.server.process;
 
 import io.landfall.api.Entry;
+import io.landfall.api.Part;
 import io.landfall.core.collection.OfflineCollection;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.directory.OfflineDirectory;
+import io.landfall.core.ledger.BeginRecord;
+import io.landfall.core.ledger.OfflineShard;
+import io.landfall.core.model.PartState;
+import io.landfall.core.model.Ticket;
+import io.landfall.core.model.Timer;
+import io.landfall.core.model.TransactionOutcome;
+import io.landfall.core.runtime.GroupRows;
+import io.landfall.core.runtime.OfflineReplica;
+import io.landfall.core.wire.Bytes;
 import io.landfall.replication.log.FileSharedLog;
 import io.landfall.replication.log.SharedLog;
 import io.landfall.replication.member.LogReplay;
+import io.landfall.server.calls.OutcomeMapper;
 import io.landfall.server.calls.ResponseMapper;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ClusterIdentity;
@@ -18,11 +29,15 @@ import io.landfall.storage.SetAsideStates;
 import io.landfall.storage.Store;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /// Reads collections from the folder of a stopped node, for a new cluster.
@@ -53,9 +68,25 @@ public final class StoppedNode implements AutoCloseable {
             return rows.revision();
         }
 
-        /// The transactions with a part that is staged here, and so not among the keys. They may have landed elsewhere.
-        public List<String> staged() {
-            return rows.staged();
+        /// Its open parts in an order in which they could land, what this folder's ledger says of them, and its
+        /// receipts.
+        public List<UnderWay> underWay() {
+            List<UnderWay> found = new ArrayList<>(List.of(new UnderWay.Group(group, term(), index())));
+            for (OfflineCollection.Open open : rows.openParts()) {
+                Part part = Part.newBuilder()
+                        .setCollection(nameOf(group))
+                        .addAllActions(OutcomeMapper.actions(open.body(), StoppedNode.this::nameOf))
+                        .build();
+                found.add(new UnderWay.Staged(
+                        open.ticket(),
+                        open.header().id().toString(),
+                        open.header().isAtomic(),
+                        open.revoked(),
+                        part));
+                shard(open.ticket().shard()).ifPresent(shard -> found.add(askLedger(shard, open)));
+            }
+            rows.receipts().forEach((ticket, committed) -> found.add(new UnderWay.Receipt(ticket, committed)));
+            return found;
         }
 
         /// Whether the member once held later entries that cannot be read now.
@@ -64,11 +95,19 @@ public final class StoppedNode implements AutoCloseable {
         }
 
         /// In the order of the keys.
-        public void forEach(Consumer<Entry> visitor) {
+        public void forEach(Consumer<ExportedKey> visitor) {
             var _ = store.readNow(group, view -> {
-                rows.scan(
-                        StoredRows.view(view),
-                        page -> ResponseMapper.scan(page).getEntriesList().forEach(visitor));
+                Map<Bytes, Timer> timers = rows.timers(StoredRows.view(view));
+                rows.scan(StoredRows.view(view), page -> {
+                    for (Entry entry : ResponseMapper.scan(page).getEntriesList()) {
+                        Timer timer = timers.get(Bytes.of(entry.getKey()));
+                        visitor.accept(
+                                timer == null
+                                        ? new ExportedKey(entry)
+                                        : new ExportedKey(
+                                                entry, OutcomeMapper.expiry(timer, StoppedNode.this::nameOf)));
+                    }
+                });
                 return true;
             });
         }
@@ -83,6 +122,8 @@ public final class StoppedNode implements AutoCloseable {
     private final Map<Integer, String> names = new TreeMap<>();
 
     private final Map<String, Copy> unnamed = new TreeMap<>();
+    private final Map<Integer, Optional<OfflineShard>> shards = new HashMap<>();
+    private final Catalog catalog;
 
     private StoppedNode(DataFolder folder, Path scratch) throws IOException {
         this.folder = folder;
@@ -93,12 +134,13 @@ public final class StoppedNode implements AutoCloseable {
         store = RocksStore.open(scratch, _ -> {});
         salvage(CatalogCache.ROWS);
         salvage(Catalog.DIRECTORY);
-        findNames(CatalogCache.saved(identity, store));
+        catalog = CatalogCache.saved(identity, store);
+        findNames();
     }
 
     /// The node's catalog is flushed some time after it changes, so the log can hold confirmed writes of collections
     /// that it does not name. Those are named by the directory's log if that is here, and else after their group.
-    private void findNames(Catalog catalog) {
+    private void findNames() {
         catalog.collections().forEach(group -> names.put(group.id(), group.name()));
         OfflineDirectory directory =
                 store.readNow(Catalog.DIRECTORY, rows -> new OfflineDirectory(StoredRows.view(rows)));
@@ -111,8 +153,9 @@ public final class StoppedNode implements AutoCloseable {
         for (int group : replay.groupIds()) {
             if (catalog.isCollection(group) && !names.containsKey(group)) {
                 load(group)
-                        .filter(copy -> copy.revision() > 0)
-                        .ifPresent(copy -> unnamed.put("unnamed-group-" + group, copy));
+                        .filter(copy ->
+                                copy.revision() > 0 || !copy.rows.openParts().isEmpty())
+                        .ifPresent(copy -> unnamed.put(standInName(group), copy));
             }
         }
     }
@@ -126,6 +169,54 @@ public final class StoppedNode implements AutoCloseable {
             folder.close();
             throw e;
         }
+    }
+
+    /// What a collection is called by a folder that lacks its name.
+    public static String standInName(int group) {
+        return "unnamed-group-" + group;
+    }
+
+    private String nameOf(int group) {
+        return names.getOrDefault(group, standInName(group));
+    }
+
+    /// The shards of the ledger that it holds, and their open tickets. Other folders may have the parts of those.
+    public List<UnderWay> ledger() {
+        List<UnderWay> found = new ArrayList<>();
+        for (int group = 1; !catalog.isCollection(group); group++) {
+            if (shard(group).orElse(null) instanceof OfflineShard shard) {
+                var end = new UnderWay.Group(group, shard.term(), shard.index());
+                found.add(end);
+                new TreeMap<>(shard.open())
+                        .forEach((ticket, begin) -> found.add(new UnderWay.Begun(ticket, end, begin.collections())));
+            }
+        }
+        return found;
+    }
+
+    private UnderWay askLedger(OfflineShard shard, OfflineCollection.Open part) {
+        Ticket ticket = part.ticket();
+        var end = new UnderWay.Group(ticket.shard(), shard.term(), shard.index());
+        if (shard.open().get(ticket) instanceof BeginRecord begin) {
+            return new UnderWay.Begun(ticket, end, begin.collections());
+        }
+        return store.readNow(ticket.shard(), rows -> {
+            TransactionOutcome outcome = OfflineShard.outcome(part.header().id(), StoredRows.view(rows));
+            if (outcome == null) {
+                return new UnderWay.Unknown(ticket, end);
+            }
+            SortedMap<Integer, Long> revisions = new TreeMap<>();
+            for (TransactionOutcome.Share share : outcome.parts()) {
+                if (share.partState() instanceof PartState.Committed(long revision)) {
+                    revisions.put(share.collection(), revision);
+                }
+            }
+            return new UnderWay.Ended(ticket, end, revisions);
+        });
+    }
+
+    private Optional<OfflineShard> shard(int group) {
+        return shards.computeIfAbsent(group, _ -> replay(group, rows -> new OfflineShard(group, rows)));
     }
 
     /// More than its name, which a later cluster may have too.
@@ -157,13 +248,17 @@ public final class StoppedNode implements AutoCloseable {
                 + (unnamed.isEmpty() ? "" : ". It holds some whose names it lacks: " + String.join(", ", unnamed())));
     }
 
-    /// Only once for each group, since it leaves the log applied to the scratch store.
     private Optional<Copy> load(int id) {
+        return replay(id, rows -> new OfflineCollection(id, rows)).map(rows -> new Copy(id, rows));
+    }
+
+    /// Only once for each group, since it leaves the log applied to the scratch store.
+    private <T extends OfflineReplica<?>> Optional<T> replay(int id, Function<GroupRows.View, T> open) {
         salvage(id);
-        OfflineCollection copy = store.readNow(id, rows -> new OfflineCollection(id, StoredRows.view(rows)));
+        T copy = store.readNow(id, rows -> open.apply(StoredRows.view(rows)));
         replay.forEachEntry(id, copy::apply);
         store.write(id, rows -> copy.save(StoredRows.writer(rows))).join();
-        return copy.index() == 0 ? Optional.empty() : Optional.of(new Copy(id, copy));
+        return copy.index() == 0 ? Optional.empty() : Optional.of(copy);
     }
 
     /// Takes the group from the newest state in which it can be read, also if the node has set that aside.

@@ -1,0 +1,157 @@
+package io.landfall.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.landfall.api.ExpiryAdd;
+import io.landfall.api.Put;
+import io.landfall.server.process.ExportedKey;
+import io.landfall.server.process.StagedVerdicts;
+import io.landfall.server.process.StagedVerdicts.Verdict;
+import io.landfall.server.process.StoppedNode;
+import io.landfall.server.process.UnderWay.Staged;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/// All the exports that one import is given: the best copy of each collection, with the staged parts that land.
+final class ExportSet {
+    /// Raft's own rule for which of two logs is the more up to date.
+    private static final Comparator<ExportFile> BY_LOG_END = Comparator.comparing(
+            ExportFile::origin,
+            Comparator.comparingInt(ExportFile.Origin::term).thenComparingLong(ExportFile.Origin::index));
+
+    private final Map<String, ExportFile> best = new TreeMap<>();
+    /// By cluster, since tickets mean nothing outside theirs.
+    private final Map<String, StagedVerdicts> judges = new HashMap<>();
+    /// For each file, the collections that its keys add to when they expire.
+    private final Map<Path, Set<String>> addedTo = new HashMap<>();
+
+    private final Function<String, Verdict> choice;
+
+    /// Checks every file.
+    ///
+    /// @param choice what the operator makes of a transaction that is in doubt, by its ID
+    ExportSet(List<Path> paths, Function<String, Verdict> choice) throws IOException {
+        this.choice = choice;
+        for (Path path : paths) {
+            System.err.println("Checking " + path);
+            ExportFile file = ExportFile.read(path, key -> noteAdds(path, key.expiry()));
+            judge(file).consider(file.underWay());
+            if (!file.origin().collection().equals(ExportFile.LEDGER)) {
+                keepIfBest(file);
+            }
+        }
+        files().forEach(file -> judge(file).choose(file.underWay()));
+        for (ExportFile file : files()) {
+            StagedWrites.landing(verdicts(file))
+                    .flatMap(staged -> staged.part().getActionsList().stream())
+                    .forEach(action -> noteAdds(file.path(), action.getPut()));
+        }
+    }
+
+    private void noteAdds(Path path, Put put) {
+        for (ExpiryAdd add : put.getOnExpiryList()) {
+            addedTo.computeIfAbsent(path, _ -> new TreeSet<>()).add(add.getCollection());
+        }
+    }
+
+    private void keepIfBest(ExportFile file) throws IOException {
+        ExportFile other = best.get(file.origin().collection());
+        if (other != null && !other.origin().cluster().equals(file.origin().cluster())) {
+            throw new IOException("%s and %s are both %s, but from different clusters: name only one"
+                    .formatted(other.path(), file.path(), file.origin().collection()));
+        }
+        if (other != null && other.underWay().isEmpty() != file.underWay().isEmpty()) {
+            throw new IOException("%s and %s have different formats: export both with the same build"
+                    .formatted(other.path(), file.path()));
+        }
+        best.merge(file.origin().collection(), file, BinaryOperator.maxBy(BY_LOG_END));
+    }
+
+    private StagedVerdicts judge(ExportFile file) {
+        return judges.computeIfAbsent(file.origin().cluster(), _ -> new StagedVerdicts());
+    }
+
+    Set<String> collections() {
+        return best.keySet();
+    }
+
+    Collection<ExportFile> files() {
+        return best.values();
+    }
+
+    /// With the operator's choice.
+    Map<Staged, Verdict> verdicts(ExportFile file) {
+        Map<Staged, Verdict> verdicts = verdictsOfCopies(file);
+        verdicts.replaceAll((part, verdict) -> verdict == Verdict.IN_DOUBT ? choice.apply(part.id()) : verdict);
+        return verdicts;
+    }
+
+    /// The IDs of the transactions that the copies cannot settle.
+    Set<String> inDoubt() {
+        return files().stream()
+                .flatMap(file -> verdictsOfCopies(file).entrySet().stream())
+                .filter(each -> each.getValue() == Verdict.IN_DOUBT)
+                .map(each -> each.getKey().id())
+                .collect(Collectors.toSet());
+    }
+
+    private Map<Staged, Verdict> verdictsOfCopies(ExportFile file) {
+        return judge(file).of(file.underWay(), file.origin().revision());
+    }
+
+    /// The collections that the file's keys add to when they expire.
+    List<String> addedToBy(ExportFile file) {
+        return addedTo.getOrDefault(file.path(), Set.of()).stream()
+                .map(name -> realName(name, file))
+                .toList();
+    }
+
+    /// The folder of one file may have lacked a name that another's had.
+    private String realName(String name, ExportFile from) {
+        return best.containsKey(name)
+                ? name
+                : files().stream()
+                        .filter(file ->
+                                file.origin().cluster().equals(from.origin().cluster())
+                                        && StoppedNode.standInName(StagedVerdicts.groupOf(file.underWay()))
+                                                .equals(name))
+                        .map(file -> file.origin().collection())
+                        .findAny()
+                        .orElse(name);
+    }
+
+    /// Of all that [#read] gives.
+    String digest(ExportFile file) {
+        String landing = StagedWrites.landing(verdicts(file))
+                .map(staged -> "\n" + staged.id())
+                .collect(Collectors.joining());
+        return landing.isEmpty()
+                ? file.sha256()
+                : Hashing.sha256().hashString(file.sha256() + landing, UTF_8).toString();
+    }
+
+    void read(ExportFile file, Consumer<ExportedKey> visitor) throws IOException {
+        StagedWrites keys = new StagedWrites(verdicts(file), key -> {
+            Put.Builder expiry = key.expiry().toBuilder();
+            expiry.getOnExpiryBuilderList().forEach(add -> add.setCollection(realName(add.getCollection(), file)));
+            visitor.accept(new ExportedKey(key.entry(), expiry.build()));
+        });
+        if (!ExportFile.read(file.path(), keys).equals(file)) {
+            throw new IOException(file.path() + " was changed while it was being loaded");
+        }
+        keys.finish();
+    }
+}

@@ -1,0 +1,194 @@
+package io.landfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.landfall.api.Entry;
+import io.landfall.client.Draft;
+import io.landfall.core.model.Ticket;
+import io.landfall.server.process.ExportedKey;
+import io.landfall.server.process.StagedVerdicts.Verdict;
+import io.landfall.server.process.UnderWay;
+import io.landfall.server.process.UnderWay.Begun;
+import io.landfall.server.process.UnderWay.Ended;
+import io.landfall.server.process.UnderWay.Group;
+import io.landfall.server.process.UnderWay.Receipt;
+import io.landfall.server.process.UnderWay.Staged;
+import io.landfall.server.process.UnderWay.Unknown;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// A transfer of 3 from `a` to `b` was under way. Each has the key `k` at 10, at revision 5.
+@SuppressWarnings("NullAway.Init")
+class ExportSetTest {
+    private static final int A = 7;
+    private static final int B = 8;
+    private static final Ticket TICKET = new Ticket(1, 1, 40);
+    private static final Group SHARD = new Group(1, 1, 100);
+    private static final Begun BEGUN = new Begun(TICKET, SHARD, List.of(A, B));
+    private static final Staged DEBIT = staged(TICKET, "transfer", true, new Draft().add("a", "k", -3));
+    private static final Staged CREDIT = staged(TICKET, "transfer", true, new Draft().add("b", "k", 3));
+
+    @TempDir
+    Path folder;
+
+    private final List<Path> paths = new ArrayList<>();
+    private final DoubtOptions doubts = new DoubtOptions();
+
+    @Test
+    void itLandsIfItHasBegunAndIsStagedEverywhereThoughThreeFoldersKnowOneFactEach() throws IOException {
+        copy(A, 1, DEBIT);
+        copy(B, 1, CREDIT);
+        ledger(SHARD, BEGUN);
+        assertLoads(List.of("k=7", "k=13"), Verdict.LANDS, Verdict.LANDS);
+    }
+
+    @Test
+    void itLandsIfAnotherPartHasThoughTheLedgerLags() throws IOException {
+        copy(A, 1, new Receipt(TICKET, true));
+        copy(B, 1, CREDIT, new Unknown(TICKET, SHARD));
+        assertLoads(List.of("k=10", "k=13"), Verdict.LANDS);
+    }
+
+    @Test
+    void aHalfIsInDoubt() throws IOException {
+        copy(A, 1, DEBIT, BEGUN);
+        copy(B, 1);
+        assertLoads(List.of("k=10", "k=10"), Verdict.IN_DOUBT);
+    }
+
+    @Test
+    void aTicketThatALaterLedgerHasClosedIsInDoubt() throws IOException {
+        copy(A, 1, DEBIT, BEGUN);
+        ledger(new Group(1, 1, 101));
+        assertLoads(List.of("k=10"), Verdict.IN_DOUBT);
+    }
+
+    @Test
+    void withNoLedgerItIsInDoubt() throws IOException {
+        copy(A, 1, DEBIT);
+        assertLoads(List.of("k=10"), Verdict.IN_DOUBT);
+    }
+
+    @Test
+    void theOperatorChoosesForWhatIsInDoubtAndForNothingElse() throws IOException {
+        Ticket refused = new Ticket(1, 1, 41);
+        copy(
+                A,
+                1,
+                DEBIT,
+                staged(new Ticket(1, 1, 42), "other", true, new Draft().add("a", "k", 100)),
+                staged(refused, "lost", true, new Draft().add("a", "k", 1000)));
+        copy(B, 1, new Receipt(refused, false));
+        doubts.exceptions.add("other");
+
+        doubts.usual = Verdict.LANDS;
+        assertLoads(List.of("k=7", "k=10"), Verdict.LANDS, Verdict.LEFT_OUT, Verdict.LEFT_OUT);
+        doubts.usual = Verdict.LEFT_OUT;
+        assertLoads(List.of("k=110", "k=10"), Verdict.LEFT_OUT, Verdict.LANDS, Verdict.LEFT_OUT);
+        doubts.exceptions.add("lost");
+        assertThatIOException()
+                .isThrownBy(() -> doubts.requireChoiceFor(new ExportSet(paths, doubts::choice).inDoubt()))
+                .withMessageContaining("'lost', which is not in doubt");
+    }
+
+    @Test
+    void aRefusalCountsOnlyInTheBestCopy() throws IOException {
+        copy(A, 1, DEBIT, BEGUN);
+        copy(B, 1, new Receipt(TICKET, false));
+        assertLoads(List.of("k=10", "k=10"), Verdict.LEFT_OUT);
+        copy(B, 2, CREDIT);
+        assertLoads(List.of("k=7", "k=13"), Verdict.LANDS, Verdict.LANDS);
+    }
+
+    @Test
+    void oneThatItsCoordinatorGaveUpIsLeftOutThoughItIsWhole() throws IOException {
+        copy(A, 1, DEBIT, BEGUN);
+        copy(B, 1, CREDIT, new Ended(TICKET, new Group(1, 1, 101), new TreeMap<>()));
+        assertLoads(List.of("k=10", "k=10"), Verdict.LEFT_OUT, Verdict.LEFT_OUT);
+    }
+
+    @Test
+    void aRecordedOutcomeLandsOnlyInACopyThatHasYetToReachItsRevision() throws IOException {
+        copy(A, 1, DEBIT, new Ended(TICKET, SHARD, new TreeMap<>(Map.of(A, 5L, B, 6L))));
+        copy(B, 1, CREDIT);
+        assertLoads(List.of("k=10", "k=13"), Verdict.LEFT_OUT, Verdict.LANDS);
+    }
+
+    @Test
+    void anIdThatRanTwiceLandsOnce() throws IOException {
+        copy(A, 1, DEBIT, new Staged(new Ticket(1, 2, 0), "transfer", true, false, DEBIT.part()));
+        doubts.usual = Verdict.LANDS;
+        assertLoads(List.of("k=7"), Verdict.LEFT_OUT, Verdict.LANDS);
+    }
+
+    @Test
+    void oneThatIsNotAtomicNeedsACommit() throws IOException {
+        copy(A, 1, new Staged(TICKET, "transfer", false, false, DEBIT.part()), BEGUN);
+        assertLoads(List.of("k=10"), Verdict.LEFT_OUT);
+        copy(B, 1, new Receipt(TICKET, true));
+        assertLoads(List.of("k=7", "k=10"), Verdict.LANDS);
+    }
+
+    @Test
+    void partsApplyInTheirOrderAndNewKeysFindTheirPlaces() throws IOException {
+        copy(
+                A,
+                1,
+                staged(
+                        TICKET,
+                        "first",
+                        true,
+                        new Draft().put("a", "z", 1).add("a", "c", 4).delete("a", "k")),
+                staged(new Ticket(1, 1, 2), "second", true, new Draft().put("a", "z", 2)));
+        doubts.usual = Verdict.LANDS;
+        assertLoads(List.of("c=4", "z=2"), Verdict.LANDS, Verdict.LANDS);
+    }
+
+    private static Staged staged(Ticket ticket, String id, boolean atomic, Draft draft) {
+        return new Staged(ticket, id, atomic, false, draft.build(id).getParts(0));
+    }
+
+    private void copy(int group, int term, UnderWay... facts) throws IOException {
+        write(
+                group == A ? "a" : "b",
+                term,
+                Stream.concat(Stream.of(new Group(group, term, 9)), Stream.of(facts))
+                        .toList(),
+                List.of(new ExportedKey(
+                        Entry.newBuilder().setKey("k").setInt(10).build())));
+    }
+
+    private void ledger(UnderWay... facts) throws IOException {
+        write(ExportFile.LEDGER, 0, List.of(facts), List.of());
+    }
+
+    private void write(String name, int term, List<UnderWay> facts, List<ExportedKey> keys) throws IOException {
+        paths.add(ExportFile.write(
+                        folder.resolve(paths.size() + ".jsonl"),
+                        new ExportFile.Origin("tide", name, term, 9, 5),
+                        facts,
+                        keys::forEach)
+                .path());
+    }
+
+    private void assertLoads(List<String> expected, Verdict... verdicts) throws IOException {
+        ExportSet exports = new ExportSet(paths, doubts::choice);
+        List<String> keys = new ArrayList<>();
+        for (ExportFile file : exports.files()) {
+            exports.read(
+                    file,
+                    key -> keys.add(key.entry().getKey() + "=" + key.entry().getInt()));
+        }
+        assertThat(keys).isEqualTo(expected);
+        assertThat(exports.files().stream().flatMap(file -> exports.verdicts(file).values().stream()))
+                .containsExactly(verdicts);
+    }
+}

@@ -1,0 +1,129 @@
+package io.landfall.server.process;
+
+import io.landfall.core.model.Ticket;
+import io.landfall.server.process.UnderWay.Begun;
+import io.landfall.server.process.UnderWay.Ended;
+import io.landfall.server.process.UnderWay.Group;
+import io.landfall.server.process.UnderWay.Receipt;
+import io.landfall.server.process.UnderWay.Staged;
+import io.landfall.server.process.UnderWay.Unknown;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+
+/// Decides which staged parts of exported copies land, much as a new coordinator would, from all that the surviving
+/// folders know. Unlike a coordinator, it may be looking at copies that lack committed entries.
+public final class StagedVerdicts {
+    public enum Verdict {
+        LANDS,
+        /// It was lost, or nobody can have been told otherwise as far as these copies go.
+        LEFT_OUT,
+        /// It is atomic and may have been confirmed, but is not known to be whole.
+        IN_DOUBT
+    }
+
+    private static final Comparator<Group> BY_LOG_END =
+            Comparator.comparingInt(Group::term).thenComparingLong(Group::index);
+
+    private record LedgerView(Group shard, UnderWay fact) {}
+
+    /// A COMMIT is sent only once it is decided, so even an entry that never committed proves it.
+    private final Set<Ticket> committed = new HashSet<>();
+    private final Set<Ticket> refused = new HashSet<>();
+    private final Map<Ticket, Set<Integer>> stagedIn = new HashMap<>();
+    /// An ID whose BEGIN was lost can run again. Only its last ticket can land.
+    private final Map<String, Ticket> lastTickets = new HashMap<>();
+    private final Map<Ticket, LedgerView> ledger = new HashMap<>();
+    private final Map<Integer, Group> newestCopies = new HashMap<>();
+
+    /// Takes in what any file says.
+    public void consider(List<UnderWay> facts) {
+        for (UnderWay fact : facts) {
+            switch (fact) {
+                case Group copy -> newestCopies.merge(copy.group(), copy, BinaryOperator.maxBy(BY_LOG_END));
+                case Receipt receipt when receipt.committed() -> committed.add(receipt.ticket());
+                case Begun begun -> consider(begun.ticket(), begun.shard(), fact);
+                case Ended ended -> consider(ended.ticket(), ended.shard(), fact);
+                case Unknown unknown -> consider(unknown.ticket(), unknown.shard(), fact);
+                case Receipt _, Staged _ -> {}
+            }
+        }
+    }
+
+    private void consider(Ticket ticket, Group shard, UnderWay fact) {
+        ledger.merge(
+                ticket,
+                new LedgerView(shard, fact),
+                BinaryOperator.maxBy(Comparator.comparing(LedgerView::shard, BY_LOG_END)));
+    }
+
+    /// Takes in a copy that will be loaded. A refusal in a worse one may have been overwritten.
+    public void choose(List<UnderWay> copy) {
+        int group = groupOf(copy);
+        for (UnderWay fact : copy) {
+            if (fact instanceof Staged part) {
+                stagedIn.computeIfAbsent(part.ticket(), _ -> new HashSet<>()).add(group);
+                lastTickets.merge(part.id(), part.ticket(), BinaryOperator.maxBy(Ticket::compareTo));
+            } else if (fact instanceof Receipt receipt && !receipt.committed()) {
+                refused.add(receipt.ticket());
+            }
+        }
+    }
+
+    /// -1 for a file of format 1.
+    public static int groupOf(List<UnderWay> copy) {
+        return !copy.isEmpty() && copy.getFirst() instanceof Group first ? first.group() : -1;
+    }
+
+    /// For each part of a chosen copy that writes anything, in the order in which they land.
+    ///
+    /// @param revision that which the copy has reached
+    public Map<Staged, Verdict> of(List<UnderWay> copy, long revision) {
+        Map<Staged, Verdict> verdicts = new LinkedHashMap<>();
+        for (UnderWay fact : copy) {
+            if (fact instanceof Staged part && part.part().getActionsCount() > 0) {
+                verdicts.put(part, of(part, groupOf(copy), revision));
+            }
+        }
+        return verdicts;
+    }
+
+    private Verdict of(Staged part, int group, long revision) {
+        Ticket ticket = part.ticket();
+        LedgerView view = ledger.get(ticket);
+        if (!ticket.equals(lastTickets.get(part.id()))) {
+            return Verdict.LEFT_OUT;
+        }
+        if (view != null
+                && view.fact instanceof Ended ended
+                && !ended.revisions().isEmpty()) {
+            // The outcome is that of the ID, so a revision that the copy has passed is another ticket's.
+            return ended.revisions().getOrDefault(group, 0L) > revision ? Verdict.LANDS : Verdict.LEFT_OUT;
+        }
+        if (committed.contains(ticket) && !part.revoked()) {
+            return Verdict.LANDS;
+        }
+        if (!part.atomic() || refused.contains(ticket)) {
+            return Verdict.LEFT_OUT;
+        }
+        if (view == null) {
+            return Verdict.IN_DOUBT;
+        }
+        Group newest = newestCopies.get(ticket.shard());
+        boolean isCurrent = newest == null || BY_LOG_END.compare(view.shard, newest) >= 0;
+        if (isCurrent && view.fact instanceof Ended) {
+            return Verdict.LEFT_OUT; // An older copy's loss may have been overwritten.
+        }
+        return isCurrent && view.fact instanceof Begun begun && isWhole(begun) ? Verdict.LANDS : Verdict.IN_DOUBT;
+    }
+
+    /// A collection that has no copy here may have refused its part.
+    private boolean isWhole(Begun begun) {
+        return begun.collections().stream().allMatch(stagedIn.getOrDefault(begun.ticket(), Set.of())::contains);
+    }
+}
