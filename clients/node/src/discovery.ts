@@ -6,6 +6,8 @@ import { Connection } from "./connection.js";
 import { SESSION } from "./session.js";
 
 const BETWEEN_LOOKS_MS = 5000;
+/** A look may never end, if the application's token function does not. */
+const LONGEST_LOOK_MS = 60_000;
 const PING_MS = 2000;
 /** Two of them may fail, and one may be the node that the application gave. */
 const KEPT = 4;
@@ -36,7 +38,7 @@ export class Discovery {
   /** Call when a node has answered, so that an idle client sends nothing. */
   lookIfDue(connection: Connection, founding: string | undefined): void {
     if (performance.now() >= this.#nextLook) {
-      this.#nextLook = Infinity;
+      this.#nextLook = performance.now() + LONGEST_LOOK_MS;
       const rest = () => (this.#nextLook = performance.now() + BETWEEN_LOOKS_MS);
       this.#look(connection, founding).then(rest, rest);
     }

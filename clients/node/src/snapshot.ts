@@ -1,9 +1,10 @@
 import { create } from "@bufbuild/protobuf";
 import { timestampDate } from "@bufbuild/protobuf/wkt";
+import { status } from "@grpc/grpc-js";
 import { requireOnly, requireText } from "./exact.js";
 import type { Answer, CollectionCut, Entry } from "./gen/landfall/v1/landfall_pb.js";
 import { EntrySchema } from "./gen/landfall/v1/landfall_pb.js";
-import { expect, type Request } from "./nodes.js";
+import { expect, LandfallError, type Request } from "./nodes.js";
 import type { Range } from "./scan.js";
 
 export interface SnapshotRange extends Range {
@@ -35,6 +36,8 @@ export async function takeSnapshot(ranges: SnapshotRange[], follow: boolean, ask
     requireText("The collection", range.collection);
     return { range: { ...range }, entries: [] as Entry[] };
   });
+  const clusterId = async () => expect("collections", await ask({ case: "listCollections", value: {} })).cluster;
+  const began = await clusterId();
   const earliest = new Map<string, bigint>();
   for (const { range, entries } of scans) {
     let pageToken = "";
@@ -49,8 +52,15 @@ export async function takeSnapshot(ranges: SnapshotRange[], follow: boolean, ask
   for (const included of cut.collections) {
     const written = await writtenSince(earliest.get(included.collection)!, included, ask);
     for (const scan of scans.filter(({ range }) => range.collection === included.collection)) {
-      scan.entries = merge(scan.entries, written.filter(({ key }) => covers(scan.range, key)));
+      scan.entries = merge(
+        scan.entries,
+        written.filter(({ key }) => covers(scan.range, key)),
+      );
     }
+  }
+  if ((await clusterId()) !== began) {
+    const message = "Another cluster took this one's place during the snapshot. Take it again.";
+    throw new LandfallError(status.OUT_OF_RANGE, message);
   }
   return { scans: scans.map(({ entries }) => entries), time: timestampDate(cut.time!), cursor: cut.cursor };
 }
@@ -74,7 +84,10 @@ async function writtenSince(after: bigint, { collection, through, also }: Collec
           const patched = { case: "int" as const, value: value.value - outside };
           written.set(key, create(EntrySchema, { key, revision: NO_REVISION, transaction, value: patched }));
         } else {
-          written.set(key, create(EntrySchema, value.case === "deleted" ? { key } : { key, revision, transaction, value }));
+          written.set(
+            key,
+            create(EntrySchema, value.case === "deleted" ? { key } : { key, revision, transaction, value }),
+          );
         }
       }
     }

@@ -116,3 +116,23 @@ test("text alone credits no counter", async () => {
 test("a null does not switch the adds on expiry off", () => {
   assert.throws(() => newFunction(1).tx.put("c", "k", 1n, { ttlMs: 1, onExpiry: null as never }), /onExpiry must be/);
 });
+
+test("a later write replaces an add only if its bounds are known to hold", async () => {
+  const { tx, draft } = newFunction(1);
+  tx.reserve("c", "hold", "low", 5n, 1);
+  tx.add("c", "high", 5n, { max: 4n });
+  tx.add("c", "unread", 5n, { max: 5n });
+  tx.add("c", "within", 5n, 5n, 5n);
+  tx.add("c", "free", 5n);
+  await Promise.all(["low", "high", "within"].map((key) => tx.read("c", key)));
+  const before = draft.build();
+  for (const key of ["low", "high", "unread"]) {
+    assert.throws(() => tx.put("c", key, 1n), /bounds/);
+    assert.throws(() => tx.delete("c", key), /bounds/);
+  }
+  assert.deepEqual(draft.build(), before);
+  for (const key of ["within", "free"]) {
+    tx.put("c", key, 1n);
+    assert.equal(await tx.read("c", key), 1n);
+  }
+});

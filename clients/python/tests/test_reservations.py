@@ -114,3 +114,20 @@ class ReservationsTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(parts_of(writes), before)
             writes.put("c", key, "reserved 3 of a", ttl=60, on_expiry=[("d", "a", 3)])
             self.assertEqual([add.collection for add in parts_of(writes)[0].actions[-1].put.on_expiry], ["d"])
+
+    async def test_a_later_write_replaces_an_add_only_if_its_bounds_are_known_to_hold(self):
+        tx = Function(0).tx
+        tx.reserve("c", "hold", "low", 5, 1)
+        tx.add("c", "high", 5, max=4)
+        tx.add("c", "unread", 5, max=5)
+        tx.add("c", "within", 5, min=5, max=5)
+        tx.add("c", "free", 5)
+        await tx.read_many("c", ["low", "high", "within"])
+        before = parts_of(tx)
+        for key in ("low", "high", "unread"):
+            self.assertRaisesRegex(ValueError, "bounds", tx.put, "c", key, 1)
+            self.assertRaisesRegex(ValueError, "bounds", tx.delete, "c", key)
+        self.assertEqual(parts_of(tx), before)
+        for key in ("within", "free"):
+            tx.put("c", key, 1)
+            self.assertEqual(await tx.read("c", key), 1)

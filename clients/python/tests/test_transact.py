@@ -146,6 +146,14 @@ class TransactTest(unittest.TestCase):
             if not can:
                 self.assertRaises(ValueError, Draft().redo, partial.missing[0])
 
+    def test_its_own_error_about_another_request_does_not_hide_that_the_name_has_landed(self):
+        def function(_):
+            raise LandfallError(Code.ALREADY_EXISTS, "of another name", pb.Failure(other_request=True))
+
+        landed = {"outcome": {"id": "b", "outcome": "COMMITTED", "fate": {"state": "COMMITTED", "attempt": "b"}}}
+        self.node.script = lambda call: landed if call.HasField("lookup") else PONG
+        self.assertTrue(self.landfall.transact("b", function).committed)
+
     def test_an_error_can_be_pickled_and_a_later_reason_read(self):
         error = pickle.loads(pickle.dumps(LandfallError(Code.OUT_OF_RANGE, "pruned", pb.Failure(pruned_through=41))))
         self.assertEqual((str(error), error.pruned_through), ("OUT_OF_RANGE: pruned", 41))

@@ -82,8 +82,8 @@ class AsyncLandfall(BaseClient):
     ) -> AsyncIterator[Entry]:
         return _items(self._scan(collection, prefix, start, end, reverse=reverse, limit=limit))
 
-    def changes(self, collection: str, after: int = 0) -> AsyncIterator[Change]:
-        return _items(self._changes(collection, after, follow=False))
+    def changes(self, collection: str, after: int = 0, *, cluster_id: str = "") -> AsyncIterator[Change]:
+        return _items(self._changes(collection, after, follow=False, cluster_id=cluster_id))
 
     def follow_changes(self, collection: str, after: int = 0, *, cluster_id: str = "") -> AsyncIterator[Change]:
         return _items(self._changes(collection, after, follow=True, cluster_id=cluster_id))

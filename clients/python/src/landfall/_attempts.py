@@ -8,7 +8,7 @@ from landfall._clock import ClusterClock, Since
 from landfall._draft import encode
 from landfall._errors import Code, LandfallError, failed_with, is_unanswered
 from landfall._ledger import Ledger, id_for_checks, id_under, is_timed, shortened
-from landfall._name_walk import NameWalk, is_lost_for_good
+from landfall._name_walk import NameWalk, NameWithheldError, is_lost_for_good
 from landfall._nodes import Nodes
 from landfall._run import BaseTx, Run
 from landfall._settings import Settings
@@ -69,6 +69,7 @@ class Attempts(Generic[TxT]):
         return outcome
 
     async def _attempt(self, run: Run, tx: TxT, function: Callable[[TxT], Awaitable[None]]) -> pb.Outcome | None:
+        has_returned = False
         try:
             try:
                 await function(tx)
@@ -78,6 +79,7 @@ class Attempts(Generic[TxT]):
                 if says_nothing_of_the_reads or await self._reads_held(run):
                     raise
                 return None
+            has_returned = True
             tx._finish()
             run.ended = True
             if run.refusal is not None:
@@ -92,6 +94,11 @@ class Attempts(Generic[TxT]):
                 if isinstance(error, LandfallError) and error.locked:
                     self._walk.locked = error.proto.locked
                 return await self._walk.settle(self._walk.timed_out(f"A read failed. {error}"))
+            is_taken = isinstance(error, NameWithheldError) or (
+                isinstance(error, LandfallError) and error.other_request
+            )
+            if is_taken and has_returned:  # The function's own error may be about another name.
+                raise
             return await self._walk.fail_unless_decided(error)
 
     async def _submit(self, run: Run, tx: TxT) -> pb.Outcome | None:

@@ -120,9 +120,9 @@ class Landfall(BaseClient):
         """
         return _items(self._scan(collection, prefix, start, end, reverse=reverse, limit=limit))
 
-    def changes(self, collection: str, after: int = 0) -> Iterator[Change]:
+    def changes(self, collection: str, after: int = 0, *, cluster_id: str = "") -> Iterator[Change]:
         """The commit order, from the revision after this one until it has caught up."""
-        return _items(self._changes(collection, after, follow=False))
+        return _items(self._changes(collection, after, follow=False, cluster_id=cluster_id))
 
     def follow_changes(self, collection: str, after: int = 0, *, cluster_id: str = "") -> Iterator[Change]:
         """The same without end, and with no gap or repeat whichever nodes fail.

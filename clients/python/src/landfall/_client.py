@@ -12,7 +12,6 @@ from landfall._clock import ClusterClock
 from landfall._credentials import Credentials, File, Token
 from landfall._cuts import Landed, Range, Resolved, Snapshot, event_of, take_snapshot
 from landfall._draft import Draft, encode
-from landfall._errors import Code, LandfallError
 from landfall._ledger import Ledger, shortened
 from landfall._nodes import Nodes
 from landfall._outcomes import Fate, FollowedPartial, Outcome, Partial, fate_of, outcome_of
@@ -41,6 +40,8 @@ _FOLLOW_WAIT_SECONDS = 1
 _FIRST_PAGE = 1000
 # A reader who has gone past the first page probably wants it all.
 _LATER_PAGES = 10_000
+# Sent as the source of a revision that could be from either of two clusters, so that each refuses it.
+_SEVERAL_CLUSTERS = "(several)"
 
 
 class BaseClient:
@@ -74,7 +75,7 @@ class BaseClient:
         self._settings = Settings(deadline, patience, hold, timeout, atomic)
         self._nodes = Nodes(nodes, Credentials(ca_file, token), self._mailboxes(), discovery)
         self._clock = ClusterClock(self._nodes)
-        # By collection, the ID of the cluster that last gave its changes.
+        # By collection, the ID of the cluster that has given its changes.
         self._change_sources: dict[str, str] = {}
         # The sessions' threads would otherwise outlive a client that is dropped unclosed.
         weakref.finalize(self._clock, self._nodes.close)
@@ -131,17 +132,14 @@ class BaseClient:
         call.changes.after = require_revision(after)
         call.changes.wait.seconds = _FOLLOW_WAIT_SECONDS if follow else 0
         call.changes.following = follow
-        # A revision is only a number, so it is taken to be from the cluster that last gave this collection's changes.
+        # A revision is only a number, so it may be from any cluster that has given this collection's changes.
         source = self._change_sources.get(collection, "") if after else ""
         call.changes.cluster = require_text("The cluster's ID", cluster_id) or source
         while True:
-            try:
-                page = (await self._call(call)).changes
-            except LandfallError as error:
-                if error.code is Code.OUT_OF_RANGE:
-                    self._change_sources.pop(collection, None)
-                raise
-            call.changes.cluster = self._change_sources[collection] = page.cluster
+            page = (await self._call(call)).changes
+            call.changes.cluster = page.cluster
+            if self._change_sources.setdefault(collection, page.cluster) != page.cluster:
+                self._change_sources[collection] = _SEVERAL_CLUSTERS
             if page.changes:
                 call.changes.after = page.changes[-1].revision
                 call.changes.limit = _LATER_PAGES

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from datetime import datetime, timezone
 from typing import NamedTuple, TypeAlias
 
+from landfall._errors import Code, LandfallError
 from landfall._outcomes import Outcome, outcome_of
 from landfall._values import Entry, Value, entries_of, require_text, value_of
 from landfall.v1 import landfall_pb2 as pb
@@ -81,6 +82,8 @@ async def take_snapshot(given: Iterable[str | Range], follow: bool, ask: _Ask) -
     if isinstance(given, (str, Range)):
         raise TypeError("The ranges must be a list, of collections' names or of Range.")
     scans: list[tuple[Range, dict[str, Entry]]] = [(_checked(each), {}) for each in given]
+    listing = pb.Call(list_collections=pb.ListCollectionsRequest())
+    cluster_id = (await ask(listing)).collections.cluster
     earliest: dict[str, int] = {}
     for wanted, entries in scans:
         call = pb.Call(scan={**wanted._asdict(), "limit": _PAGE})
@@ -97,6 +100,9 @@ async def take_snapshot(given: Iterable[str | Range], follow: bool, ask: _Ask) -
         for wanted, entries in scans:
             if wanted.collection == included.collection:
                 entries.update((key, entry) for key, entry in written.items() if _covers(wanted, key))
+    if (await ask(listing)).collections.cluster != cluster_id:
+        message = "Another cluster took this one's place during the snapshot. Take it again."
+        raise LandfallError(Code.OUT_OF_RANGE, message)
     found = [[entries[key] for key in sorted(entries) if entries[key].revision] for _, entries in scans]
     return Snapshot(found, cut.time.ToDatetime(timezone.utc), cut.cursor)
 

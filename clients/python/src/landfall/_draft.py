@@ -145,6 +145,9 @@ class Writes:
     def _stored(self, collection: str, key: str) -> Value | None:
         return None
 
+    def _has_read(self, collection: str, key: str) -> bool:
+        return False
+
     def _action_on(self, collection: str, key: str) -> Action | None:
         part = self._parts.get(collection)
         return part.actions.get(key) if part else None
@@ -154,7 +157,19 @@ class Writes:
             raise ValueError(f"This transaction already writes {key}. Make it one action.")
 
     def _act(self, collection: str, action: Action) -> None:
-        self._part(collection).actions[action.key] = action
+        actions = self._part(collection).actions
+        if isinstance(earlier := actions.get(action.key), Add) and not isinstance(action, Add):
+            self._require_bounds_hold(collection, earlier)
+        actions[action.key] = action
+
+    def _require_bounds_hold(self, collection: str, add: Add) -> None:
+        """An add that is replaced is never sent, so only the check of a read can stand in for its bounds."""
+        total = as_int(add.key, self._stored(collection, add.key)) + add.delta
+        holds = (add.min is None or total >= add.min) and (add.max is None or total <= add.max)
+        if (add.min, add.max) != (None, None) and not (holds and self._has_read(collection, add.key)):
+            raise ValueError(
+                f"This write would replace an add to {add.key}, and no read has shown that its bounds hold."
+            )
 
     def _expect_absent(self, collection: str, part: PartDraft, key: str) -> None:
         raise NotImplementedError

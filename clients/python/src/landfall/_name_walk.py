@@ -88,8 +88,7 @@ class NameWalk:
 
     async def fail_unless_decided(self, failure: Exception) -> pb.Outcome:
         """An earlier call that landed has changed what the function reads, which may be just why it now fails."""
-        other_request = isinstance(failure, LandfallError) and failure.other_request
-        if other_request or is_passing(failure) or isinstance(failure, NameWithheldError):
+        if is_passing(failure):
             raise failure
         while True:
             try:

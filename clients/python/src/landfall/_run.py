@@ -118,6 +118,9 @@ class BaseTx(Writes):
     def _stored(self, collection: str, key: str) -> Value | None:
         return self._run.seen.get(collection, {}).get(key, (0, None))[1]
 
+    def _has_read(self, collection: str, key: str) -> bool:
+        return key in self._run.seen.get(collection, ())
+
     def _expect_absent(self, collection: str, part: PartDraft, key: str) -> None:
         part.inserts[key] = 0
 

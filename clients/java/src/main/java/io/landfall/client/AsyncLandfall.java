@@ -1,6 +1,5 @@
 package io.landfall.client;
 
-import io.grpc.Status;
 import io.landfall.api.AcknowledgeRequest;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
@@ -41,6 +40,9 @@ import java.util.function.LongFunction;
  * on the client's few network threads, so what follows them must not block.
  */
 public final class AsyncLandfall {
+    /** Sent as the source of a revision that could be from either of two clusters, so that each refuses it. */
+    private static final String SEVERAL_CLUSTERS = "(several)";
+
     private final Cluster cluster;
     private final Settings settings;
     private final long deadlineNanos;
@@ -87,20 +89,16 @@ public final class AsyncLandfall {
     }
 
     public CompletableFuture<ChangesResponse> changes(ChangesRequest request) {
-        // A revision is only a number, so it is taken to be from the cluster that last gave this collection's changes.
+        // A revision is only a number, so it may be from any cluster that has given this collection's changes.
         Map<String, String> sources = cluster.changeSources();
         String source = request.getAfter() == 0 ? "" : sources.getOrDefault(request.getCollection(), "");
         var sent = request.getCluster().isEmpty() ? request.toBuilder().setCluster(source) : request.toBuilder();
-        return call(Call.newBuilder().setChanges(sent))
-                .thenApply(Answer::getChanges)
-                .whenComplete((page, error) -> {
-                    if (error == null) {
-                        sources.put(request.getCollection(), page.getCluster());
-                    } else if (LandfallException.unwrap(error) instanceof LandfallException refusal
-                            && refusal.code() == Status.Code.OUT_OF_RANGE) {
-                        sources.remove(request.getCollection());
-                    }
-                });
+        return call(Call.newBuilder().setChanges(sent)).thenApply(answer -> {
+            ChangesResponse page = answer.getChanges();
+            sources.merge(
+                    request.getCollection(), page.getCluster(), (was, now) -> was.equals(now) ? was : SEVERAL_CLUSTERS);
+            return page;
+        });
     }
 
     public CompletableFuture<String> clusterId() {

@@ -271,7 +271,7 @@ final class Attempts {
         releaseTurns(draft);
         Optional<Outcome> first = error instanceof LandfallException e ? e.first() : Optional.empty();
         if (first.isEmpty()) {
-            walk.failUnlessDecided(error);
+            walk.onRefused(error);
         } else {
             walk.onTaken(first.get(), this::start);
         }

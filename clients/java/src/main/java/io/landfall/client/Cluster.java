@@ -281,7 +281,7 @@ final class Cluster implements Window.Host, Discovery.Host, AutoCloseable {
         }
     }
 
-    /** By collection, the ID of the cluster that last gave its changes. */
+    /** By collection, the ID of the cluster that has given its changes. */
     Map<String, String> changeSources() {
         return changeSources;
     }

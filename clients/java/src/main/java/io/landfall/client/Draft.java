@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The checks and actions of a transaction, gathered into one part for each collection. Nothing is sent until it is
- * submitted. A later put or delete of a key replaces the earlier action on it. A method that throws has changed nothing.
+ * submitted. A later put or delete of a key replaces the earlier action on it, but an add with bounds only if a read has
+ * shown that they hold. A method that throws has changed nothing.
  *
  * <pre>{@code
  * landfall.submit(new Draft().insert("orders", "order/81", "2 pallets").add("capacity", "lane/7", -2, 0).build("booking-81"));
@@ -365,10 +366,23 @@ public sealed class Draft permits ReadingDraft {
 
     private synchronized Draft act(String collection, String key, DraftAction action) {
         requireOpen(key);
+        if (!(action instanceof DraftAction.AddInt) && actionOn(collection, key) instanceof DraftAction.AddInt add) {
+            requireBoundsHold(collection, key, add);
+        }
         int bytes = FRAMING_BYTES + key.length() + action.valueBytes();
         DraftAction replaced = part(collection).actions.put(key, action);
         expectedBytes += replaced == null ? bytes : action.valueBytes() - replaced.valueBytes();
         return this;
+    }
+
+    /** An add that is replaced is never sent, so only the check of a read can stand in for its bounds. */
+    private void requireBoundsHold(String collection, String key, DraftAction.AddInt add) {
+        if (add.isBounded()
+                && (stored(collection, key) == null
+                        || !add.allows(known(collection, key).getInt()))) {
+            throw new IllegalStateException(
+                    "This write would replace an add to " + key + ", and no read has shown that its bounds hold.");
+        }
     }
 
     /** A write that comes after this could never be sent, so it fails instead of being dropped. */

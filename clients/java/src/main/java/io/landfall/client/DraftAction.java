@@ -122,6 +122,14 @@ sealed interface DraftAction {
 
     /** A bound that is not given is the extreme of {@code long}. */
     record AddInt(long delta, long min, long max) implements DraftAction {
+        boolean isBounded() {
+            return min != Long.MIN_VALUE || max != Long.MAX_VALUE;
+        }
+
+        boolean allows(long sum) {
+            return min <= sum && sum <= max;
+        }
+
         @Override
         public void write(String key, FieldWriter out) {
             int add = out.begin(Action.ADD_FIELD_NUMBER);

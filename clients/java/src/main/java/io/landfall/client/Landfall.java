@@ -150,13 +150,23 @@ public final class Landfall implements AutoCloseable {
 
     /** The commit order, from the revision after this one until it has caught up. */
     public Stream<Change> changes(String collection, long after) {
-        var request = ChangesRequest.newBuilder().setCollection(collection).setAfter(after);
+        return changes(collection, after, "");
+    }
+
+    /** The same, from a saved position, as in {@link #followChanges(String, long, String)}. */
+    public Stream<Change> changes(String collection, long after, String clusterId) {
+        var request = ChangesRequest.newBuilder()
+                .setCollection(collection)
+                .setAfter(after)
+                .setCluster(clusterId);
         return pages(
                         page(AsyncLandfall::changes, request.build()),
                         page -> page.getChangesCount() > 0 && lastRevision(page) < page.getRevision(),
                         page -> page(
                                 AsyncLandfall::changes,
-                                request.setAfter(lastRevision(page)).build()))
+                                request.setAfter(lastRevision(page))
+                                        .setCluster(page.getCluster())
+                                        .build()))
                 .flatMap(page -> page.getChangesList().stream());
     }
 

@@ -174,7 +174,7 @@ final class NameWalk {
         Declined about = why.toBuilder().addAllCollections(draft.collections()).build();
         then(ledger.decline(name, about, deadline), (outcome, error) -> {
             if (error != null) {
-                failUnlessDecided(error);
+                onRefused(error);
             } else if (outcome.answer().getDeclined().equals(about)) {
                 result.complete(Outcome.of(
                         outcome.answer().toBuilder().addAllParts(refused).build()));
@@ -184,12 +184,21 @@ final class NameWalk {
         });
     }
 
+    /** For the ledger's refusal of this very name. The function's own error may be about another. */
+    void onRefused(Throwable refusal) {
+        if (refusal instanceof LandfallException e && e.isOtherRequest()) {
+            fail(refusal);
+        } else {
+            failUnlessDecided(refusal);
+        }
+    }
+
     /**
      * Fails the call, unless the name has an outcome. An earlier call that landed has changed what the function reads,
      * which may be just why it now throws, does nothing, or drafts something invalid, and so would for ever.
      */
     void failUnlessDecided(Throwable failure) {
-        if (failure instanceof LandfallException e && (e.isOtherRequest() || e.isPassing())) {
+        if (failure instanceof LandfallException e && e.isPassing()) {
             fail(failure);
             return;
         }

@@ -2,6 +2,7 @@ package io.landfall.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
+import io.grpc.Status;
 import io.landfall.api.Change;
 import io.landfall.api.ChangesRequest;
 import io.landfall.api.CollectionCut;
@@ -78,6 +79,7 @@ public final class Snapshot implements AutoCloseable {
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE));
         try {
+            String clusterId = Landfall.await(landfall.clusterId());
             Map<String, Long> earliest = new HashMap<>();
             ranges.forEach(range -> earliest.merge(range.scan.getCollection(), scan(landfall, range), Math::min));
             cut = Landfall.await(landfall.takeCut(CutRequest.newBuilder()
@@ -85,8 +87,13 @@ public final class Snapshot implements AutoCloseable {
                     .setFollow(follow)
                     .build()));
             cut.getCollectionsList()
-                    .forEach(included ->
-                            catchUp(landfall, included, earliest.getOrDefault(included.getCollection(), 0L)));
+                    .forEach(included -> catchUp(
+                            landfall, clusterId, included, earliest.getOrDefault(included.getCollection(), 0L)));
+            if (!Landfall.await(landfall.clusterId()).equals(clusterId)) {
+                throw new LandfallException(
+                        Status.Code.OUT_OF_RANGE,
+                        "Another cluster took this one's place during the snapshot. Take it again.");
+            }
         } catch (RuntimeException e) {
             close();
             throw e;
@@ -149,7 +156,7 @@ public final class Snapshot implements AutoCloseable {
         return first;
     }
 
-    private void catchUp(AsyncLandfall landfall, CollectionCut included, long scanned) {
+    private void catchUp(AsyncLandfall landfall, String clusterId, CollectionCut included, long scanned) {
         Set<Long> also = new HashSet<>(included.getAlsoList());
         long last = also.stream().reduce(included.getThrough(), Math::max);
         List<Range> own = ranges.stream()
@@ -160,6 +167,7 @@ public final class Snapshot implements AutoCloseable {
             var request = ChangesRequest.newBuilder()
                     .setCollection(included.getCollection())
                     .setAfter(after)
+                    .setCluster(clusterId)
                     .setDetail(true)
                     .setFollowing(true)
                     .setLimit((int) Math.min(last - after, PAGE));

@@ -227,6 +227,27 @@ class LandfallTest {
     }
 
     @Test
+    void itsOwnErrorAboutAnotherRequestDoesNotHideThatTheNameHasLanded() {
+        node(call -> {
+            Answer.Builder answer =
+                    call.hasSubmit() ? ScriptedNode.failure(Code.ALREADY_EXISTS) : outcome("b", COMMITTED);
+            if (call.hasSubmit()) {
+                answer.getFailureBuilder().setOtherRequest(true);
+            } else {
+                answer.getOutcomeBuilder()
+                        .getFateBuilder()
+                        .setState(State.COMMITTED)
+                        .setAttempt("b");
+            }
+            return answer;
+        });
+        try (Landfall landfall = Landfall.connect(nodes.get(0).address())) {
+            assertThat(landfall.transact("b", tx -> landfall.transact("quote", inner -> inner.put("c", "k", 1))))
+                    .isInstanceOf(Outcome.Committed.class);
+        }
+    }
+
+    @Test
     void aNodeThatIsUnfitIsStillAskedIfAllAre() {
         for (int i = 0; i < 2; i++) {
             node(call -> outcome("b", COMMITTED));

@@ -93,6 +93,25 @@ class ReservationsTest {
         assertThat(node.calls).anyMatch(Call::hasSubmit).noneMatch(Call::hasDecline);
     }
 
+    @Test
+    void aLaterWriteReplacesAnAddOnlyIfItsBoundsAreKnownToHold() {
+        landfall.transact("b", tx -> {
+            tx.reserve("c", "hold", "low", 5, TTL).add("c", "high", 5, 0, 4).add("c", "unread", 5, 0, 5);
+            tx.add("c", "within", 5, 5, 5).add("c", "free", 5);
+            List.of("low", "high", "within").forEach(key -> tx.read("c", key));
+            Transaction before = tx.build("b");
+            for (String key : List.of("low", "high", "unread")) {
+                assertThatThrownBy(() -> tx.put("c", key, 1)).hasMessageContaining("bounds");
+                assertThatThrownBy(() -> tx.delete("c", key)).hasMessageContaining("bounds");
+            }
+            assertThat(tx.build("b")).isEqualTo(before);
+            for (String key : List.of("within", "free")) {
+                tx.put("c", key, 1);
+                assertThat(tx.readInt("c", key)).isEqualTo(1);
+            }
+        });
+    }
+
     private static void assertNeedsItsAdd(Draft draft, String key) {
         String text = "reserved 3 of a";
         assertThatThrownBy(() -> draft.put("c", key, text, Expiry.after(TTL))).hasMessageContaining("nothing back");

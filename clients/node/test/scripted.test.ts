@@ -1,0 +1,120 @@
+// What only a scripted node brings about at will, and the table of retry cases cannot say.
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { promisify } from "node:util";
+import { fromBinary, fromJson, type JsonObject, toBinary } from "@bufbuild/protobuf";
+import { Server, ServerCredentials, type ServerDuplexStream, status } from "@grpc/grpc-js";
+import { AnswersSchema, type Call, CallsSchema, Outcome_Kind as Kind } from "../src/gen/landfall/v1/landfall_pb.js";
+import { Landfall, LandfallError, type Tx } from "../src/index.js";
+import { SESSION } from "../src/session.js";
+
+async function clientOf(t: TestContext, script: (request: Call["request"]) => JsonObject): Promise<Landfall> {
+  const answer = ({ tag, request }: Call) => ({
+    tag: String(tag),
+    ...(request.case ? script(request) : { failure: { code: status.INVALID_ARGUMENT }, route: {} }),
+  });
+  const session = (stream: ServerDuplexStream<Buffer, Uint8Array>) => {
+    stream.on("end", () => stream.end());
+    stream.on("data", (bytes: Buffer) => {
+      const answers = fromBinary(CallsSchema, bytes).calls.map(answer);
+      stream.write(toBinary(AnswersSchema, fromJson(AnswersSchema, { answers })));
+    });
+  };
+  const server = new Server();
+  server.register(SESSION, session, Buffer.from, (bytes) => bytes, "bidi");
+  const port = await promisify(server.bindAsync).call(server, "127.0.0.1:0", ServerCredentials.createInsecure());
+  const landfall = new Landfall(`127.0.0.1:${port}`);
+  t.after(() => (landfall.close(), server.forceShutdown()));
+  return landfall;
+}
+
+/** Each cluster has five revisions, and gives one to a page. A scan puts a new one in the old one's place. */
+function replaceable(t: TestContext): Promise<Landfall> {
+  let cluster = "old";
+  return clientOf(t, (request): JsonObject => {
+    switch (request.case) {
+      case "scan":
+        cluster = "new";
+        return { scan: { revision: 3 } };
+      case "cut":
+        return {
+          cut: { cursor: cluster, time: "2027-01-01T00:00:00Z", collections: [{ collection: "c", through: 5 }] },
+        };
+      case "changes":
+        return (request.value.cluster || cluster) === cluster
+          ? { changes: { cluster, revision: 5, changes: [{ revision: Number(request.value.after) + 1 }] } }
+          : { failure: { code: status.OUT_OF_RANGE } };
+      default:
+        return { collections: { cluster } };
+    }
+  });
+}
+
+const refused = (call: Promise<unknown>) => assert.rejects(call, { code: status.OUT_OF_RANGE });
+
+test("a bare revision of another cluster is refused however often it is given, and whatever else is read", async (t) => {
+  const landfall = await replaceable(t);
+  await landfall.changes("c", 2n).next();
+  await landfall.scan("c").next();
+  await refused(landfall.followChanges("c", 2n).next());
+  await refused(landfall.followChanges("c", 2n).next());
+  assert.equal((await landfall.changes("c").next()).value.revision, 1n);
+  await refused(landfall.followChanges("c", 2n).next());
+  assert.equal((await landfall.changes("c", 2n, "new").next()).value.revision, 3n);
+});
+
+test("a snapshot is of one cluster", async (t) => {
+  const landfall = await replaceable(t);
+  await refused(landfall.snapshot([{ collection: "c" }]));
+  assert.equal((await landfall.snapshot([{ collection: "c" }], { follow: true })).cursor, "new");
+});
+
+test("a read that is not awaited is an error, though it needs no answer", async (t) => {
+  const landfall = await clientOf(t, (request): JsonObject => {
+    if (request.case === "lookup") {
+      return { failure: { code: status.NOT_FOUND } };
+    }
+    return request.case === "read" ? { read: { entries: [{}] } } : { outcome: { outcome: "COMMITTED" } };
+  });
+  for (const first of [(tx: Tx) => tx.read("c", "k"), (tx: Tx) => tx.put("c", "k", 1n)]) {
+    const booking = landfall.transact("b", async (tx) => {
+      await first(tx);
+      tx.insert("c", "order", 1n);
+      ["k"].forEach(async (key) => {
+        const free = await tx.readInt("c", key);
+        await Promise.allSettled([Promise.resolve().then(() => tx.put("c", key, free - 2n))]);
+      });
+    });
+    await assert.rejects(booking, /before its reads did/);
+  }
+});
+
+test("what follows a forgotten read lands too, if that is answered with the last awaited one", async (t) => {
+  const landfall = await clientOf(t, (request): JsonObject => {
+    const message = request.case === "submit" ? `${request.value.parts[0]!.actions.length} written` : "";
+    return request.case === "read" ? { read: { entries: [{}] } } : { outcome: { outcome: "COMMITTED", message } };
+  });
+  const outcome = await landfall.transact("b", async (tx) => {
+    const free = Array.from({ length: 20 }).reduce<Promise<bigint>>((read) => read.then(BigInt), tx.readInt("c", "k"));
+    void Promise.allSettled([free.then((pallets) => tx.put("c", "k", pallets - 2n))]);
+    await tx.read("c", "k");
+  });
+  assert.equal(outcome.message, "1 written");
+});
+
+test("a function's own error about another request does not hide that its name has landed", async (t) => {
+  const outcome = { id: "b", outcome: "COMMITTED", fate: { state: "COMMITTED", attempt: "b" } };
+  const landfall = await clientOf(t, () => ({ outcome }));
+  const inner = new LandfallError(status.ALREADY_EXISTS, "of another name", { otherRequest: true });
+  assert.equal((await landfall.transact("b", () => Promise.reject(inner))).id, "b");
+});
+
+test("a token function that never answers keeps no call past its deadline", async (t) => {
+  // Without a token it never connects.
+  const landfall = new Landfall("127.0.0.1:0", { token: () => new Promise(() => {}), deadlineMs: 100 });
+  t.after(() => landfall.close());
+  const late = { code: status.DEADLINE_EXCEEDED };
+  await assert.rejects(landfall.read("c", ["k"]), late);
+  await assert.rejects(landfall.followChanges("c").next(), late);
+  assert.equal((await landfall.transact("b", (tx) => tx.add("c", "k", 1n))).outcome, Kind.PENDING);
+});

@@ -1,0 +1,47 @@
+"""Another cluster comes to answer at the client's address. Each has five revisions, and gives one to a page."""
+
+import unittest
+
+from scripted import PONG, ScriptedNode
+
+from landfall import Code, Landfall, LandfallError
+
+
+class ReplacedClusterTest(unittest.TestCase):
+    def setUp(self):
+        self.cluster = "old"
+        self.landfall = Landfall(ScriptedNode(self, self.answer).address)
+        self.addCleanup(self.landfall.close)
+
+    def answer(self, call):
+        match call.WhichOneof("request"):
+            case "list_collections":
+                return {"collections": {"cluster": self.cluster}}
+            case "scan":
+                self.cluster = "new"
+                return {"scan": {"revision": 3}}
+            case "cut":
+                return {"cut": {"cursor": self.cluster, "collections": [{"collection": "c", "through": 5}]}}
+            case "changes" if call.changes.cluster in ("", self.cluster):
+                changes = [{"revision": call.changes.after + 1}]
+                return {"changes": {"cluster": self.cluster, "revision": 5, "changes": changes}}
+            case "changes":
+                return {"failure": {"code": Code.OUT_OF_RANGE}}
+        return PONG
+
+    def assert_refused(self, call, *args):
+        self.assertRaisesRegex(LandfallError, "OUT_OF_RANGE", call, *args)
+
+    def test_a_bare_revision_is_refused_however_often_it_is_given_and_whatever_else_is_read(self):
+        next(begun := self.landfall.changes("c", 2))
+        self.cluster = "new"
+        for _ in range(2):
+            self.assert_refused(next, self.landfall.follow_changes("c", 2))
+        self.assertEqual(len(list(self.landfall.changes("c"))), 5)
+        self.assert_refused(next, self.landfall.follow_changes("c", 2))
+        self.assert_refused(next, begun)
+        self.assertEqual(len(list(self.landfall.changes("c", 2, cluster_id="new"))), 3)
+
+    def test_a_snapshot_is_of_one_cluster(self):
+        self.assert_refused(self.landfall.snapshot, ["c"])
+        self.assertEqual(self.landfall.snapshot(["c"], follow=True).cursor, "new")
