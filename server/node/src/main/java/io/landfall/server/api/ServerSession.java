@@ -40,6 +40,9 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
     static final long MOST_LINGER_MICROS = 2_000;
     private static final long CREDIT_BYTES = 64 << 10;
 
+    /// How long a session whose token has ended waits for the answers of the calls that it took before.
+    private static final long LAST_ANSWERS_MILLIS = RequestLimits.DEFAULT_TIMEOUT.toMillis() + 1_000;
+
     /// The small calls of one slice. An answer does not say which call it is for, since tags may repeat. So each
     /// releases the smallest charge that is left, and the slice is never charged too little.
     private static final class Slice {
@@ -101,6 +104,9 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
     private boolean awaitingTurn;
     private boolean lastCallRead;
     private boolean ended;
+
+    /// Why it takes no more calls, once its token has ended.
+    private @Nullable ApiException tokenEnd;
 
     /// @param front throws an [ApiException] once the client's token has ended
     ServerSession(
@@ -229,7 +235,9 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
         if (ended || hasUndecoded()) {
             return;
         }
-        if (lastCallRead && unanswered == 0 && unsent.isEmpty()) {
+        if (tokenEnd != null && unanswered == 0 && unsent.isEmpty()) {
+            end(tokenEnd);
+        } else if (lastCallRead && unanswered == 0 && unsent.isEmpty()) {
             end(Status.OK);
         } else if (!reading && !lastCallRead) {
             reading = true;
@@ -304,7 +312,7 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
             }
             List<ClientCall> sealed = slice.seal();
             if (!sealed.isEmpty()) {
-                front.run(sealed, answer -> arrive(answer, slice));
+                run(sealed, slice);
                 unanswered += sealed.size();
             }
         } catch (ApiException refusal) {
@@ -315,6 +323,22 @@ final class ServerSession extends ServerCall.Listener<RawMessage> {
                 budget.add(client, Use.SMALL_CALLS, -credit);
                 credit = 0;
             }
+        }
+    }
+
+    /// A client whose token has ended cannot ask again what became of its open calls, so they are answered first.
+    private void run(List<ClientCall> calls, Slice slice) {
+        try {
+            front.run(calls, answer -> arrive(answer, slice));
+        } catch (ApiException refusal) {
+            if (unanswered == 0 && unsent.isEmpty()) {
+                throw refusal;
+            }
+            if (tokenEnd == null) {
+                tokenEnd = refusal;
+                var _ = thread.schedule(() -> end(refusal), LAST_ANSWERS_MILLIS, TimeUnit.MILLISECONDS);
+            }
+            calls.forEach(call -> arrive(ClientAnswer.failed(call.tag(), refusal.toFailure()), slice));
         }
     }
 

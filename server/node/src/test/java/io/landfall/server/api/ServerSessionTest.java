@@ -61,12 +61,18 @@ class ServerSessionTest {
     private final UnreadInput unread = new UnreadInput(budget);
     private final EmbeddedChannel socket = new EmbeddedChannel(unread);
     private boolean disconnected;
+    private boolean tokenEnded;
     private long gapNanos;
     private final OpenExchange exchange =
             new OpenExchange(budget, CLIENT, true, unread, thread, Duration.ofMinutes(1), () -> disconnected = true);
     private final ServerSession session = new ServerSession(
             stream,
-            (calls, answers) -> unanswered.addAll(Collections.nCopies(calls.size(), answers)),
+            (calls, answers) -> {
+                if (tokenEnded) {
+                    throw new ApiException(Status.Code.UNAUTHENTICATED, "the token expired");
+                }
+                unanswered.addAll(Collections.nCopies(calls.size(), answers));
+            },
             exchange,
             admission,
             thread,
@@ -82,6 +88,22 @@ class ServerSessionTest {
         admission.close();
         thread.shutdownNow();
         assertThat(budget.requestBytes()).isZero();
+    }
+
+    @Test
+    void callsThatWereTakenBeforeTheTokenEndedAreAnsweredBeforeTheSessionEnds() {
+        receive(2);
+        tokenEnded = true;
+        receive(1);
+        assertThat(stream.closed).isEmpty();
+
+        answerAll(SMALL);
+        run();
+
+        assertThat(answersSent())
+                .extracting(answer -> answer.getFailure().getCode())
+                .containsExactly(Status.Code.UNAUTHENTICATED.value(), 0, 0);
+        assertThat(stream.closed).extracting(Status::getCode).containsExactly(Status.Code.UNAUTHENTICATED);
     }
 
     @Test
