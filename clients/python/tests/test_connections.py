@@ -146,6 +146,20 @@ class ConnectionsTest(unittest.TestCase):
             subprocess.run([sys.executable, "-c", program, node.address], env=environment, check=True, timeout=120)
         self.assertGreaterEqual(sum(read.keys == ["child"] for read in node.requests("read")), 20)
 
+    def test_a_stream_goes_on_though_no_session_lasts_as_long_as_a_page_waits(self):
+        def answer(call):
+            if call.changes.wait.seconds:
+                return grpc.StatusCode.UNAVAILABLE
+            return (
+                {"changes": {"changes": [{"revision": call.changes.after + 1}]}} if call.HasField("changes") else PONG
+            )
+
+        node = ScriptedNode(self, answer)
+        with Landfall(node.address) as landfall:
+            stream = landfall.follow_changes("c")
+            self.assertEqual([next(stream).revision for _ in range(2)], [1, 2])
+        self.assertIn((1, 1), [(each.after, each.wait.seconds) for each in node.requests("changes")])
+
     def test_no_error_repeats_a_token(self):
         secret, address = "eyJ.secret", ScriptedNode(self).address
         mistakes = [{"LANDFALL_CA": secret}, {"LANDFALL_TOKEN_FILE": secret}, {"LANDFALL_TOKEN": f"{secret}\n{secret}"}]

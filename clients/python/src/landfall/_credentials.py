@@ -18,6 +18,9 @@ _CHANNEL_OPTIONS = [
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
     ("grpc.dns_min_time_between_resolutions_ms", 1000),
+    # After a refused connection this timer keeps gRPC's threads alive, and a fork must wait for those to end.
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 100),
     # Or a new channel would take over the connection of the one that it replaces.
     ("grpc.use_local_subchannel_pool", 1),
     ("grpc.max_receive_message_length", 256 << 20),

@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Sequence
+from copy import deepcopy
 from random import SystemRandom
 from time import monotonic
 from typing import NamedTuple
@@ -210,6 +211,7 @@ class _Exchange:
         answer, node = reply.answer, copy.node
         if isinstance(answer, LandfallError):
             self._on_broken(node, answer)
+            self._stop_waiting_for_news()
             return None
         self._broken.pop(node, None)
         kind = answer.WhichOneof("response")
@@ -229,6 +231,12 @@ class _Exchange:
             took = now - copy.sent
             self._nodes.window.observe(took, node.delay(timing, took, now), timing.allowance)
         return answer
+
+    def _stop_waiting_for_news(self) -> None:
+        """Each fork ends every session, so no session may last as long as a stream's page waits."""
+        if (kind := self._call.WhichOneof("request")) in ("changes", "partial_feed", "cluster_changes"):
+            self._call = deepcopy(self._call)  # The stream asks for its next page with the same call.
+            getattr(self._call, kind).ClearField("wait")
 
     def _on_failure(self, copy: _Try, answer: pb.Answer) -> pb.Answer | None:
         failure = answer.failure

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.platform.commons.support.AnnotationSupport;
 
 /**
  * Runs {@code landfall dev} on a free port, with no data. In a static field it serves all tests of the class, and
@@ -101,7 +103,14 @@ public final class LandfallDev implements BeforeAllCallback, AfterAllCallback, B
 
     @Override
     public void beforeAll(ExtensionContext context) {
-        start(context);
+        // With one instance for each class, JUnit calls this for the instance's fields too.
+        boolean isInAnInstanceField = context.getTestInstances().stream()
+                .flatMap(instances -> instances.getAllInstances().stream())
+                .anyMatch(test -> AnnotationSupport.findAnnotatedFieldValues(test, RegisterExtension.class)
+                        .contains(this));
+        if (!isInAnInstanceField) {
+            start(context);
+        }
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /// As an application's tests use it.
@@ -83,6 +84,10 @@ class JunitExtensionTest {
             tx.add("capacity", lane, -2, 0);
         });
     }
+
+    @Nested
+    @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+    class WithOneInstanceForTheClass extends InAnInstanceField {}
 
     @Nested
     class InAnInstanceField {
