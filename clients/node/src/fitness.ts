@@ -35,13 +35,17 @@ export class Fitness {
    */
   shouldLeave(heard: number, isSmall: boolean): boolean {
     const now = performance.now();
-    if (!this.#isPingOpen && now - this.#pinged >= PING_MS) {
-      void this.#probe(now);
-    }
     const isQuiet = this.#isPingOpen && now - Math.max(this.#pinged, heard) > QUIET_MS + 2 * this.#longestTripMs;
     const leaves = now - this.#saidUnfit < VERDICT_MS || (isSmall && isQuiet);
     this.#left = leaves ? now : this.#left;
     return leaves;
+  }
+
+  pingIfDue(): void {
+    const now = performance.now();
+    if (!this.#isPingOpen && now - this.#pinged >= PING_MS) {
+      void this.#probe(now);
+    }
   }
 
   get isAvoided(): boolean {

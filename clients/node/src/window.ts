@@ -132,6 +132,11 @@ export class Window {
     this.#distanceMs += Math.max(0, tookMs - delayMs);
   }
 
+  /** Whether so many calls run that a ping could hold more back. */
+  get needsPings(): boolean {
+    return this.#running >= FIRST_SIZE;
+  }
+
   /** Takes in how long a ping waited inside its node. Distance, disks and keys do not count towards that. */
   observePing(queuedMicros: number): void {
     this.#swampedUntil = queuedMicros > SWAMPED_MICROS ? performance.now() + SWAMPED_MS : -Infinity;

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import os
+import socket
 import subprocess
 import sys
 import traceback
@@ -145,6 +146,29 @@ class ConnectionsTest(unittest.TestCase):
             environment = {**os.environ, "GRPC_ENABLE_FORK_SUPPORT": own_support}
             subprocess.run([sys.executable, "-c", program, node.address], env=environment, check=True, timeout=120)
         self.assertGreaterEqual(sum(read.keys == ["child"] for read in node.requests("read")), 20)
+
+    @unittest.skipUnless(os.path.isdir("/proc/self/task"), "this system lists no threads")
+    def test_grpc_has_stopped_by_the_time_of_a_fork_that_follows_a_refused_connection(self):
+        """Of so many default timers, one always outlasts the wait. A busy machine may too, so one fork must succeed."""
+        program = """if True:
+            import sys, time
+            from landfall import _forks
+            from landfall._credentials import Credentials
+            from landfall._session import Session
+            def stops():
+                sessions = [Session(sys.argv[1], Credentials(None, None)) for _ in range(40)]
+                while not all(session.error for session in sessions):
+                    time.sleep(0.001)
+                _forks._before()
+                stopped = not _forks._grpc_may_run()
+                _forks._after()
+                return stopped
+            assert any(stops() for _ in range(10))
+        """
+        with socket.socket() as refusing:
+            refusing.bind(("127.0.0.1", 0))
+            address = f"127.0.0.1:{refusing.getsockname()[1]}"
+            subprocess.run([sys.executable, "-c", program, address], check=True, timeout=120)
 
     def test_a_stream_goes_on_though_no_session_lasts_as_long_as_a_page_waits(self):
         def answer(call):

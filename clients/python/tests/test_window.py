@@ -1,9 +1,14 @@
 """The limit on how many calls run at once. Time is counted, not measured."""
 
+import asyncio
 import unittest
 from time import monotonic
+from unittest import mock
 
-from landfall._window import Limit
+from scripted import PONG, ScriptedNode, eventually
+
+from landfall import AsyncLandfall
+from landfall._window import Limit, Window
 
 
 class LimitTest(unittest.TestCase):
@@ -23,3 +28,13 @@ class LimitTest(unittest.TestCase):
         self.assertIn(review(True, 100), range(350, 401), "200 a second for 2 s")
         self.assertLess(review(False), 450)
         self.assertGreaterEqual(review(False, 40), 2560)
+
+
+class PingTest(unittest.IsolatedAsyncioTestCase):
+    async def test_many_calls_that_wait_have_their_node_pinged_though_there_is_no_other_to_go_to(self):
+        node = ScriptedNode(self, lambda call: None if call.WhichOneof("request") else PONG)
+        with mock.patch.object(Window, "observe_ping") as observe_ping:
+            async with AsyncLandfall(node.address) as landfall:
+                reads = asyncio.gather(*(landfall.read("c", ["k"]) for _ in range(64)), return_exceptions=True)
+                await asyncio.to_thread(eventually, lambda: observe_ping.called)
+            await reads

@@ -172,9 +172,11 @@ class _Exchange:
         tag = self._send(node, now, min(allowed, self._deadline - now))
         copy = self.open[tag]
         may_move = number <= _SHORT_TRIES and number < len(self._nodes.all)
+        window = self._nodes.window
         while tag in self.open:
             wait = self._overdue(copy) - monotonic()
-            reply = await self._mailbox.get(min(wait, _LOOK_SECONDS) if may_move else wait)
+            pings = may_move or window.needs_pings
+            reply = await self._mailbox.get(min(wait, _LOOK_SECONDS) if pings else wait)
             if reply is not None:
                 answer = self._hear(self.open.pop(reply.tag), reply)
                 if answer is not None:
@@ -185,7 +187,7 @@ class _Exchange:
                 self._on_broken(node, LandfallError(Code.UNAVAILABLE, f"{node.address} did not answer"))
                 node.replace_if_silent(copy.large, copy.session)
                 break
-            elif may_move and node.is_unfit(copy.large, self._nodes.window.observe_ping):
+            elif pings and node.is_unfit(copy.large, window.observe_ping) and may_move:
                 node.failed = monotonic()
                 self._problem = f"{node.address} cannot serve"
                 break

@@ -133,6 +133,11 @@ class Window:
             self._allowance = allowance
             self._limit.observe(took, delay)
 
+    @property
+    def needs_pings(self) -> bool:
+        """Whether so many calls run that a ping could hold more back."""
+        return self._running >= _FIRST_SIZE
+
     def observe_ping(self, queued_micros: int) -> None:
         """Takes in how long a ping waited inside its node. Distance, disks and keys do not count towards that."""
         self._swamped_until = monotonic() + _SWAMPED_SECONDS if queued_micros > _SWAMPED_MICROS else -math.inf

@@ -87,7 +87,9 @@ final class Cluster implements Window.Host, Discovery.Host, AutoCloseable {
     @Override
     public boolean isDown(ClusterNodes.Node node) {
         return links.stream()
-                .anyMatch(link -> link.address().equals(node.getApi()) && link.hasFailed() && !link.isUp());
+                .anyMatch(link -> link.isUp()
+                        ? link.node() == node.getId() && link.saysUnfit()
+                        : link.address().equals(node.getApi()) && link.hasFailed());
     }
 
     @Override

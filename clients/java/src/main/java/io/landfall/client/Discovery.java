@@ -23,7 +23,7 @@ final class Discovery {
         /** Whether an address that the application gave leads to that node. */
         boolean isGiven(ClusterNodes.Node node);
 
-        /** Whether it has a link to that node, and that has failed and not come back. */
+        /** Whether it has a link to that node, and that has failed and not come back, or the node is unfit. */
         boolean isDown(ClusterNodes.Node node);
 
         void open(String address, String founding);

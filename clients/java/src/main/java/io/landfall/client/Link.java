@@ -481,6 +481,10 @@ final class Link implements Session.Listener {
         return avoidedTicks > 0;
     }
 
+    boolean saysUnfit() {
+        return fitness.saysUnfit();
+    }
+
     /** The node's ID, or -1 until it has answered a ping. */
     int node() {
         return node;

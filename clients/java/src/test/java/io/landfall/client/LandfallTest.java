@@ -14,11 +14,13 @@ import io.grpc.Status.Code;
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
 import io.landfall.api.Check;
+import io.landfall.api.ClusterNodes;
 import io.landfall.api.Entry;
 import io.landfall.api.Fate.State;
 import io.landfall.api.PartOutcome;
 import io.landfall.api.ReadResponse;
 import io.landfall.api.Reason;
+import io.landfall.api.Route;
 import io.landfall.api.SaturatedKey;
 import io.landfall.api.Timing;
 import io.landfall.api.Transaction;
@@ -245,6 +247,23 @@ class LandfallTest {
             assertThat(landfall.transact("b", tx -> landfall.transact("quote", inner -> inner.put("c", "k", 1))))
                     .isInstanceOf(Outcome.Committed.class);
         }
+    }
+
+    @Test
+    void itLooksForOtherNodesWhenAllThatItHasAreUnfit() {
+        ClusterNodes.Builder all = ClusterNodes.newBuilder().setFounding("f");
+        for (int id = 0; id < 4; id++) {
+            node(call -> outcome("b", COMMITTED));
+            nodes.get(id).cutOff = id < 3;
+            all.addNodesBuilder().setId(id).setApi(nodes.get(id).address());
+        }
+        for (int id = 0; id < 4; id++) {
+            nodes.get(id).route = Route.newBuilder().setNode(id).setNodes(all).build();
+        }
+        clients.add(Landfall.connect(
+                nodes.stream().limit(3).map(ScriptedNode::address).toList(), Settings.defaults()));
+        assertThat(clients.get(0).withDeadline(Duration.ofSeconds(50)).submit(BOOKING))
+                .isInstanceOf(Outcome.Committed.class);
     }
 
     @Test

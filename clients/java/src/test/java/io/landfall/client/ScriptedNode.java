@@ -37,6 +37,8 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
     /** What it tells a ping. */
     volatile long wallMicros;
 
+    volatile Route route = Route.getDefaultInstance();
+
     /** How long each message takes to arrive, a ping too. */
     volatile Duration delay = Duration.ZERO;
 
@@ -90,7 +92,7 @@ final class ScriptedNode extends LandfallGrpc.LandfallImplBase implements AutoCl
                     }
                     Answer.Builder answer = isPing
                             ? failure(Status.Code.INVALID_ARGUMENT)
-                                    .setRoute(Route.newBuilder()
+                                    .setRoute(route.toBuilder()
                                             .setWallMicros(wallMicros)
                                             .setUnfit(cutOff))
                             : script.apply(call);
