@@ -50,7 +50,7 @@ The first flood after a calm is still a whole allowance. A cluster of which only
 **Test.** `WindowTest.swampedNodesGoOnServingThoughTheirAllowanceTakesLongerThanTheDeadline`, in a model of one queue. Its first form was the known issue's test, which failed.
 
 The Node.js and Python clients stay with one node, and ping it only while a call waits and there is another to ask. They follow the latest ping for 3 s, and their limit has the same rule, which is tested only as arithmetic.
-With one address they send no pings, so the known issue stands for them.
+With one address they at first sent no pings. They now do once 64 calls run, so the known issue stands only for other clients. `connections.test.ts` and `test_window.py` show it.
 
 ## A generator that starved its own bookings
 
