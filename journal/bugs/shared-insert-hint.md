@@ -9,3 +9,4 @@
 - **Fix:** that option is off, and RocksDB inserts one batch at a time, so that the column family's own hint always applies. That hint is never used for a range.
 - **Cost:** batches of different threads are no longer inserted side by side. That is behind the log, and no caller waits for it.
 - **Test:** `WriteBuffersTest.groupsThatPruneAndAppendTheirHistoriesAtOnceLoseNoRow` failed within a second. Its first draft deleted the range before any put, and passed.
+  `StoreModelTest` fails with the option too. It holds the write buffers, sorted batches, key filters, shared flushes and reverse scans to a plain model, under eight writers and kills, and found nothing else.

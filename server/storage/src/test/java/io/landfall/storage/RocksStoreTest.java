@@ -292,6 +292,20 @@ class RocksStoreTest {
         assertThat(store.keyFilterBytes()).isLessThanOrEqualTo(100_000);
     }
 
+    /// The budget is ample, so the writer need never pause for the filter to be of use.
+    @Test
+    void noKeyIsTakenForAbsentWhileAWriterRacesItsFilterAtFullSpeed() {
+        for (int group = 1; group <= 8; group++) {
+            int written = putKeys(group, 0, 20_000);
+            glimpseNewKeys(group);
+            while (!store.rulesOut(group, bytes("never " + written))) {
+                written = putKeys(group, written, 10);
+                assertNoneAbsent(group, written - 10, written);
+            }
+            assertNoneAbsent(group, 0, putKeys(group, written, 10));
+        }
+    }
+
     @Test
     @Timeout(60)
     void aFilterStillRulesOutMostKeysAfterManyTimesItsBudgetHaveComeAndGone() throws InterruptedException {
