@@ -40,11 +40,12 @@
     <!-- JVMs for one module's tests. They are not threads, since Halt has static state. -->
     <test.forks>1</test.forks>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- gRPC, protobuf and Netty are the versions that Armeria was built with. -->
+    <!-- gRPC and protobuf are the versions that Armeria was built with. -->
     <armeria.version>1.35.0</armeria.version>
     <grpc.version>1.78.0</grpc.version>
     <protobuf.version>3.25.8</protobuf.version>
-    <netty.version>4.2.7.Final</netty.version>
+    <!-- Before 4.2.22, a buffer could grow over others: see journal/bugs/netty-allocator-race.md. -->
+    <netty.version>4.2.22.Final</netty.version>
   </properties>
 
   <dependencyManagement>
