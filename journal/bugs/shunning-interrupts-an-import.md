@@ -19,3 +19,6 @@ A drained leader whose successor stands late steps down, and does not stand agai
 
 **Cost.** While a shard always has a transaction that takes over a second to stage, it stays for up to a minute. Its other callers have the slow node's delay, and every 3 s a try holds new submits back for a second.
 What is half staged after that minute is still lost, and can be retried.
+
+Ordinary bookings showed no cost. With one node 100 ms late for 10 s, at 300 a second on four cores, the p99 was 426 ms before and 429 after, and the longest wait 771 and 756 ms. That is one run of each.
+In the torture `sick-nodes`, a node with syncs of 1 s led nothing after 5 s, and one that was 300 ms late after 10 s.
