@@ -9,4 +9,4 @@ So confirmed writes were missing from the third cluster, though the exports stil
 
 **Test.** `IdentityTest.anExportTellsApartTwoClusters…` failed before. The tester's script now passes.
 
-**Cost.** Copies of one collection that an earlier build and this one exported count as from different clusters, so name only one of them. Two exports by an earlier build are still told apart only by the ID.
+**Cost.** Copies of one collection that an earlier build and this one exported count as from different clusters, so name only one of them. For two exports by an earlier build, see [the sequel](import-ranks-old-exports.md).

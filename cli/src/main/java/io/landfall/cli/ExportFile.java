@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.process.ExportedKey;
 import io.landfall.server.process.OwnerOnly;
 import io.landfall.server.process.UnderWay;
@@ -45,7 +46,12 @@ record ExportFile(Path path, Origin origin, List<UnderWay> underWay, long keys, 
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /// Which collection the keys are from, and where the log of that copy ended.
-    record Origin(String cluster, String collection, int term, long index, long revision) {}
+    record Origin(String cluster, String collection, int term, long index, long revision) {
+        /// Early builds gave only the cluster's ID, which a later cluster may have too.
+        boolean namesOneCluster() {
+            return !ClusterIdentity.nameIn(cluster).equals(cluster);
+        }
+    }
 
     private record Header(Origin origin, List<UnderWay> underWay) {}
 

@@ -73,6 +73,13 @@ final class ExportSet {
             throw new IOException("%s and %s are both %s, but from different clusters: name only one"
                     .formatted(other.path(), file.path(), file.origin().collection()));
         }
+        if (other != null && !file.origin().namesOneCluster() && !other.sha256().equals(file.sha256())) {
+            throw new IOException(
+                    ("%s and %s are both %s, and may be from different clusters with one ID, which the build"
+                                    + " that exported them did not tell apart. Name only one: of the latest cluster's copies, that whose"
+                                    + " first line has the highest term, and then the highest index")
+                            .formatted(other.path(), file.path(), file.origin().collection()));
+        }
         if (other != null && other.underWay().isEmpty() != file.underWay().isEmpty()) {
             throw new IOException("%s and %s have different formats: export both with the same build"
                     .formatted(other.path(), file.path()));

@@ -41,6 +41,7 @@ class ExportSetTest {
 
     private final List<Path> paths = new ArrayList<>();
     private final DoubtOptions doubts = new DoubtOptions();
+    private String cluster = "tide#5e1c09b7";
 
     @Test
     void itLandsIfItHasBegunAndIsStagedEverywhereThoughThreeFoldersKnowOneFactEach() throws IOException {
@@ -152,6 +153,19 @@ class ExportSetTest {
         assertLoads(List.of("c=4", "z=2"), Verdict.LANDS, Verdict.LANDS);
     }
 
+    @Test
+    void copiesThatNameTheirClusterOnlyByItsIdAreNotRanked() throws IOException {
+        cluster = "tide";
+        write("a", 1, List.of(), List.of());
+        write("a", 1, List.of(), List.of());
+        assertLoads(List.of());
+
+        write("a", 2, List.of(), List.of());
+        assertThatIOException()
+                .isThrownBy(() -> new ExportSet(paths, doubts::choice))
+                .withMessageContaining("may be from different clusters");
+    }
+
     private static Staged staged(Ticket ticket, String id, boolean atomic, Draft draft) {
         return new Staged(ticket, id, atomic, false, draft.build(id).getParts(0));
     }
@@ -173,7 +187,7 @@ class ExportSetTest {
     private void write(String name, int term, List<UnderWay> facts, List<ExportedKey> keys) throws IOException {
         paths.add(ExportFile.write(
                         folder.resolve(paths.size() + ".jsonl"),
-                        new ExportFile.Origin("tide", name, term, 9, 5),
+                        new ExportFile.Origin(cluster, name, term, 9, 5),
                         facts,
                         keys::forEach)
                 .path());
