@@ -46,7 +46,7 @@ We tried it once at a larger size, on a shared machine, so the times are rough. 
 wiped disks, each surviving folder (309 MB) was exported in 27 s, to 200 MB. The import of both was killed three times, each time just after a node. Its fourth run
 ended after 67 s, of which about 25 went on checking the files, and every key was equal. That check is repeated at each run, and uses one core.
 
-One case has no clean answer. A value that filled its transaction to the last bytes does not fit beside an import's longer name. We did not raise the limit for it: the import names the key, and loads the rest.
+One case has no clean answer. A value that filled its transaction to the last bytes does not fit beside an import's longer name. We did not raise the limit for it: the import named the key, and loaded the rest, until [a later fix](bugs/import-leaves-out-a-full-value.md).
 
 ## Two loops that needed a person
 

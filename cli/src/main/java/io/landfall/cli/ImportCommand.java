@@ -154,22 +154,17 @@ final class ImportCommand implements Callable<Integer> {
             }
         }
         doubts.requireChoiceFor(exports.inDoubt());
-        List<String> leftOut = new ArrayList<>();
         try (Landfall landfall = connection.open()) {
             requireTargetsOfExpiries(landfall, exports);
             createCollections(landfall, exports.collections());
             for (ExportFile file : exports.files()) {
-                leftOut.addAll(load(landfall, exports, file, false));
+                load(landfall, exports, file, false);
             }
             for (ExportFile file : exports.files()) {
                 if (!exports.addedToBy(file).isEmpty()) {
-                    leftOut.addAll(load(landfall, exports, file, true));
+                    load(landfall, exports, file, true);
                 }
             }
-        }
-        if (!leftOut.isEmpty()) {
-            throw new IOException("all is loaded but " + String.join(", ", leftOut) + ", too large for a transaction"
-                    + " with an import's name and check: put each with `landfall submit`, under a short ID");
         }
     }
 
@@ -187,12 +182,9 @@ final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    /// Returns the keys that were too large.
-    ///
     /// @param adding whether to load the keys that add when they expire, or all the others. The former come
     ///     last, since they may lapse at once, and what they add to must be there
-    private List<String> load(Landfall landfall, ExportSet exports, ExportFile file, boolean adding)
-            throws IOException {
+    private void load(Landfall landfall, ExportSet exports, ExportFile file, boolean adding) throws IOException {
         String collection = file.origin().collection();
         Importer importer = new Importer(landfall, connection.deadline, overwrite, collection, file.keys());
         String digest = adding
@@ -206,9 +198,6 @@ final class ImportCommand implements Callable<Integer> {
         });
         importer.finish();
         report(file.path().toString(), target);
-        return target.tooLarge.stream()
-                .map(key -> "'" + Words.printable(key) + "' in " + collection)
-                .toList();
     }
 
     private String labelled(String digest) {
@@ -232,7 +221,7 @@ final class ImportCommand implements Callable<Integer> {
                     .createObjectNode()
                     .put("collection", collection)
                     .put("file", source)
-                    .put("keys", result.loaded + result.loadedEarlier + result.tooLarge.size())
+                    .put("keys", result.loaded + result.loadedEarlier)
                     .put("loaded", result.loaded)
                     .put("loaded_earlier", result.loadedEarlier));
         } else {

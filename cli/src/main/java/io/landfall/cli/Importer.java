@@ -12,7 +12,6 @@ import io.landfall.api.Transaction;
 import io.landfall.client.Fate;
 import io.landfall.client.Landfall;
 import io.landfall.client.Outcome;
-import io.landfall.server.common.RequestLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,16 +33,13 @@ final class Importer {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int BATCHES_IN_FLIGHT = 32;
     private static final int DIGEST_CHARS = 16;
-    /// What a later attempt's number and the client's call ID add to a transaction.
-    private static final int ATTEMPT_BYTES = 24;
 
     private static final Duration PAUSE = Duration.ofMillis(100);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
 
     private enum Landing {
         NOW,
-        EARLIER,
-        TOO_LARGE
+        EARLIER
     }
 
     private record Sent(Target target, List<Entry> batch, CompletableFuture<Landing> landing) {}
@@ -73,8 +69,6 @@ final class Importer {
     /// One collection's share. Its counts are final after [#finish].
     final class Target {
         final String collection;
-        /// The keys that were left out, because each had nearly filled a transaction by itself.
-        final List<String> tooLarge = new ArrayList<>();
 
         long loaded;
         long loadedEarlier;
@@ -168,7 +162,6 @@ final class Importer {
             switch (oldest.landing.join()) {
                 case NOW -> oldest.target.loaded += oldest.batch.size();
                 case EARLIER -> oldest.target.loadedEarlier += oldest.batch.size();
-                case TOO_LARGE -> oldest.batch.forEach(entry -> oldest.target.tooLarge.add(entry.getKey()));
             }
             done += oldest.batch.size();
             if (System.nanoTime() - reportAtNanos >= 0) {
@@ -183,9 +176,6 @@ final class Importer {
     /// This does not use `transact`, which would decline the name for good if a key exists: the operator may delete
     /// that key, and run the import again.
     private Landing land(String collection, Transaction inserts) {
-        if (inserts.getSerializedSize() + ATTEMPT_BYTES > RequestLimits.TRANSACTION_BYTES) {
-            return Landing.TOO_LARGE;
-        }
         long end = System.nanoTime() + deadline.toNanos();
         String trouble = "an earlier run's attempt is still pending";
         do {

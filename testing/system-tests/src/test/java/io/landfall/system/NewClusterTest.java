@@ -203,9 +203,9 @@ class NewClusterTest {
     }
 
     @Test
-    void aValueThatFillsAWholeTransactionIsNamedAndCostsNoOtherKey() {
-        assertThat(runImport(List.of(file(CURRENT, "huge"))).error()).contains("all is loaded but 'b' in huge");
-        assertThat(values(landfall, "huge")).map(Entry::getKey).containsExactly("a", "c");
+    void aValueThatFillsAWholeTransactionIsLoaded() {
+        runImport(List.of(file(CURRENT, "huge"))).succeeded();
+        assertThat(values(landfall, "huge")).hasSize(3).isEqualTo(confirmed.get("huge"));
     }
 
     private static Path file(int node, String collection) {

@@ -5,6 +5,7 @@ import static io.landfall.server.calls.ProtoReader.FIXED32;
 import static io.landfall.server.calls.ProtoReader.SIZED;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.landfall.api.Part;
 import io.landfall.api.Transaction;
 import io.landfall.core.wire.Bytes;
 import io.landfall.server.common.ApiException;
@@ -102,8 +103,32 @@ public final class GivenTransaction {
     /// Goes by the shortest encoding, since some libraries also send the fields that are at their defaults.
     boolean isLongerThan(int bytes) {
         int most = bytes + (callId == 0 ? 0 : CALL_ID_BYTES);
+        return encoded.length > most && parse().getSerializedSize() > most;
+    }
+
+    /// Whether it has one put and at most one check, and the shortest transaction with that key and value would fit.
+    /// So whatever has been stored can be put again, under any name. Other limits keep the rest short.
+    boolean isOnePutWithin(int bytes) {
+        if (parts.size() != 1) {
+            return false;
+        }
+        Part part = parse().getParts(0);
+        if (part.getChecksCount() > 1
+                || part.getActionsCount() != 1
+                || !part.getActions(0).hasPut()) {
+            return false;
+        }
+        Transaction.Builder shortest = Transaction.newBuilder().setId("t");
+        shortest.addPartsBuilder()
+                .setCollection("c")
+                .addActionsBuilder()
+                .setPut(part.getActions(0).getPut().toBuilder().clearTtl().clearOnExpiry());
+        return shortest.build().getSerializedSize() <= bytes;
+    }
+
+    private Transaction parse() {
         try {
-            return encoded.length > most && Transaction.parseFrom(encoded).getSerializedSize() > most;
+            return Transaction.parseFrom(encoded);
         } catch (InvalidProtocolBufferException e) {
             throw ApiException.malformed(e);
         }

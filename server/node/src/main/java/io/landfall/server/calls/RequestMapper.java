@@ -232,7 +232,9 @@ public final class RequestMapper {
             keys += given.parts.get(i).checksAndActions();
             repeatedBytes += given.parts.get(i).repeatedBytes();
         }
-        if (keys > RequestLimits.KEYS || given.isLongerThan(RequestLimits.TRANSACTION_BYTES - repeatedBytes)) {
+        if (keys > RequestLimits.KEYS
+                || (given.isLongerThan(RequestLimits.TRANSACTION_BYTES - repeatedBytes)
+                        && !given.isOnePutWithin(RequestLimits.TRANSACTION_BYTES))) {
             throw ApiException.invalid("the transaction is too large: it may have " + RequestLimits.KEYS
                     + " checks and actions, and 1 MiB in all"
                     + (repeatedBytes > 0 ? ", and a key that expires counts twice" : "") + "; split it");

@@ -40,7 +40,25 @@ class RequestLimitsTest {
     }
 
     @Test
-    void theCallIdThatAClientAddsDoesNotCountAgainstATransaction() {
+    void theLargestValueCanBePutAgainUnderAnyNameWithACheckAndAnExpiry() {
+        Transaction.Builder transaction = fullTransaction().setId("n".repeat(200));
+        Part.Builder part = transaction.getPartsBuilder(0);
+        part.addChecksBuilder().setKey("k");
+        part.getActionsBuilder(0).getPutBuilder().getTtlBuilder().setSeconds(60);
+        assertThat(accepts(transaction)).isTrue();
+
+        Transaction.Builder twoChecks = transaction.clone();
+        twoChecks.getPartsBuilder(0).addChecksBuilder().setKey("other");
+        assertThat(accepts(twoChecks)).isFalse();
+        part.addActionsBuilder().getDeleteBuilder().setKey("other");
+        assertThat(accepts(transaction)).isFalse();
+    }
+
+    private static boolean accepts(Transaction.Builder transaction) {
+        return RequestChecks.accepts(Call.newBuilder().setSubmit(transaction).build());
+    }
+
+    private static Transaction.Builder fullTransaction() {
         Transaction.Builder transaction = Transaction.newBuilder().setId("t");
         Put.Builder put = transaction
                 .addPartsBuilder()
@@ -50,7 +68,13 @@ class RequestLimitsTest {
                 .setKey("k")
                 .setText("v".repeat(1_000_000));
         put.setText(put.getText() + "v".repeat((1 << 20) - transaction.build().getSerializedSize()));
-        transaction.setCallId(7);
+        return transaction;
+    }
+
+    @Test
+    void theCallIdThatAClientAddsDoesNotCountAgainstATransaction() {
+        Transaction.Builder transaction = fullTransaction().setCallId(7);
+        Put.Builder put = transaction.getPartsBuilder(0).getActionsBuilder(0).getPutBuilder();
         assertThat(RequestChecks.accepts(
                         Call.newBuilder().setSubmit(transaction).build()))
                 .isTrue();
