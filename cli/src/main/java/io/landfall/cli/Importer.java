@@ -142,9 +142,7 @@ final class Importer {
                 part.addChecks(Check.newBuilder().setKeyBytes(entry.getKeyBytes()));
             }
             Put.Builder put = Put.newBuilder().setKeyBytes(entry.getKeyBytes());
-            if (expiries.get(entry.getKeyBytes()) instanceof Put expiry) {
-                put.mergeFrom(expiry);
-            }
+            put.mergeFrom(expiries.getOrDefault(entry.getKeyBytes(), Put.getDefaultInstance()));
             switch (entry.getValueCase()) {
                 case TEXT -> put.setTextBytes(entry.getTextBytes());
                 case INT -> put.setInt(entry.getInt());

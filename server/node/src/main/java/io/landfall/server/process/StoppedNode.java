@@ -184,7 +184,8 @@ public final class StoppedNode implements AutoCloseable {
     public List<UnderWay> ledger() {
         List<UnderWay> found = new ArrayList<>();
         for (int group = 1; !catalog.isCollection(group); group++) {
-            if (shard(group).orElse(null) instanceof OfflineShard shard) {
+            OfflineShard shard = shard(group).orElse(null);
+            if (shard != null) {
                 var end = new UnderWay.Group(group, shard.term(), shard.index());
                 found.add(end);
                 new TreeMap<>(shard.open())
@@ -197,7 +198,8 @@ public final class StoppedNode implements AutoCloseable {
     private UnderWay askLedger(OfflineShard shard, OfflineCollection.Open part) {
         Ticket ticket = part.ticket();
         var end = new UnderWay.Group(ticket.shard(), shard.term(), shard.index());
-        if (shard.open().get(ticket) instanceof BeginRecord begin) {
+        BeginRecord begin = shard.open().get(ticket);
+        if (begin != null) {
             return new UnderWay.Begun(ticket, end, begin.collections());
         }
         return store.readNow(ticket.shard(), rows -> {
