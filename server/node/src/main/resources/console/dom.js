@@ -53,8 +53,14 @@ export const number = (value = 0) => (value < 10 ? FINE : WHOLE).format(value);
 export const millis = (value = 0) => value < 1000 ? `${number(value)} ms` : `${number(value / 1000)} s`;
 export const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? '' : 's'}`;
 
-/** Spaces count in an ID, so one that has any which would not show is quoted. */
-export const idText = id => (/^\s|\s\s|\s$/.test(id) ? JSON.stringify(id) : id);
+/** Characters that are invisible, pass for a space, or turn their neighbours round. */
+const UNSEEN = /(?! )[\p{Cc}\p{Cf}\p{Z}]/gu;
+const escaped = text => text.replace(/[^]/g, unit => `\\u${unit.charCodeAt(0).toString(16).padStart(4, '0')}`);
+
+export const quoted = text => JSON.stringify(text).replace(UNSEEN, escaped);
+
+/** Every character counts in an ID or a key, so one that could be misread is quoted. */
+export const idText = id => (/^[ "]| {2}| $/.test(id) || id.match(UNSEEN) ? quoted(id) : id);
 
 export const transactionLink = id => h('a.id', {href: `#/transaction/${encodeURIComponent(id)}`}, idText(id));
 

@@ -1,9 +1,7 @@
 // One name and one attempt of it: what landed where, at which revision, and why the rest did not.
 import {call, Failure, poll} from './api.js';
-import {h, idText, plural, show, table, transactionLink} from './dom.js';
+import {h, idText, plural, quoted, show, table, transactionLink} from './dom.js';
 
-const MOST_WRITES = 20;
-const MOST_CHARS = 200;
 const STATES = {
   LANDED: ['committed', 'Landed'],
   NOT_LANDED: ['lost', 'Did not land'],
@@ -33,38 +31,45 @@ export function openTransaction(page, id, signal, report) {
   const landed = new Map();
   let shown = id;
   let refused = null;
+  let view;
+  const draw = () => signal.aborted || show(page, h('p', h('a', {href: '#/'}, '← Overview')), view());
 
   async function refresh() {
-    let view;
     try {
       const {asked, fate} = await lookUp(id);
       // A name stands for the attempt that decided it. A later attempt's ID stands for that attempt.
       const outcome = (id === fate?.name || !asked ? fate.outcome : undefined) ?? asked;
       shown = outcome.id;
       const evidence = await Promise.all((outcome.parts ?? []).map(part => evidenceFor(part, landed)));
-      view = [outcome.id !== fate?.attempt && !outcome.declined && nameVerdict(fate), verdict(outcome, fate),
-        h('div.row.parts', evidence.map(found => partCard(outcome, found))), closing(outcome, refused), attempts(fate)];
+      const repair = outcome.repairName && !outcome.closure && await fateOf(outcome.repairName);
+      view = () => [outcome.id !== fate?.attempt && !outcome.declined && nameVerdict(fate), verdict(outcome, fate),
+        h('div.row.parts', evidence.map(found => partCard(outcome, found))), closing(outcome, repair, refused),
+        attempts(fate)];
     } catch (failure) {
       if (![400, 403, 404, 410].includes(failure.status)) return signal.aborted || report(failure);
       const unknown = failure.status === 404 && failure.fate?.state !== 'WITHHELD';
-      view = [h('section.verdict.lost', h('h1', unknown ? 'Unknown' : 'Not shown', ' ', h('span.id', idText(id))),
+      view = () => [h('section.verdict.lost', h('h1', unknown ? 'Unknown' : 'Not shown', ' ', h('span.id', idText(id))),
         h('p', sentence(failure.message)), unknown && h('p.quiet', 'Unknown is not the same as lost.')), attempts(failure.fate)];
     }
     if (signal.aborted) return;
     report(null);
-    show(page, h('p', h('a', {href: '#/'}, '← Overview')), view);
+    draw();
   }
 
   page.addEventListener('submit', async event => {
     event.preventDefault();
-    refused = await call(`${pathOf(shown)}/acknowledge`, {note: new FormData(event.target).get('note')})
-      .then(() => null, failure => failure.message);
+    const note = new FormData(event.target).get('note');
+    refused = await call(`${pathOf(shown)}/acknowledge`, {note}).then(
+      ({closure}) => closure?.acknowledged !== note && `your note was not recorded, since this partial was closed first: ${quoted(note)}`,
+      failure => failure.message);
+    draw();
     refresh();
   }, {signal});
   poll(() => 2000, signal, refresh);
 }
 
 const pathOf = id => `/v1/transactions/${encodeURIComponent(id)}`;
+const fateOf = name => call(pathOf(name)).then(outcome => outcome.fate, failure => failure.fate);
 
 /** An ID that has no outcome may still belong to a name that another attempt has decided. */
 async function lookUp(id) {
@@ -136,7 +141,7 @@ const timeOf = time => new Date(time).toISOString().replace('T', ' ').replace('Z
 function partCard({outcome, parts, withoutRevisions}, {part, writes, entry}) {
   const [tone, state] = STATES[part.state];
   const missing = part.state === 'NOT_LANDED';
-  const key = part.key ? h('code', part.key) : 'The collection';
+  const key = part.key ? h('code', idText(part.key)) : 'The collection';
   // After a timeout no part has a reason, not even the one that did not answer.
   const unexplained = parts.some(other => other !== part && other.state === 'NOT_LANDED' && other.reason && other.reason !== 'NO_ACTIONS')
     ? 'Another collection gave the cause.' : 'No cause is recorded for this collection.';
@@ -154,8 +159,7 @@ function partCard({outcome, parts, withoutRevisions}, {part, writes, entry}) {
 }
 
 function list(title, lines) {
-  return [h('h3', title), h('ul', lines.slice(0, MOST_WRITES).map(([key, what]) => h('li.id', h('b', key), ' ', what)),
-    lines.length > MOST_WRITES && h('li.quiet', `and ${lines.length - MOST_WRITES} more`))];
+  return [h('h3', title), h('ul', lines.map(([key, what]) => h('li.id', h('b', idText(key)), ' ', what)))];
 }
 
 function describe({put, add, delete: deletion}) {
@@ -166,7 +170,7 @@ function describe({put, add, delete: deletion}) {
 }
 
 function expiryOf({ttl, onExpiry = []}) {
-  const adds = onExpiry.map(({collection, key, delta = 0}) => `, on expiry add ${delta} to ${key}${collection ? ` in ${collection}` : ''}`);
+  const adds = onExpiry.map(({collection, key, delta = 0}) => `, on expiry add ${delta} to ${idText(key)}${collection ? ` in ${collection}` : ''}`);
   return ttl ? `, ttl ${ttl}${adds.join('')}` : '';
 }
 
@@ -176,26 +180,33 @@ function causeOf({delta, before}) {
 }
 
 function valueOf({int, text, bytes}) {
-  if (text !== undefined) return JSON.stringify(text.length > MOST_CHARS ? `${text.slice(0, MOST_CHARS)}…` : text);
-  return bytes !== undefined ? plural(atob(bytes).length, 'byte') : int;
+  if (text !== undefined) return quoted(text);
+  return bytes !== undefined ? `base64:${bytes}` : int;
 }
 
-function closing({outcome, closure, repairName}, refused) {
+function repairAdvice(repairName, {state, nextId = repairName} = {}) {
+  if (state === 'DECLINED') return ['Its repair was declined, so none can land: see ', transactionLink(repairName), '.'];
+  if (state && state !== 'LOST') return ['A repair has been submitted: see ', transactionLink(repairName), '.'];
+  return ['Put it right with a new transaction, such as a credit note, under the ID ', h('code', idText(nextId)),
+    '. That can land only once, and closes this partial.'];
+}
+
+function closing({outcome, closure, repairName}, repair, refused) {
   if (outcome !== 'PARTIAL') return null;
+  const refusal = refused && h('p.bad', sentence(refused));
   if (closure) {
     return h('section', {id: 'closing'}, h('h2', 'Closed'), h('p', closure.repair
       ? ['Repaired by ', transactionLink(closure.repair), '.']
-      : `Acknowledged${closure.acknowledged ? `: ${closure.acknowledged}` : '.'}`));
+      : `Acknowledged${closure.acknowledged ? `: ${closure.acknowledged}` : '.'}`), refusal);
   }
   return h('section', {id: 'closing'},
     h('h2', 'What to do'),
-    h('p', 'Do not retry it. Put it right with a new transaction, such as a credit note, under the ID ',
-      h('code', repairName), '. That can land only once, and closes this partial.'),
+    h('p', 'Do not retry it. ', repairAdvice(repairName, repair)),
     h('p', 'Or, if it has been dealt with some other way, acknowledge it. That is final, and shuts out any repair.'),
     h('form.bar',
-      h('input', {name: 'note', required: '', maxlength: 256, 'aria-label': 'Note', placeholder: 'Who dealt with it, and how'}),
+      h('input', {name: 'note', required: '', pattern: '.*\\S.*', maxlength: 256, 'aria-label': 'Note', placeholder: 'Who dealt with it, and how'}),
       h('button', 'Acknowledge')),
-    refused && h('p.bad', sentence(refused)));
+    refusal);
 }
 
 const sentence = (text = '') => text && `${text[0].toUpperCase()}${text.slice(1)}.`;

@@ -1,0 +1,110 @@
+package io.landfall.system;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Route;
+import io.landfall.junit.LandfallDev;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/// A partial's page in a real browser. A node serves the page, and each test gives the API's answers.
+class ConsolePartialTest {
+    @RegisterExtension
+    static final LandfallDev dev = LandfallDev.withCollections().withCommand(Command.LANDFALL);
+
+    @AutoClose
+    private final Tab tab = new Tab("http://" + dev.address());
+
+    @Test
+    void keysThatDifferLookDifferentAndTurnNoDigitsRound() {
+        openPartial("""
+                {"delete": {"key": "a b"}}, {"delete": {"key": "a  b"}}, {"delete": {"key": "a\\tb"}},
+                {"put": {"key": "a%s", "int": "12345"}}
+                """.formatted(Character.toString(0x202E)));
+
+        assertThat(tab.find(".part li").allInnerTexts())
+                .containsExactly("a b deleted", "\"a  b\" deleted", "\"a\\tb\" deleted", "\"a\\u202e\" = 12345");
+        assertThat(tab.find(".part li b").first()).hasCSS("unicode-bidi", "isolate");
+    }
+
+    @Test
+    void everyActionIsShownWhole() {
+        String text = "x".repeat(300) + "end";
+        String deletes = IntStream.range(0, 30)
+                .mapToObj("{\"delete\": {\"key\": \"%d\"}},"::formatted)
+                .collect(Collectors.joining());
+        openPartial(deletes + """
+                {"put": {"key": "long", "text": "%s"}}, {"put": {"key": "raw", "bytes": "AP8="}}
+                """.formatted(text));
+
+        assertThat(tab.find(".part li").allInnerTexts())
+                .hasSize(32)
+                .endsWith("long = \"" + text + "\"", "raw = base64:AP8=");
+    }
+
+    @Test
+    void afterALostRepairItAdvisesTheNextId() {
+        answer("booking~repair", 200, """
+                {"id": "booking~repair", "outcome": "LOST", "fate": {"state": "LOST", "nextId": "booking~repair~2"}}
+                """);
+        openPartial("");
+
+        assertThat(tab.find("#closing code").innerText()).isEqualTo("booking~repair~2");
+    }
+
+    @Test
+    void anOperatorIsToldThatTheirNoteCameSecond() {
+        answer("booking/acknowledge", 200, "{\"closure\": {\"acknowledged\": \"theirs\"}}");
+        openPartial("");
+
+        acknowledge("mine");
+
+        tab.awaitText("#closing .bad", "Your note was not recorded");
+    }
+
+    @Test
+    void aFailedAcknowledgementIsShownAlthoughNothingElseAnswers() {
+        answer("booking/acknowledge", 503, "{\"message\": \"no majority\"}");
+        openPartial("");
+        answer("booking", 503, "{}");
+
+        acknowledge("mine");
+
+        tab.awaitText("#closing .bad", "No majority");
+    }
+
+    @Test
+    void aBlankNoteIsNotTaken() {
+        openPartial("");
+
+        tab.find("#closing input").fill(" ");
+
+        assertThat(tab.find("#closing input:invalid").count()).isOne();
+    }
+
+    private void openPartial(String actions) {
+        answer("booking", 200, """
+                {"id": "booking", "outcome": "PARTIAL", "repairName": "booking~repair",
+                 "parts": [{"collection": "capacity", "state": "NOT_LANDED", "actions": [%s]}]}
+                """.formatted(actions));
+        tab.open().lookUp("booking");
+        tab.awaitText("h1", "Partial booking");
+    }
+
+    private void acknowledge(String note) {
+        tab.find("#closing input").fill(note);
+        tab.find("#closing button").click();
+    }
+
+    private void answer(String path, int status, String body) {
+        tab.page()
+                .route(
+                        "**/v1/transactions/" + path,
+                        route -> route.fulfill(
+                                new Route.FulfillOptions().setStatus(status).setBody(body)));
+    }
+}
