@@ -4,7 +4,7 @@ package io.landfall.core.directory;
 ///
 /// The rules differ only for over 25 founders with a zone too small to have its share in every 25.
 public enum FoundingRule {
-    /// Keeps cells small, although some then depend on one zone. Only builds of format 4 founded clusters so.
+    /// Keeps cells small, although some then depend on one zone. The rule of format 4, and of early 5.
     CELLS_FIRST,
     /// Makes cells as large as it takes for each to survive the loss of any zone.
     ZONES_FIRST

@@ -174,12 +174,7 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /// If not, [FoundingEvidence] must complete the identity before a node runs on it.
-    boolean knowsItsFoundingRule() throws IOException {
-        return storedFormat() > OLDEST_FORMAT;
-    }
-
-    private int storedFormat() throws IOException {
+    int storedFormat() throws IOException {
         return ByteBuffer.wrap(files.read(root.resolve("identity"))).getInt();
     }
 

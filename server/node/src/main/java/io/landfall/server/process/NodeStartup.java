@@ -55,7 +55,7 @@ public final class NodeStartup {
         this.folder = folder;
         this.identityResolver = identityResolver;
         Optional<NodeIdentity> stored = folder.readIdentity();
-        if (stored.isPresent() && !folder.knowsItsFoundingRule()) {
+        if (stored.isPresent()) {
             stored = Optional.of(FoundingEvidence.withItsRule(stored.get(), folder));
         }
         stored.ifPresent(identity -> identityResolver.resume(identity, folder.root()));

@@ -9,6 +9,7 @@ import io.landfall.core.directory.FoundingRule;
 import io.landfall.server.common.ClusterIdentity;
 import io.landfall.server.common.NodeIdentity;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.ZipEntry;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/// Each archive is named after the build of format 4 that wrote it.
+/// Each archive is named after the build that wrote it, of format 4 or 5.
 /// It has node 1 of 26 founders, in zones of 13, 12 and 1.
 class FoundingEvidenceTest {
     @TempDir
@@ -49,8 +50,27 @@ class FoundingEvidenceTest {
     }
 
     @Test
-    void aFolderThatCannotShowItsRuleIsRefusedUnchanged() throws IOException {
+    void anEarlyFolderOfFormat5ShowsTheEarlierRuleInItsLog() throws IOException {
         DataFolder folder = unpack("630ad18");
+        renumber(5, 1);
+
+        assertThat(start(folder).rule()).isEqualTo(FoundingRule.CELLS_FIRST);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"630ad18, 4, CELLS_FIRST", "4564687c, 5, ZONES_FIRST"})
+    void aNodeThatJoinedAndHoldsNoShardGetsTheRuleOfItsRelease(String build, int format, FoundingRule rule)
+            throws IOException {
+        DataFolder folder = unpack(build);
+        new FileTree.Local().delete(folder.log());
+        renumber(format, 26);
+
+        assertThat(start(folder).rule()).isEqualTo(rule);
+    }
+
+    @Test
+    void aFounderThatCannotShowItsRuleIsRefusedUnchanged() throws IOException {
+        DataFolder folder = unpack("4564687c");
         new FileTree.Local().delete(folder.log());
         byte[] identity = Files.readAllBytes(root.resolve("identity"));
 
@@ -58,6 +78,16 @@ class FoundingEvidenceTest {
 
         assertThat(root.resolve("identity")).hasBinaryContent(identity);
         assertThat(folder.log()).doesNotExist();
+    }
+
+    private void renumber(int format, int node) throws IOException {
+        Path file = root.resolve("identity");
+        ByteBuffer identity =
+                ByteBuffer.wrap(Files.readAllBytes(file)).putInt(format).putInt(node);
+        int end = identity.limit() - Integer.BYTES;
+        Files.write(
+                file,
+                identity.putInt(end, DataFolder.checksum(identity.array(), end)).array());
     }
 
     private static NodeIdentity start(DataFolder folder) throws IOException {
