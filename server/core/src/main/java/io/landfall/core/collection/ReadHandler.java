@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -261,13 +262,14 @@ final class ReadHandler {
     }
 
     /// A value was overwritten while it was being fetched. All the keys are now read from one later moment of the
-    /// rows, as a scan would, so no writer can make the read start a third time.
+    /// rows, as a scan would, so no writer can make the read start a third time. That answer counts as up to
+    /// date, so it waits for the atomic writes that a tentative read was to be shown.
     private void readAgain(ReplyAddress to, List<Bytes> keys, boolean contended) {
         if (proposals.hasEnded()) {
             return;
         }
         context.mark(Metric.READ_AGAIN);
-        proposals.hold(() -> replica.answerFromRows(to, rows -> {
+        Runnable answer = () -> replica.answerFromRows(to, rows -> {
             List<KeyState> states = new ArrayList<>(keys.size());
             for (long bytes = 0; states.size() < keys.size() && bytes <= MAX_ANSWER_BYTES; ) {
                 Bytes key = keys.get(states.size());
@@ -275,7 +277,8 @@ final class ReadHandler {
                 bytes += states.getLast().size();
             }
             return withinLimit(CommitHistory.revision(rows), states, contended);
-        }));
+        });
+        answerRange(to, Set.copyOf(keys)::contains, answer);
     }
 
     /// Empty unless the source has each of them, at the revision of its head.
