@@ -1,8 +1,8 @@
 package io.landfall.server;
 
 import io.landfall.core.message.Message;
+import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
-import io.landfall.core.model.TransactionOutcome;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.gateway.Gateway;
 import io.landfall.server.group.OwnRequests;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// @param gateways one for each loop
 record GatewayRequests(List<Gateway> gateways, CatalogCache catalog) implements OwnRequests {
     @Override
-    public void submit(int loop, ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {
+    public void submit(int loop, ToLedger.Submit submit, Consumer<ToGateway.OutcomeReply> outcome) {
         gateways.get(loop).submitOwn(catalog.get().shardOf(submit.header().id().name()), submit, outcome);
     }
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.message.Message;
+import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
-import io.landfall.core.model.TransactionOutcome;
 import io.landfall.replication.StateMachine;
 import io.landfall.replication.loop.Loop;
 import io.landfall.server.budget.MemoryBudget;
@@ -80,7 +80,7 @@ class ClosedMemberTest {
                 process::wallMicros,
                 new OwnRequests() {
                     @Override
-                    public void submit(int on, ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {}
+                    public void submit(int on, ToLedger.Submit submit, Consumer<ToGateway.OutcomeReply> outcome) {}
 
                     @Override
                     public void askMember(

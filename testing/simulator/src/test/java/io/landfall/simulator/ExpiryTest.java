@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
 import io.landfall.api.Outcome;
+import io.landfall.api.Retention;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,95 @@ class ExpiryTest {
     }
 
     @Test
+    void aCollectionIsIdleOnceTheTimerAfterARetriedOneHasLapsed() {
+        scene.commit(part(
+                "a",
+                put("full", Long.MAX_VALUE, "")
+                        + put("hold", 1, expiry(1, "a", "full", 1))
+                        + put("later", 1, "ttl { seconds: 50 }")));
+        scene.pass(5);
+        scene.commit(part("a", put("full", 0, "")));
+        scene.pass(70);
+        assertThat(scene.keys("a")).containsExactly("full=1");
+
+        long rounds = scene.count("round");
+        scene.pass(60);
+
+        assertThat(scene.count("round") - rounds).isLessThan(roundsOfAnIdleMinute() + 30);
+    }
+
+    @Test
+    void aLockedKeyDelaysNoOtherKey() {
+        scene.commit(part("a", put("hold", 1, "ttl { seconds: 2 }") + put("other", 1, "ttl { seconds: 2 }")));
+        lock("a", "hold", "b");
+
+        scene.pass(4);
+
+        assertThat(scene.count("lapse")).isOne();
+        scene.setFaults("");
+        scene.pass(10);
+        assertThat(scene.keys("a")).containsExactly("hold=7");
+    }
+
+    @Test
+    void aLockedCounterDelaysOnlyTheKeysThatAddToIt() {
+        scene.commit(part("a", put("hold", 1, expiry(2, "a", "lane", 1)) + put("other", 1, expiry(2, "a", "free", 1))));
+        lock("a", "lane", "b");
+
+        scene.pass(6);
+
+        assertThat(scene.count("lapse")).isOne();
+        scene.setFaults("");
+        scene.pass(10);
+        assertThat(scene.keys("a")).containsExactly("free=1", "lane=8");
+    }
+
+    @Test
+    void aKeyLapsesThoughStagingTakesSeconds() {
+        scene.commit(part("a", put("hold", 1, expiry(40, "b", "lane", 1))));
+        for (int millis = 50; millis <= 800; millis += 50) {
+            for (int link = 0; link < 25; link++) {
+                if (link / 5 != link % 5) {
+                    scene.world.wires().delay(link / 5, link % 5, Duration.ofMillis(millis));
+                }
+            }
+            scene.pass(2);
+        }
+
+        scene.pass(40);
+
+        assertThat(scene.keys("b")).containsExactly("lane=1");
+    }
+
+    @Test
+    void aRetentionCoversTheOutcomeOfALapse() {
+        keepOutcomesForTenSeconds();
+        scene.commit(part("a", put("hold", 1, "ttl { seconds: 1 }")));
+        scene.pass(3);
+        String lookup = "lookup { id: '%s' }"
+                .formatted(scene.call("changes { collection: 'a' }")
+                        .getChanges()
+                        .getChanges(1)
+                        .getTransaction());
+        assertThat(scene.call(lookup).getOutcome().getOutcome()).isEqualTo(Outcome.Kind.COMMITTED);
+
+        scene.pass(20);
+
+        assertThat(scene.call(lookup).getFailure().getMessage()).contains("retention");
+    }
+
+    @Test
+    void aLeaderWhoseClockIsBehindTheRetentionStillEndsTimers() {
+        keepOutcomesForTenSeconds();
+        scene.commit(part("a", put("hold", 1, "ttl { seconds: 2 }")));
+        scene.cluster.members().forEach(host -> host.machine.skewClocks(-3_600_000_000L, 1));
+
+        scene.pass(10);
+
+        assertThat(scene.keys("a")).isEmpty();
+    }
+
+    @Test
     void anAddToAKeyThatExpiresAtTheSameTimeIsNotLost() {
         scene.commit(part("a", put("first", 1, expiry(1, "a", "second", 5)) + put("second", 1, "ttl { seconds: 1 }")));
         scene.pass(10);
@@ -130,6 +221,19 @@ class ExpiryTest {
         assertThat(refusal("ttl { seconds: 1 }" + "on_expiry { key: 'lane' }".repeat(9)))
                 .contains("8 adds");
         assertThat(scene.keys("a")).isEmpty();
+    }
+
+    /// By an atomic transaction whose other part does not arrive.
+    private void lock(String collection, String key, String stalled) {
+        scene.setFaults("stalls { collection: '" + stalled + "' step: PEND }");
+        var _ = scene.startSubmit("atomic: true timeout { seconds: 25 } " + part(collection, put(key, 7, ""))
+                + part(stalled, put("order", 1, "")));
+    }
+
+    private void keepOutcomesForTenSeconds() {
+        var set = scene.cluster.host(0).nodeService().retain(Scene.parse("outcomes { seconds: 10 }", Retention.class));
+        scene.pass(5);
+        assertThat(set).isCompleted();
     }
 
     private static long roundsOfAnIdleMinute() {

@@ -29,10 +29,10 @@ import java.util.function.ObjLongConsumer;
 /// that set it. That rests on the transaction's checks alone. So any leader, deposed or not, may submit the same lapse
 /// any number of times under new names, and an answer only decides when to look again.
 final class Lapses {
-    private static final int TIMEOUT_MILLIS = 2_000;
     private static final long RETRY_MILLIS = 500;
     /// For an add that cannot apply until somebody writes its key.
     private static final long STUCK_RETRY_MILLIS = 30_000;
+    private static final long UNTIMED_MILLIS = 10_000;
     /// No two of these transactions have one name, so nothing compares their content.
     private static final long FINGERPRINT = 1;
 
@@ -54,7 +54,9 @@ final class Lapses {
     private final TimerClock clock;
     private final ObjLongConsumer<Bytes> retry;
     private final Set<Job> jobs = new HashSet<>();
+    private final LapseObstacles obstacles;
     private long submitted;
+    private long untimedUntilMillis;
 
     /// @param retry takes the row of a timer that may still be there, and how long to leave it
     Lapses(
@@ -68,6 +70,7 @@ final class Lapses {
         this.cache = cache;
         this.clock = clock;
         this.retry = retry;
+        obstacles = new LapseObstacles(context.group(), clock);
         proposals.atEnd(() -> jobs.forEach(job -> context.memory().release(NO_CLIENT, job.heapBytes)));
     }
 
@@ -95,24 +98,19 @@ final class Lapses {
         });
     }
 
-    /// Only timers that need the same collections share a batch, so a dead collection stops no others.
+    /// Only timers with the same obstacles share a batch, so a dead collection or a locked key stops no others.
     private List<LapseBatch> batch(List<Due> timers, List<KeyLock> keys) {
         List<LapseBatch> batches = new ArrayList<>();
-        Map<Set<Integer>, LapseBatch> open = new HashMap<>();
+        Map<LapseObstacles.Needs, LapseBatch> open = new HashMap<>();
         for (int i = 0; i < timers.size(); i++) {
             Due timer = timers.get(i);
             boolean lapses = keys.get(i).state.revision() == timer.revision();
-            Set<Integer> others = new HashSet<>();
-            for (Timer.Add add : timer.adds()) {
-                if (lapses && add.collection() != context.group()) {
-                    others.add(add.collection());
-                }
-            }
-            LapseBatch batch = open.get(others);
+            LapseObstacles.Needs needs = lapses ? obstacles.needsOf(timer, keys.get(i)) : LapseObstacles.Needs.NOTHING;
+            LapseBatch batch = open.get(needs);
             if (batch == null
                     || !batch.hasRoomFor(timer, lapses, context.sizes().fullBytes())) {
                 batch = new LapseBatch(context.group());
-                open.put(others, batch);
+                open.put(needs, batch);
                 batches.add(batch);
             }
             batch.add(timer, lapses);
@@ -127,32 +125,51 @@ final class Lapses {
         long sinceMicros = 1000 * Math.max(1, context.wallMillis() - lateMillis);
         var header = new TransactionHeader(
                 new TransactionId(nextName(), 1), FINGERPRINT, sinceMicros, TransactionHeader.ATOMIC);
+        int timeoutMillis = obstacles.timeoutMillis(batch.collections());
+        long startMillis = clock.nowMillis();
         context.submit(
-                new ToLedger.Submit(header, batch.collections(), batch.bodies(), TIMEOUT_MILLIS, 2 * TIMEOUT_MILLIS),
-                outcome -> {
+                new ToLedger.Submit(header, batch.collections(), batch.bodies(), timeoutMillis, 2 * timeoutMillis),
+                reply -> {
                     if (!proposals.hasEnded()) {
-                        answered(batch, outcome, job);
+                        boolean metNewLock =
+                                obstacles.learn(batch.collections(), startMillis, reply.outcome(), reply.lock());
+                        answered(batch, reply.outcome(), metNewLock, job);
                     }
                 });
     }
 
     /// It ends in a UUIDv7, so that a retention covers its outcome. The group, the term and a count make it unique.
+    ///
+    /// The ledger refuses such a name if this node's clock is behind by the retention. So names are untimed
+    /// for a while after a lapse has had no outcome.
     private Bytes nextName() {
         long count = submitted++;
         long origin = (long) context.group() << 38 | (proposals.term() & 0xFF_FFFFL) << 14 | (count >>> 12 & 0x3FFF);
         long millis = context.wallMillis();
-        return Bytes.of("expiry-%08x-%04x-7%03x-%04x-%012x"
-                .formatted(millis >>> 16, millis & 0xFFFF, count & 0xFFF, 0x8000 | origin >>> 48, origin << 16 >>> 16));
+        String prefix = clock.nowMillis() < untimedUntilMillis ? "expiry-" : Timer.LAPSE_PREFIX;
+        return Bytes.of(prefix
+                + "%08x-%04x-7%03x-%04x-%012x"
+                        .formatted(
+                                millis >>> 16,
+                                millis & 0xFFFF,
+                                count & 0xFFF,
+                                0x8000 | origin >>> 48,
+                                origin << 16 >>> 16));
     }
 
-    private void answered(LapseBatch batch, TransactionOutcome outcome, Job job) {
+    private void answered(LapseBatch batch, TransactionOutcome outcome, boolean metNewLock, Job job) {
         List<Due> timers = batch.timers;
         Reason reason = outcome.reason();
+        if (outcome.kind() == TransactionOutcome.Kind.PENDING) {
+            untimedUntilMillis = clock.nowMillis() + UNTIMED_MILLIS;
+        }
         if (outcome.kind() == TransactionOutcome.Kind.COMMITTED) {
             count(batch.lapsing);
             finish(timers.size(), job);
-        } else if (timers.size() > 1 && (reason == Reason.STALE || reason == Reason.OVERFLOW) && !isRowGone(outcome)) {
-            // Halves are less likely to meet the next confirmation, and have smaller sums.
+        } else if (timers.size() > 1
+                && (metNewLock || reason == Reason.STALE || reason == Reason.OVERFLOW)
+                && !isRowGone(outcome)) {
+            // Halves are less likely to meet the next confirmation or lock, and have smaller sums.
             lapse(timers.subList(0, timers.size() / 2), job);
             lapse(timers.subList(timers.size() / 2, timers.size()), job);
         } else if (reason.isFailedAdd()) {

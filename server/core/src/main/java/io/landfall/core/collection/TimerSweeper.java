@@ -88,7 +88,9 @@ final class TimerSweeper {
         fresh.dueMillis = now;
         fresh.advance();
         again.advance();
-        long nextMillis = Math.min(retryAtMillis, Math.min(fresh.nextMillis(), again.nextMillis()));
+        // The row at which the second sweep has stopped belongs to the first, and may be gone.
+        long againMillis = again.hasNothingDue() ? Long.MAX_VALUE : again.nextMillis();
+        long nextMillis = Math.min(retryAtMillis, Math.min(fresh.nextMillis(), againMillis));
         if (nextMillis != Long.MAX_VALUE) {
             clock.logIfDue(nextMillis);
             keepTicking();

@@ -2,6 +2,7 @@ package io.landfall.core.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.landfall.core.model.Timer;
 import io.landfall.core.model.TransactionId;
 import io.landfall.core.wire.Bytes;
 import java.util.Arrays;
@@ -10,8 +11,9 @@ import java.util.HexFormat;
 /// The key of an ID's row. It is the ID itself, unless its name is a UUIDv7, which carries its own time.
 ///
 /// Such *timed* names lie apart from the others and in order of time, each followed by its later attempts, so that
-/// retention can drop them by the range. Their key is a byte that no ID can start with, the UUID's 16 bytes, whether
-/// it is in capitals, and the attempt's mark. A repair's name is not timed.
+/// retention can drop them by the range. Their key is a byte that no ID can start with, the UUID's 16 bytes, how
+/// it is spelt, and the attempt's mark. A lapse's name is a UUIDv7 behind [Timer#LAPSE_PREFIX]. A repair's name is not
+/// timed.
 final class IdKeys {
     static final long UNTIMED = Long.MAX_VALUE;
 
@@ -23,10 +25,19 @@ final class IdKeys {
     private static final int MILLIS_BYTES = 6;
     private static final int NAME_BYTES = 1 + 16 + 1;
 
+    private static final byte SMALL = 0;
+    private static final byte CAPITAL = 1;
+    private static final byte LAPSE = 2;
+    private static final byte[] LAPSE_PREFIX = Timer.LAPSE_PREFIX.getBytes(UTF_8);
+
     private IdKeys() {}
 
     static Bytes of(Bytes id) {
-        byte[] text = id.array();
+        byte[] whole = id.array();
+        int prefix = LAPSE_PREFIX.length;
+        boolean isLapse =
+                whole.length >= prefix + UUID_CHARS && Arrays.equals(whole, 0, prefix, LAPSE_PREFIX, 0, prefix);
+        byte[] text = isLapse ? Arrays.copyOfRange(whole, prefix, whole.length) : whole;
         if (!looksTimed(text)) {
             return id;
         }
@@ -46,9 +57,9 @@ final class IdKeys {
             }
         }
         key[0] = TIMED;
-        key[NAME_BYTES - 1] = (byte) (capital ? 1 : 0);
+        key[NAME_BYTES - 1] = isLapse ? LAPSE : capital ? CAPITAL : SMALL;
         System.arraycopy(text, UUID_CHARS, key, NAME_BYTES, text.length - UUID_CHARS);
-        return small && capital ? id : new Bytes(key);
+        return (small || isLapse) && capital ? id : new Bytes(key);
     }
 
     /// The ID whose row has this key, or whose lasting copy has.
@@ -57,10 +68,10 @@ final class IdKeys {
         if (bytes[0] != TIMED && bytes[0] != LASTING) {
             return TransactionId.parse(key);
         }
-        HexFormat hex =
-                bytes[NAME_BYTES - 1] == 0 ? HexFormat.of() : HexFormat.of().withUpperCase();
+        HexFormat hex = bytes[NAME_BYTES - 1] == CAPITAL ? HexFormat.of().withUpperCase() : HexFormat.of();
         StringBuilder text = new StringBuilder(hex.formatHex(bytes, 1, NAME_BYTES - 1));
         text.insert(8, '-').insert(13, '-').insert(18, '-').insert(23, '-');
+        text.insert(0, bytes[NAME_BYTES - 1] == LAPSE ? Timer.LAPSE_PREFIX : "");
         return TransactionId.parse(Bytes.of(text + new String(bytes, NAME_BYTES, bytes.length - NAME_BYTES, UTF_8)));
     }
 

@@ -2,8 +2,8 @@ package io.landfall.core.runtime;
 
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
-import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.wire.Bytes;
 import java.util.List;
 import java.util.function.Consumer;
@@ -69,7 +69,7 @@ public interface GroupContext {
 
     /// Submits a transaction of the group's own, as a gateway would. The outcome is pending if none comes within its
     /// wait.
-    default void submit(ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {
+    default void submit(ToLedger.Submit submit, Consumer<ToGateway.OutcomeReply> outcome) {
         throw new UnsupportedOperationException("this group is in no cluster");
     }
 

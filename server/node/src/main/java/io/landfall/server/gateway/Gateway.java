@@ -159,15 +159,15 @@ public final class Gateway {
     }
 
     /// For a transaction that no client has asked for. Any answer but its own outcome counts as pending.
-    public void submitOwn(int shard, ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {
-        TransactionOutcome unknown = TransactionOutcome.pending(List.of());
+    public void submitOwn(int shard, ToLedger.Submit submit, Consumer<ToGateway.OutcomeReply> outcome) {
+        var unknown = new ToGateway.OutcomeReply(TransactionOutcome.pending(List.of()), false, null, false);
         ask(
                 Requester.NODE,
                 shard,
                 submit,
                 loop().nanoTime() + MILLISECONDS.toNanos(submit.waitMillis()),
                 answer -> outcome.accept(
-                        answer instanceof ToGateway.OutcomeReply reply && !reply.reused() ? reply.outcome() : unknown),
+                        answer instanceof ToGateway.OutcomeReply reply && !reply.reused() ? reply : unknown),
                 () -> outcome.accept(unknown));
     }
 

@@ -2,9 +2,9 @@ package io.landfall.server.group;
 
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ReplyAddress;
+import io.landfall.core.message.ToGateway;
 import io.landfall.core.message.ToLedger;
 import io.landfall.core.model.InternalKeys;
-import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.GroupRows;
 import io.landfall.core.runtime.MemoryAccount;
@@ -178,7 +178,7 @@ final class LoopGroupContext implements GroupContext {
     }
 
     @Override
-    public void submit(ToLedger.Submit submit, Consumer<TransactionOutcome> outcome) {
+    public void submit(ToLedger.Submit submit, Consumer<ToGateway.OutcomeReply> outcome) {
         ownRequests.submit(bus.loop().index(), submit, outcome);
     }
 
