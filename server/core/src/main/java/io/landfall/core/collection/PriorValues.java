@@ -26,9 +26,6 @@ final class PriorValues {
 
     private static final int MOST_HELD_BYTES = 16;
 
-    /// What looking up one revision counts for, beside the values that it finds.
-    private static final int LOOKUP_BYTES = 1024;
-
     /// Finds what a revision wrote to some keys. It finds nothing if that is pruned.
     interface History {
         List<Change.Write> writesAt(long revision, Set<Bytes> keys);
@@ -110,7 +107,6 @@ final class PriorValues {
                     set(requireNonNull(revision.getValue().get(found.key())), found.value());
                 }
             }
-            left -= LOOKUP_BYTES;
         }
     }
 

@@ -43,10 +43,14 @@ final class CutDriver {
     private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(200);
     private static final int PREPARE_LIMIT_MILLIS = 1000;
     private static final int LEAST_PAUSE_LIMIT_MILLIS = 40;
-    private static final int MOST_PAUSE_LIMIT_MILLIS = 500;
+    /// A pause may be longer only if PREPARE has just been that slow, and PROBE was too or attempts keep failing.
+    private static final int USUAL_PAUSE_LIMIT_MILLIS = 500;
+    private static final int MOST_PAUSE_LIMIT_MILLIS = 5000;
 
     /// However many readers ask, commits run for this many times as long as they were paused, up to a period.
     private static final int REST_IN_PAUSES = 20;
+    /// And for this many, even if that is longer than a period.
+    private static final int LEAST_REST_IN_PAUSES = 4;
 
     private record Request(ReplyAddress from, ToLedger.TakeCut asked, long deadlineNanos) {}
 
@@ -75,6 +79,8 @@ final class CutDriver {
     private long restUntilNanos;
     private long keepAtNanos;
     private long pausedNanos;
+    private long lastPauseNanos;
+    private long probedMillis;
     /// Doubles with each attempt that fails, since an overloaded cluster may never make the least.
     private int slackMillis = LEAST_PAUSE_LIMIT_MILLIS;
 
@@ -108,7 +114,7 @@ final class CutDriver {
         reports.put(report.shard(), report);
         if (reports.size() == shards) {
             switch (report.step()) {
-                case PROBE -> order(CutStep.PREPARE, PREPARE_LIMIT_MILLIS, List.of());
+                case PROBE -> prepare();
                 case PREPARE -> pause();
                 case PAUSE -> resume();
                 case RESUME -> finish();
@@ -128,11 +134,13 @@ final class CutDriver {
             slackMillis = Math.min(2 * slackMillis, MOST_PAUSE_LIMIT_MILLIS);
             lastAwaited = awaitedGroup();
             if (order.step() == CutStep.PAUSE) {
+                restAfterPause(Math.min(context.nanoTime() - pausedNanos, MILLISECONDS.toNanos(order.limitMillis())));
                 // Those that have paused need not wait for their limit.
                 order(CutStep.RESUME, 0, List.of());
             }
             order = null;
-            restUntilNanos = context.nanoTime() + PERIOD_NANOS / 2;
+            long now = context.nanoTime();
+            restUntilNanos = now + Math.max(restUntilNanos - now, PERIOD_NANOS / 2);
         }
     }
 
@@ -184,6 +192,12 @@ final class CutDriver {
         }
     }
 
+    private void prepare() {
+        probedMillis = Math.min(NANOSECONDS.toMillis(context.nanoTime() - orderedNanos), MOST_PAUSE_LIMIT_MILLIS / 2);
+        long limitMillis = Math.max(PREPARE_LIMIT_MILLIS, 2 * Math.max(slackMillis, 2 * probedMillis));
+        order(CutStep.PREPARE, (int) limitMillis, List.of());
+    }
+
     /// PAUSE and RESUME take one round trip, and PREPARE has just taken at least that.
     private void pause() {
         served.addAll(waiting);
@@ -194,8 +208,10 @@ final class CutDriver {
                 .sorted()
                 .toList();
         pausedNanos = context.nanoTime();
-        long limitMillis = slackMillis + 2 * NANOSECONDS.toMillis(pausedNanos - orderedNanos);
-        order(CutStep.PAUSE, (int) Math.min(limitMillis, MOST_PAUSE_LIMIT_MILLIS), collections);
+        long preparedMillis = NANOSECONDS.toMillis(pausedNanos - orderedNanos);
+        long neededMillis = Math.max(slackMillis, 2 * probedMillis);
+        long mostMillis = Math.max(USUAL_PAUSE_LIMIT_MILLIS, Math.min(neededMillis, 4 * preparedMillis));
+        order(CutStep.PAUSE, (int) Math.min(slackMillis + 2 * preparedMillis, mostMillis), collections);
     }
 
     private void resume() {
@@ -203,14 +219,21 @@ final class CutDriver {
         long now = context.nanoTime();
         context.mark(Metric.CUT_PAUSE);
         context.mark(Metric.CUT_PAUSE_MICROS, NANOSECONDS.toMicros(now - pausedNanos));
-        restUntilNanos = now + Math.min(REST_IN_PAUSES * (now - pausedNanos), PERIOD_NANOS);
+        lastPauseNanos = now - pausedNanos;
+        restAfterPause(lastPauseNanos);
         order(CutStep.RESUME, 0, List.of());
+    }
+
+    private void restAfterPause(long nanos) {
+        restUntilNanos = context.nanoTime()
+                + Math.max(Math.min(REST_IN_PAUSES * nanos, PERIOD_NANOS), LEAST_REST_IN_PAUSES * nanos);
     }
 
     private void finish() {
         order = null;
         context.mark(Metric.CUT);
-        slackMillis = LEAST_PAUSE_LIMIT_MILLIS;
+        slackMillis =
+                Math.clamp(2 * NANOSECONDS.toMillis(lastPauseNanos), LEAST_PAUSE_LIMIT_MILLIS, MOST_PAUSE_LIMIT_MILLIS);
         List<Included> feeds = reports.values().stream()
                 .map(CutReport::feed)
                 .filter(Objects::nonNull)

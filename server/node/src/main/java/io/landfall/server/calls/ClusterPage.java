@@ -31,6 +31,7 @@ import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,10 @@ final class ClusterPage {
 
     private static final int HEAP_PER_BYTE = 4;
     private static final int MOST_AHEAD = 7;
+    private static final int MOST_SKIPPED_CUTS = 16;
+
+    /// Wanted revisions that lie further apart are fetched separately. One cut may span a whole outage.
+    private static final int MOST_GAP = 32;
 
     private record Found(int shard, long position, Landed landed) {}
 
@@ -58,6 +63,8 @@ final class ClusterPage {
     private final LongPollBudget wait;
     private final int limit;
     private long chargedBytes;
+    private boolean nextCutIsNewest;
+    private int skippedCuts;
 
     private ClusterPage(GatewayCall exchange, LedgerCalls ledger, int waitMillis, int limit) {
         asks = new FanOut(exchange);
@@ -106,6 +113,7 @@ final class ClusterPage {
                     if (found.end() < after) {
                         asks.fail(ClusterCursor.unknown());
                     } else if (next != null) {
+                        nextCutIsNewest = found.reached() == found.end();
                         readPassedCut(cursor, found.reached(), next);
                     } else if (wait.nextMillis() > 0) {
                         findNextCut(cursor);
@@ -119,6 +127,10 @@ final class ClusterPage {
 
     private void readPassedCut(ClusterCursor cursor, long nextAt, Cut next) {
         int most = pageSize(cursor.fitting());
+        if (cursor.passedAt() == 0 && cursor.nextAt() == 0 && startsPast(cursor, next)) {
+            skip(cursor, nextAt, next);
+            return;
+        }
         if (cursor.passedAt() == 0) {
             new Attempt(cursor, null, nextAt, next, most).readOutcomes();
             return;
@@ -131,6 +143,30 @@ final class ClusterPage {
                 asks.fail(ClusterCursor.unknown());
             }
         });
+    }
+
+    /// Each shard prunes in its own time, so the first may keep a cut that another has pruned past.
+    private static boolean startsPast(ClusterCursor start, Cut cut) {
+        return IntStream.rangeClosed(1, start.positions().size())
+                .anyMatch(shard ->
+                        start.positions().get(shard - 1) > cut.feedOf(shard).through());
+    }
+
+    /// Moves a new reader's start beyond such a cut, since nothing may be missing after its first mark.
+    private void skip(ClusterCursor start, long cutAt, Cut cut) {
+        List<Long> positions = IntStream.rangeClosed(1, start.positions().size())
+                .mapToObj(shard -> shard == Cut.DRIVER
+                        ? cutAt
+                        : Math.max(
+                                start.positions().get(shard - 1),
+                                cut.feedOf(shard).through()))
+                .toList();
+        ClusterCursor later = new ClusterCursor(start.clusterHash(), 0, 0, 0, positions);
+        if (++skippedCuts < MOST_SKIPPED_CUTS) {
+            findNextCut(later);
+        } else {
+            answer(ClusterChangesResponse.newBuilder().setCursor(later.toString()));
+        }
     }
 
     private int pageSize(int fitting) {
@@ -247,14 +283,7 @@ final class ClusterPage {
         }
 
         private void readChanges() {
-            writes.forEach((collection, wanted) ->
-                    asks.changes(collection, wanted.firstKey() - 1, wanted.lastKey(), true, this::fits, change -> {
-                        if (fits() && wanted.containsKey(change.revision())) {
-                            wanted.put(
-                                    change.revision(),
-                                    change.writes().stream().map(this::keep).toList());
-                        }
-                    }));
+            writes.forEach(this::readChanges);
             asks.then(() -> {
                 if (fits()) {
                     ledger.named(
@@ -271,12 +300,32 @@ final class ClusterPage {
             });
         }
 
+        private void readChanges(int collection, NavigableMap<Long, List<Change.Write>> wanted) {
+            Consumer<Change> take = change -> {
+                if (fits() && wanted.containsKey(change.revision())) {
+                    wanted.put(
+                            change.revision(),
+                            change.writes().stream().map(this::keep).toList());
+                }
+            };
+            long first = wanted.firstKey();
+            long last = first;
+            for (long revision : wanted.keySet()) {
+                if (revision - last > MOST_GAP) {
+                    asks.changes(collection, first - 1, last, true, this::fits, take);
+                    first = revision;
+                }
+                last = revision;
+            }
+            asks.changes(collection, first - 1, last, true, this::fits, take);
+        }
+
         /// A transaction that is alone on its page must still fit in a message.
         private Change.Write keep(Change.Write write) {
             Change.Write kept = entries == 1 && bytes + write.size() > AIMED_BYTES
                     ? new Change.Write(write.key(), write.value(), write.delta())
                     : write;
-            grow(kept.size());
+            grow(kept.size() + (entries == 1 ? 0L : ITEM_BYTES));
             return kept;
         }
 
@@ -326,7 +375,7 @@ final class ClusterPage {
                     .setResolved(next.number())
                     .setTime(OutcomeMapper.time(next.millis()))
                     .setCursor(atCut));
-            answer(page.setCursor(atCut));
+            answer(page.setCursor(atCut).setCaughtUp(nextCutIsNewest));
         }
 
         /// It changes only on a cut's first page, or after a page that was too large, so that later cursors can be
