@@ -18,7 +18,6 @@ import io.landfall.api.SnapshotResponse;
 import io.landfall.server.budget.Reservation;
 import io.landfall.server.calls.ClientAnswer;
 import io.landfall.server.common.ApiException;
-import io.landfall.server.common.RequestLimits;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +54,8 @@ final class Failures {
 
     static ApiException tooManyFields() {
         return ApiException.invalid(
-                "the request is too large: it may have " + RequestLimits.KEYS + " keys at most; split it");
+                "the request is too large: it may have %d fields at most, over all its keys, actions and expiries; split it"
+                        .formatted(DecodedSizes.MOST_FIELDS));
     }
 
     static ApiException noRoom() {
