@@ -35,6 +35,7 @@ at a mark has a consistent copy. That costs up to a second of delay. A collectio
 
 A file for each second would be 86,400 a day, so files are appended to, and the manifest lists their synced lengths. Each full backup has a folder that needs no other, so retention is `rm`.
 A restore locks each group by itself rather than through the catalog, since a node with a stale catalog would let a submit through.
+That alone was [not enough](bugs/restore-answers-before-it-ends.md), and it now does both.
 
 ## Figures
 

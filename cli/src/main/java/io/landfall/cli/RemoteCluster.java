@@ -9,9 +9,8 @@ import io.grpc.StatusRuntimeException;
 import io.landfall.api.AdminGrpc.AdminBlockingStub;
 import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
-import io.landfall.api.CreateCollectionRequest;
-import io.landfall.api.LandfallGrpc;
 import io.landfall.api.NodeInfo;
+import io.landfall.api.PreferLeadersRequest;
 import io.landfall.api.Retention;
 import io.landfall.api.RevokeRequest;
 import io.landfall.backup.BackupException;
@@ -20,6 +19,7 @@ import io.landfall.backup.Reporter;
 import io.landfall.local.Admins;
 import io.landfall.local.Health;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -50,27 +50,45 @@ final class RemoteCluster implements ClusterAccess, AutoCloseable {
     private static final int MOST_NODES = 16;
 
     private final Admins admins;
+    private final List<String> seeds;
     private final Reporter reporter;
     private final ExecutorService executor =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     private final AtomicInteger turn = new AtomicInteger();
     private final Map<String, Long> failedNanos = new ConcurrentHashMap<>();
-    private final List<String> addresses;
+
+    /// The seeds that are no node's own address, such as a proxy's. They outlast the nodes.
+    private final List<String> entrances;
+
+    private volatile List<String> addresses;
     private volatile Duration patience;
     private volatile long warnedNanos = System.nanoTime();
 
     /// @param patience how long one call may go unanswered
     RemoteCluster(Admins admins, List<String> seeds, Duration patience, Reporter reporter) {
         this.admins = admins;
+        this.seeds = seeds;
         this.reporter = reporter;
         this.patience = patience;
 
         List<NodeInfo> nodes = Health.ask(admins, seeds).newest().getNodesList();
-        addresses = Stream.concat(
-                        seeds.stream(),
-                        nodes.stream().filter(node -> !node.getRetired()).map(NodeInfo::getApi))
+        List<String> present = nodes.stream()
+                .filter(node -> !node.getRetired())
+                .map(NodeInfo::getApi)
+                .toList();
+        entrances = seeds.stream()
+                .filter(seed -> nodes.stream().noneMatch(node -> node.getApi().equals(seed)))
+                .toList();
+        addresses = withEntrances(present);
+    }
+
+    private List<String> withEntrances(List<String> nodes) {
+        return Stream.concat(
+                        entrances.stream(),
+                        nodes.stream()
+                                .sorted(Comparator.comparing(node -> !seeds.contains(node)))
+                                .limit(MOST_NODES))
                 .distinct()
-                .limit(MOST_NODES)
                 .toList();
     }
 
@@ -82,18 +100,16 @@ final class RemoteCluster implements ClusterAccess, AutoCloseable {
     @Override
     public BackupResponse step(BackupRequest.Builder request) {
         try {
-            return call((address, millis) -> admin(address, millis).backup(request.build()));
+            BackupResponse answer =
+                    call((address, millis) -> admin(address, millis).backup(request.build()));
+            // A backup that follows may outlive every node that it began with.
+            if (answer.getAddressesCount() > 0) {
+                addresses = withEntrances(answer.getAddressesList());
+            }
+            return answer;
         } catch (StatusRuntimeException e) {
             throw e.getStatus().getCode() == Status.Code.OUT_OF_RANGE ? new BackupException.FellBehind() : e;
         }
-    }
-
-    @Override
-    public void create(String collection) {
-        var _ = call((address, millis) -> LandfallGrpc.newBlockingStub(admins.channel(address))
-                .withDeadlineAfter(millis, MILLISECONDS)
-                .createCollection(
-                        CreateCollectionRequest.newBuilder().setName(collection).build()));
     }
 
     @Override
@@ -105,6 +121,13 @@ final class RemoteCluster implements ClusterAccess, AutoCloseable {
     public void revoke(String tokenId) {
         var _ = call((address, millis) -> admin(address, millis)
                 .revoke(RevokeRequest.newBuilder().setTokenId(tokenId).build()));
+    }
+
+    @Override
+    public void preferZones(List<String> zones) {
+        var _ = call((address, millis) -> admin(address, millis)
+                .preferLeaders(
+                        PreferLeadersRequest.newBuilder().addAllZones(zones).build()));
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.landfall.api.AdminGrpc;
+import io.landfall.api.BackupRequest;
+import io.landfall.api.BackupResponse;
 import io.landfall.api.DrainRequest;
 import io.landfall.api.NodeStatus;
 import io.landfall.api.ReplaceRequest;
@@ -24,6 +26,7 @@ final class FakeNode extends AdminGrpc.AdminImplBase {
     final Server server;
 
     volatile boolean isCutOff;
+    volatile BackupResponse backupAnswer = BackupResponse.getDefaultInstance();
 
     /// That round alone asks for no groups.
     volatile boolean missesTheRoundForTheVersion;
@@ -77,6 +80,12 @@ final class FakeNode extends AdminGrpc.AdminImplBase {
             revoked.add(request.getTokenId());
             answerWithStatus(answer);
         }
+    }
+
+    @Override
+    public void backup(BackupRequest request, StreamObserver<BackupResponse> answer) {
+        answer.onNext(backupAnswer);
+        answer.onCompleted();
     }
 
     private void answerWithStatus(StreamObserver<NodeStatus> answer) {

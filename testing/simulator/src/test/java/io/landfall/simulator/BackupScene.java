@@ -27,8 +27,12 @@ final class BackupScene implements AutoCloseable {
     final SimulatedAccess access;
 
     BackupScene(long seed) {
+        this(seed, 2);
+    }
+
+    BackupScene(long seed, int ledgerShards) {
         world = new World(seed);
-        cluster = new SimulatedCluster(world, Plans.idle(2, List.of()));
+        cluster = new SimulatedCluster(world, Plans.idle(ledgerShards, List.of()));
         cluster.members().forEach(Host::start);
         assertThat(world.runUntilSeen(cluster::isWhole, Simulation.PATIENCE)).isTrue();
         pass(20);
@@ -60,7 +64,7 @@ final class BackupScene implements AutoCloseable {
     static List<String> restore(SimulatedAccess through, Path folder, Target target) {
         List<String> undone = new ArrayList<>();
         RestorePlan plan = RestorePlan.choose(new BackupFolder(folder), target, SILENT);
-        var _ = Restore.run(through, plan, SILENT, each -> undone.add(each.id()));
+        var _ = Restore.run(through, plan, SILENT, each -> undone.add(each.id()), BackupSimulationTest.BATCH_BYTES);
         return undone;
     }
 

@@ -2,8 +2,6 @@ package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.landfall.api.BackupRequest;
-import io.landfall.api.RestoreBatch;
 import io.landfall.backup.Backup;
 import io.landfall.backup.BackupException;
 import io.landfall.backup.BackupFolder;
@@ -38,7 +36,7 @@ class BackupSimulationTest {
     private static final int SEEDS = Integer.getInteger("backup.seeds", 12);
 
     /// So small that every group takes many, and that they fit the simulator's small messages.
-    private static final int BATCH_BYTES = 512;
+    static final int BATCH_BYTES = 512;
 
     static final Reporter SILENT = new Reporter() {
         @Override
@@ -77,8 +75,8 @@ class BackupSimulationTest {
 
     private void play(long seed, BackupFolder folder) {
         List<Long> cuts = new ArrayList<>();
-        Simulation.Result result =
-                Simulation.run(seed, null, (world, cluster, time) -> keepBackingUp(world, cluster, time, folder, cuts));
+        Simulation.Result result = Simulation.run(
+                seed, null, (world, cluster, time) -> keepBackingUp(world, cluster, time, folder, 0.1, cuts));
         if (result.failure() != null) {
             throw new AssertionError(result.failure());
         }
@@ -92,8 +90,13 @@ class BackupSimulationTest {
         }
     }
 
-    private static void keepBackingUp(
-            World world, SimulatedCluster cluster, Duration time, BackupFolder folder, List<Long> cuts) {
+    static void keepBackingUp(
+            World world,
+            SimulatedCluster cluster,
+            Duration time,
+            BackupFolder folder,
+            double fullShare,
+            List<Long> cuts) {
         for (long end = world.nowNanos() + time.toNanos(); world.nowNanos() < end; ) {
             long life =
                     Math.min(end - world.nowNanos(), world.nanosBetween(Duration.ofMillis(5), Duration.ofSeconds(10)));
@@ -101,7 +104,7 @@ class BackupSimulationTest {
                 var _ = Backup.run(
                         new SimulatedAccess(world, cluster, life),
                         folder,
-                        world.chance(0.1),
+                        world.chance(fullShare),
                         SILENT,
                         chain -> cuts.add(chain.last().cut()));
             } catch (SimulatedAccess.Killed | BackupException.FellBehind _) {
@@ -138,15 +141,7 @@ class BackupSimulationTest {
             SimulatedAccess access =
                     new SimulatedAccess(world, cluster, Duration.ofMinutes(30).toNanos());
             Findings findings = new Findings("restored", "");
-            new RestoreCheck(
-                            history,
-                            undone,
-                            calls -> calls.stream()
-                                    .map(call -> access.call(call.toBuilder()))
-                                    .toList(),
-                            findings,
-                            BackupSimulationTest.this::count)
-                    .run(0);
+            new RestoreCheck(history, undone, access::callEach, findings, BackupSimulationTest.this::count).run(0);
             assertThat(findings.verdict().examples()).isEmpty();
             cluster.switchOff();
         }
@@ -177,13 +172,13 @@ class BackupSimulationTest {
             throw new AssertionError("the restore never finished");
         }
 
-        /// Whether the last batch landed, though its sender did not hear so.
+        /// Whether the last step landed, though its sender did not hear so.
         private boolean isRestored(SimulatedCluster cluster) {
             world.runFor(Duration.ofSeconds(2));
             return new SimulatedAccess(world, cluster, Simulation.PATIENCE.toNanos())
-                    .step(BackupRequest.newBuilder().setGroup(1).setLoad(RestoreBatch.getDefaultInstance()))
-                    .getProgress()
-                    .getFinished();
+                            .describe()
+                            .getRevisionFloor()
+                    > 0;
         }
     }
 }

@@ -9,6 +9,7 @@ import io.landfall.api.BackupResponse;
 import io.landfall.api.Call;
 import io.landfall.api.CreateCollectionRequest;
 import io.landfall.api.Outcome;
+import io.landfall.api.PreferLeadersRequest;
 import io.landfall.api.Retention;
 import io.landfall.backup.BackupException;
 import io.landfall.backup.ClusterAccess;
@@ -53,8 +54,7 @@ final class SimulatedAccess implements ClusterAccess {
         return afterStep.apply(ask(node -> node.backup(Requester.NODE, request.build(), DEADLINE_MILLIS)));
     }
 
-    @Override
-    public void create(String collection) {
+    void create(String collection) {
         assertThat(call(Call.newBuilder()
                                 .setCreateCollection(
                                         CreateCollectionRequest.newBuilder().setName(collection)))
@@ -73,6 +73,12 @@ final class SimulatedAccess implements ClusterAccess {
     }
 
     @Override
+    public void preferZones(List<String> zones) {
+        var _ = ask(node -> node.preferLeaders(
+                PreferLeadersRequest.newBuilder().addAllZones(zones).build()));
+    }
+
+    @Override
     public Executor executor() {
         return Runnable::run;
     }
@@ -80,6 +86,10 @@ final class SimulatedAccess implements ClusterAccess {
     @Override
     public void sleep(Duration time) {
         world.runFor(time);
+    }
+
+    List<Answer> callEach(List<Call> calls) {
+        return calls.stream().map(call -> call(call.toBuilder())).toList();
     }
 
     /// Sends it until it has an answer that is neither pending nor unavailable.

@@ -188,7 +188,7 @@ public final class Backup {
                         group.nextKey = new Bytes(page.getNext().toByteArray());
                         group.hasAllRows = group.nextKey.isEmpty();
                         group.anchor = anchor;
-                        group.horizonMillis = page.getHorizonMillis();
+                        group.horizonMillis = Math.max(group.horizonMillis, page.getHorizonMillis());
                     });
         }
     }
@@ -209,7 +209,7 @@ public final class Backup {
                 append(new Frame(number, true, group.position, page.getReached(), records.length), records, () -> {
                     group.position = page.getReached();
                     group.anchor = anchor;
-                    group.horizonMillis = page.getHorizonMillis();
+                    group.horizonMillis = Math.max(group.horizonMillis, page.getHorizonMillis());
                     if (number <= manifest.shards()) {
                         note(new Decoder(records));
                     }

@@ -75,14 +75,13 @@ final class BatchSender {
 
     /// Opens the group to applications. Any thread may call, after [#flush].
     ///
-    /// @param last a collection's revision, or a shard's horizon
-    void finish(int number, long last) {
+    /// @param last a collection's revision and the clock of its timers, or a shard's horizon
+    void finish(int number, Encoder last) {
         RestoreStatus next = source.toBuilder()
                 .setBatches(requireNonNull(groups.get(number)).batches + 1)
                 .setFinished(true)
                 .build();
-        var _ = load(
-                number, next, ByteString.copyFrom(new Encoder().number(last).toArray()));
+        var _ = load(number, next, ByteString.copyFrom(last.toArray()));
     }
 
     private void send(int number, Group group) {

@@ -5,6 +5,7 @@ import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
 import io.landfall.api.Retention;
 import java.time.Duration;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,11 +21,11 @@ public interface ClusterAccess {
     /// Throws [BackupException.FellBehind] for `OUT_OF_RANGE`.
     BackupResponse step(BackupRequest.Builder request);
 
-    void create(String collection);
-
     void retain(Retention retention);
 
     void revoke(String tokenId);
+
+    void preferZones(List<String> zones);
 
     /// Runs the calls that may overlap.
     Executor executor();

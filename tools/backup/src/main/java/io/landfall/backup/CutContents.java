@@ -92,10 +92,15 @@ final class CutContents {
                 .orElseThrow();
     }
 
-    /// The collection's highest revision in the cut. Call after [#read].
+    /// A reading from before the cut, so that no key expires early.
+    long timerClockMillis(int collection) {
+        return chain.manifest.group(collection).horizonMillis;
+    }
+
+    /// At least the collection's highest revision in the cut, and the one at which it began. Call after [#read].
     long revision(int group) {
         return Math.max(
-                starts.getOrDefault(group, 0L),
+                Math.max(catalog().getRevisionFloor(), starts.getOrDefault(group, 0L)),
                 revisions.getOrDefault(group, NOTHING).last());
     }
 

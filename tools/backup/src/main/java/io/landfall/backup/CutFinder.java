@@ -8,6 +8,7 @@ import io.landfall.core.wire.Decoder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +45,20 @@ final class CutFinder {
         if (!chain.isFinished() || chain.first().time().isAfter(time)) {
             return null;
         }
-        return chain.lastCut(
-                chain.bytes(), cut -> !Instant.ofEpochMilli(cut.millis()).isAfter(time));
+        // Each cut has the time of the node that took it, and a clock may step back.
+        AtomicLong firstLater = new AtomicLong(Long.MAX_VALUE);
+        Cut last = chain.lastCut(chain.bytes(), cut -> {
+            boolean isLater = Instant.ofEpochMilli(cut.millis()).isAfter(time);
+            if (isLater) {
+                firstLater.accumulateAndGet(cut.number(), Math::min);
+            }
+            return !isLater;
+        });
+        if (last != null && last.number() > firstLater.get()) {
+            throw new BackupException("the cluster's clock went back, so " + time + " may mean cut "
+                    + (firstLater.get() - 1) + " or cut " + last.number() + "; choose with --cut, or use --before");
+        }
+        return last;
     }
 
     /// A chain that knows nothing of a landing which a later one has, ended before it.

@@ -32,7 +32,7 @@ final class Manifest {
         /// For a collection, the highest revision that a copied outcome names.
         long named;
 
-        /// For a shard.
+        /// A shard's horizon, or the clock of a collection's timers when its rows were read.
         long horizonMillis;
 
         Anchor anchor = Anchor.NONE;

@@ -11,15 +11,17 @@ import io.landfall.core.ledger.LedgerRecords;
 import io.landfall.core.model.Cut;
 import io.landfall.core.model.TransactionOutcome;
 import io.landfall.core.runtime.SizeLimits;
+import io.landfall.core.wire.Encoder;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /// Loads one cut of a backup into an empty cluster, through each group's log.
 ///
-/// The groups keep their numbers, since outcomes and their fingerprints name collections by those. The shards shut
-/// applications out first and let them in last, so nothing is written beside the restore.
+/// The groups keep their numbers, since outcomes and their fingerprints name collections by those. The directory
+/// shuts applications out first and lets them in last, so nothing is read or written beside the restore.
 public final class Restore {
     /// A transaction that landed after the cut, and is now lost.
     public record Undone(String id, Instant time, boolean partial, List<String> collections) {}
@@ -35,6 +37,7 @@ public final class Restore {
     private static final long REVISION_JUMP = 1L << 40;
 
     private final ClusterAccess cluster;
+    private final String clusterName;
     private final RestorePlan plan;
     private final CutContents contents;
     private final Reporter reporter;
@@ -48,6 +51,7 @@ public final class Restore {
 
     private Restore(ClusterAccess cluster, String name, RestorePlan plan, Reporter reporter, int batchBytes) {
         this.cluster = cluster;
+        clusterName = name;
         this.plan = plan;
         this.reporter = reporter;
         contents = plan.contents;
@@ -64,8 +68,9 @@ public final class Restore {
     /// @param batchBytes must be the same when a restore is resumed
     public static RestorePoint run(
             ClusterAccess cluster, RestorePlan chosen, Reporter reporter, UndoneList undone, int batchBytes) {
-        BackupCatalog present = cluster.describe();
-        RestorePlan plan = planFor(cluster, present, chosen, reporter);
+        BackupResponse described = cluster.step(BackupRequest.newBuilder().setDescribe(true));
+        BackupCatalog present = described.getCatalog();
+        RestorePlan plan = planFor(cluster, present, described.getShut(), chosen, reporter);
         Restore restore = new Restore(cluster, present.getCluster(), plan, reporter, batchBytes);
         restore.prepare(present);
         restore.load(undone);
@@ -74,11 +79,11 @@ public final class Restore {
     }
 
     private static RestorePlan planFor(
-            ClusterAccess cluster, BackupCatalog present, RestorePlan chosen, Reporter reporter) {
+            ClusterAccess cluster, BackupCatalog present, boolean isShut, RestorePlan chosen, Reporter reporter) {
         BackupResponse found = cluster.step(
                 BackupRequest.newBuilder().setGroup(Cut.DRIVER).setLoad(RestoreBatch.getDefaultInstance()));
         RestoreStatus begun = found.getProgress();
-        if (found.hasProgress() ? begun.getFinished() : present.getCollectionsCount() > 0) {
+        if (!isShut && (found.hasProgress() || present.getCollectionsCount() > 0)) {
             throw new BackupException("the cluster is not empty"
                     + (begun.getFinished() ? ", since it has already been restored to cut " + begun.getCut() : "")
                     + "; a restore needs a new cluster, with no collections");
@@ -88,6 +93,7 @@ public final class Restore {
                     + present.getLedgerShards() + "; form a new one with --ledger-shards " + chosen.ledgerShards());
         }
         if (!found.hasProgress()) {
+            IntStream.rangeClosed(1, chosen.ledgerShards()).forEach(shard -> requireNoNames(cluster, shard));
             return chosen;
         }
         RestorePlan plan = chosen.resuming(begun);
@@ -95,25 +101,39 @@ public final class Restore {
         return plan;
     }
 
+    /// A name can be resolved or declined without any collection, and the restore might contradict that answer.
+    private static void requireNoNames(ClusterAccess cluster, int shard) {
+        if (!cluster.step(BackupRequest.newBuilder().setGroup(shard).setFirstRows(true))
+                .getRecords()
+                .isEmpty()) {
+            throw new BackupException(
+                    "the cluster is not empty, since an application has resolved or declined a name in it;"
+                            + " stop the applications, and restore into a new cluster");
+        }
+    }
+
+    private BackupRequest.Builder request() {
+        return BackupRequest.newBuilder().setCluster(clusterName);
+    }
+
     private void prepare(BackupCatalog present) {
+        var _ = cluster.step(request().setShut(true));
         batches.begin(Cut.DRIVER);
+        contents.catalog().getRevokedTokensList().forEach(cluster::revoke);
         cluster.forEach(otherShards(), BatchSender.BATCHES_AT_ONCE, batches::begin);
         reporter.say("Restoring " + plan.point() + ", with " + names.size()
                 + (names.size() == 1 ? " collection." : " collections."));
         names.stream()
                 .skip(present.getCollectionsCount())
-                .forEach(name -> cluster.step(BackupRequest.newBuilder().setNumberCollection(name)));
+                .forEach(name -> cluster.step(request().setNumberCollection(name)));
         BackupCatalog numbered = cluster.describe();
         if (!namesIn(numbered).subList(0, names.size()).equals(names)) {
             throw new BackupException(
-                    "something else has created a collection since the restore began; stop it, and restore into a new cluster");
+                    "the backup's collections have changed since the restore began; restore into a new cluster");
         }
         cluster.forEach(collections(), BatchSender.BATCHES_AT_ONCE, group -> {
-            // Creating ends with a read, which a collection refuses once its restore has begun.
-            if (numbered.getCollections(group - plan.ledgerShards() - 1).getUnborn()) {
-                cluster.create(nameOf(group));
-            }
             batches.begin(group);
+            var _ = cluster.step(request().setGroup(group).setRecordBirth(true));
         });
     }
 
@@ -154,23 +174,43 @@ public final class Restore {
                 collections);
     }
 
-    /// The first shard goes last, since it tells a later run whether the restore has finished.
+    /// The first shard is the last group, since it takes cuts as soon as it is finished.
     private void finish() {
-        BackupCatalog catalog = contents.catalog();
-        catalog.getRevokedTokensList().forEach(cluster::revoke);
-        if (catalog.getOutcomesMillis() != 0 || catalog.getChangesMillis() != 0) {
-            cluster.retain(Retention.newBuilder()
-                    .setOutcomes(Backup.duration(catalog.getOutcomesMillis()))
-                    .setChanges(Backup.duration(catalog.getChangesMillis()))
-                    .build());
-        }
-        cluster.forEach(collections(), BatchSender.BATCHES_AT_ONCE, group -> batches.finish(group, newRevision(group)));
+        restoreSettings(contents.catalog());
+        cluster.forEach(
+                collections(),
+                BatchSender.BATCHES_AT_ONCE,
+                group -> batches.finish(
+                        group, new Encoder().number(newRevision(group)).number(contents.timerClockMillis(group))));
         cluster.forEach(otherShards(), BatchSender.BATCHES_AT_ONCE, this::finishShard);
         finishShard(Cut.DRIVER);
+        var _ = cluster.step(request().setOpenAtRevision(contents.catalog().getRevisionFloor() + jump));
+    }
+
+    private void restoreSettings(BackupCatalog settings) {
+        cluster.retain(Retention.newBuilder()
+                .setOutcomes(Backup.duration(settings.getOutcomesMillis()))
+                .setChanges(Backup.duration(settings.getChangesMillis()))
+                .setFeed(Backup.duration(settings.getFeedMillis()))
+                .build());
+        List<String> zones =
+                cluster.step(BackupRequest.newBuilder().setDescribe(true)).getZonesList();
+        List<String> preferred = new ArrayList<>();
+        for (String zone : settings.getPreferredZonesList()) {
+            if (zones.contains(zone)) {
+                preferred.add(zone);
+            } else {
+                reporter.say("The old cluster preferred its leaders in zone '" + zone
+                        + "', which this one lacks (see `landfall leaders`).");
+            }
+        }
+        if (!preferred.isEmpty()) {
+            cluster.preferZones(preferred);
+        }
     }
 
     private void finishShard(int shard) {
-        batches.finish(shard, contents.horizonMillis(shard));
+        batches.finish(shard, new Encoder().number(contents.horizonMillis(shard)));
     }
 
     private IntStream otherShards() {

@@ -69,7 +69,8 @@ public final class CollectionRecords {
             writeKey(key, KeyRows.state(key, row), page);
             return true;
         });
-        return new ToGateway.Records(page.toArray(), next[0], 0, CommitHistory.revision(rows), 0);
+        return new ToGateway.Records(
+                page.toArray(), next[0], 0, CommitHistory.revision(rows), CollectionReplica.timerClockMillis(rows));
     }
 
     /// Anything but a page of changes stays as it is.

@@ -2,7 +2,6 @@ package io.landfall.core.collection;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.landfall.core.model.RestoreProgress;
 import io.landfall.core.model.Timer;
 import io.landfall.core.runtime.GroupContext;
 import io.landfall.core.runtime.ProposalBatcher;
@@ -44,8 +43,7 @@ final class TimerSweeper {
         lapses = new Lapses(context, proposals, cache, clock, this::retry);
         clock.startFrom(replica.timerClockMillis());
         // Until a restore has finished, a timer may lack its key, and would pass for cancelled.
-        RestoreProgress restore = replica.restore().progress();
-        if (replica.timerClockMillis() > 0 && (restore == null || restore.finished())) {
+        if (replica.timerClockMillis() > 0 && !replica.restore().isUnfinished()) {
             written(FIRST_ROW);
         }
     }

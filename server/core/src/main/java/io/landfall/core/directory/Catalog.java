@@ -40,6 +40,7 @@ public final class Catalog {
                 case Retained(Retention kept)
                 when kept.feedMillis() == Retention.NO_FEED -> kept.writeWithoutFeed(out.number(7));
                 case Retained retained -> retained.retention.write(out.number(24));
+                case Restore restore -> restore.writeFields(out.number(25));
                 case DrainOrder order -> out.number(9).number(order.node).flag(order.force);
                 case Heap heap -> out.number(12).number(heap.node).number(heap.mostGroups);
                 case PreferredZones preferred -> out.number(16).list(preferred.zones, (zone, to) -> to.text(zone));
@@ -59,6 +60,7 @@ public final class Catalog {
                 case 3 -> new Run(in.integer(), in.fixed());
                 case 7 -> new Retained(Retention.readWithoutFeed(in));
                 case 24 -> new Retained(Retention.read(in));
+                case 25 -> Restore.readFields(in);
                 case 9 -> new DrainOrder(in.integer(), in.flag());
                 case 12 -> new Heap(in.integer(), in.integer());
                 case 13 -> new Settled(in.integer());
@@ -216,6 +218,20 @@ public final class Catalog {
 
     public record Retained(Retention retention) implements Event {}
 
+    /// A restore has shut applications out of the cluster, or has finished and let them in.
+    ///
+    /// @param revisionFloor where later collections start. The old cluster may have had one of the same name
+    ///     that its backup never saw, and no check that was read there may pass here
+    public record Restore(boolean finished, long revisionFloor) implements Event {
+        public void writeFields(Encoder out) {
+            out.flag(finished).number(revisionFloor);
+        }
+
+        public static Restore readFields(Decoder in) {
+            return new Restore(in.flag(), in.number());
+        }
+    }
+
     /// Leaders are to live in these zones, or anywhere if there are none. See [LeaderPlacer].
     public record PreferredZones(List<String> zones) implements Event {}
 
@@ -262,6 +278,8 @@ public final class Catalog {
     private final PendingMoves moves = new PendingMoves();
     private Retention retention = Retention.EVERYTHING;
     private int retentionVersion;
+    private @Nullable Restore restore;
+    private int groupsAtRestore;
     private List<String> preferredZones = List.of();
     private int preferenceVersion;
 
@@ -301,6 +319,8 @@ public final class Catalog {
         next.runs.putAll(runs);
         next.retention = retention;
         next.retentionVersion = retentionVersion;
+        next.restore = restore;
+        next.groupsAtRestore = groupsAtRestore;
         next.preferredZones = preferredZones;
         next.preferenceVersion = preferenceVersion;
         next.drainOrders.putAll(drainOrders);
@@ -315,6 +335,10 @@ public final class Catalog {
                 case Retained retained -> {
                     next.retention = retained.retention;
                     next.retentionVersion = made;
+                }
+                case Restore step -> {
+                    next.restore = step;
+                    next.groupsAtRestore = next.groups.size();
                 }
                 case DrainOrder order -> next.drainOrders.put(order.node, new Ordered(made, order.force));
                 case Heap heap -> next.heaps.put(heap.node, heap.mostGroups);
@@ -454,6 +478,19 @@ public final class Catalog {
     /// The version that the last setting of the retention made.
     public int retentionVersion() {
         return retentionVersion;
+    }
+
+    public boolean isBeingRestored() {
+        return restore != null && !restore.finished;
+    }
+
+    boolean wasRestored() {
+        return restore != null && restore.finished;
+    }
+
+    /// The revision at which a collection with this number starts, unless a restore loads it.
+    public long firstRevision(int group) {
+        return restore != null && group >= groupsAtRestore ? restore.revisionFloor : 0;
     }
 
     public List<String> preferredZones() {

@@ -6,6 +6,7 @@ import io.landfall.core.directory.Catalog.Group;
 import io.landfall.core.directory.Catalog.Node;
 import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.runtime.RestoreLoader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +31,7 @@ final class CollectionCreator {
     /// round trips of those before it.
     private static final int NODES_FOR_A_REQUEST = 20;
 
-    private record Request(ReplyAddress from, String name, long nanos, long mark) {}
+    private record Request(ReplyAddress from, String name, boolean isForRestore, long nanos, long mark) {}
 
     private final PlacementScheduler scheduler;
     private final LivenessProbe livenessProbe;
@@ -49,12 +50,20 @@ final class CollectionCreator {
     }
 
     void request(ReplyAddress from, String name, long nowNanos) {
-        if (scheduler.catalog().created(name) != null) {
-            answers.accept(from, new ToGateway.Done());
+        enqueue(new Request(from, name, false, nowNanos, livenessProbe.mark()));
+    }
+
+    void requestForRestore(ReplyAddress from, String name, long nowNanos) {
+        enqueue(new Request(from, name, true, nowNanos, livenessProbe.mark()));
+    }
+
+    private void enqueue(Request request) {
+        if (scheduler.catalog().created(request.name) != null) {
+            answers.accept(request.from, new ToGateway.Done());
         } else if (waiting.size() < MOST_WAITING) {
-            waiting.add(new Request(from, name, nowNanos, livenessProbe.mark()));
+            waiting.add(request);
             if (waiting.size() == 1) {
-                advance(nowNanos);
+                advance(request.nanos);
             }
         }
     }
@@ -81,7 +90,7 @@ final class CollectionCreator {
     /// Says whether the request has been answered.
     private boolean settle(Request request, long nowNanos) {
         Predicate<Integer> isPresent = node -> livenessProbe.isPresent(node, nowNanos);
-        Optional<ToGateway> answer = answerWithoutCreating(request.name, isPresent);
+        Optional<ToGateway> answer = answerWithoutCreating(request, isPresent);
         if (answer.isPresent()) {
             answers.accept(request.from, answer.get());
             return true;
@@ -114,10 +123,18 @@ final class CollectionCreator {
                 >= scheduler.majority();
     }
 
-    private Optional<ToGateway> answerWithoutCreating(String name, Predicate<Integer> isPresent) {
+    private Optional<ToGateway> answerWithoutCreating(Request request, Predicate<Integer> isPresent) {
+        String name = request.name;
         Catalog catalog = scheduler.catalog();
         if (catalog.created(name) != null) {
             return Optional.of(new ToGateway.Done());
+        }
+        // A restore needs every group to get the number that it had.
+        if (catalog.isBeingRestored() != request.isForRestore) {
+            return Optional.of(
+                    request.isForRestore
+                            ? NodeLifecycle.invalid("the cluster is not being restored")
+                            : RestoreLoader.RESTORING);
         }
         if (catalog.collections().size() >= MAX_COLLECTIONS) {
             return Optional.of(NodeLifecycle.invalid(

@@ -81,8 +81,7 @@ public final class Feed {
     }
 
     public void copy(ReplyAddress from, ToGroup.CopyRows request) {
-        proposals.hold(
-                () -> replica.answerFromRows(from, rows -> LedgerRecords.rows(rows, request.start(), context.sizes())));
+        proposals.hold(() -> replica.answerFromRows(from, rows -> LedgerRecords.rows(rows, request, context.sizes())));
     }
 
     /// A request for no entries is told where the feed ends, and as `reached`, after which position it begins.

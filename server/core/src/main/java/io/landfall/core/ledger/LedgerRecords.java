@@ -3,6 +3,7 @@ package io.landfall.core.ledger;
 import static java.util.Objects.requireNonNull;
 
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
 import io.landfall.core.model.Closure;
 import io.landfall.core.model.Cut;
 import io.landfall.core.model.TransactionId;
@@ -80,9 +81,10 @@ public final class LedgerRecords {
     }
 
     /// Leaves out the feed, and the indexes of partials, which a restore makes again.
-    static ToGateway rows(GroupRows.View rows, Bytes start, SizeLimits sizes) {
+    static ToGateway rows(GroupRows.View rows, ToGroup.CopyRows request, SizeLimits sizes) {
+        Bytes start = request.start();
         FeedRows feed = new FeedRows(rows, sizes);
-        if (!feed.isOn()) {
+        if (request.needsFeed() && !feed.isOn()) {
             return NO_FEED;
         }
         Encoder page = new Encoder();

@@ -99,7 +99,7 @@ public final class LedgerReplica extends Replica {
             case AGE -> feed.ages().pass(entry.number(), entry.number(), feed.position());
             case CUT -> feed.cut(entry.array());
             case BACKED_UP -> feed.backedUp(entry.number());
-            case LOAD -> restore.apply(entry, this::load, this::restoreHorizon);
+            case LOAD -> restore.apply(entry, this::load, last -> restoreHorizon(last.number()));
         }
     }
 
@@ -198,7 +198,10 @@ public final class LedgerReplica extends Replica {
 
     @Override
     protected void prune() {
-        expired.drop(context.rows(), open.items().values());
+        // A restore loads the index of open partials last, and that is what spares their rows.
+        if (!restore.isUnfinished()) {
+            expired.drop(context.rows(), open.items().values());
+        }
         feed.prune(context.rows());
     }
 

@@ -2,6 +2,7 @@ package io.landfall.core.message;
 
 import static java.util.Objects.requireNonNull;
 
+import io.landfall.core.directory.Catalog;
 import io.landfall.core.directory.CatalogHistory;
 import io.landfall.core.model.LockedKey;
 import io.landfall.core.model.RestoreProgress;
@@ -79,7 +80,7 @@ public final class MessageCodec {
             new Kind(100, ToLedger.TakeCut.class, ToLedger.TakeCut::read),
             new Kind(101, ToGateway.CutTaken.class, ToGateway.CutTaken::read),
             new Kind(102, ToGateway.NoCut.class, in -> new ToGateway.NoCut(in.integer())),
-            new Kind(103, ToGroup.CopyRows.class, in -> new ToGroup.CopyRows(in.bytes())),
+            new Kind(103, ToGroup.CopyRows.class, in -> new ToGroup.CopyRows(in.bytes(), in.flag())),
             new Kind(104, ToGroup.CopyLog.class, in -> new ToGroup.CopyLog(in.number(), in.integer())),
             new Kind(105, ToGateway.Records.class, ToGateway.Records::read),
             new Kind(106, ToGroup.Load.class, ToGroup.Load::read),
@@ -89,6 +90,11 @@ public final class MessageCodec {
             new Kind(110, ToCollection.FetchChanges.class, ToCollection.FetchChanges::read),
             new Kind(120, ToCollection.ShareChanges.class, ToCollection.ShareChanges::read),
             new Kind(121, ToGateway.Missing.class, in -> new ToGateway.Missing(in.number(), in.number(), in.flag())),
+            new Kind(111, ToDirectory.CreateForRestore.class, in -> new ToDirectory.CreateForRestore(in.text())),
+            new Kind(
+                    112,
+                    ToDirectory.RecordRestore.class,
+                    in -> new ToDirectory.RecordRestore(Catalog.Restore.readFields(in))),
             new Kind(47, ToGateway.Cancel.class, _ -> new ToGateway.Cancel()),
             new Kind(48, ToGateway.Saturated.class, ToGateway.Saturated::read),
             new Kind(49, ToLedger.Blocked.class, ToLedger.Blocked::read),

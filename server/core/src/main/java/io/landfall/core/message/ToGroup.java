@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 /// What a backup or a restore asks of the leader of a collection, or of a ledger shard.
 public sealed interface ToGroup extends Message {
     /// Asks for a page of its rows, as [ToGateway.Records].
-    record CopyRows(Bytes start) implements ToGroup {
+    ///
+    /// @param needsFeed whether a shard refuses while its feed is off, as it must for a backup
+    record CopyRows(Bytes start, boolean needsFeed) implements ToGroup {
         @Override
         public void write(Encoder out) {
-            out.bytes(start);
+            out.bytes(start).flag(needsFeed);
         }
     }
 
@@ -30,8 +32,8 @@ public sealed interface ToGroup extends Message {
     /// shuts applications out. Either way the answer is [ToGateway.Loaded].
     ///
     /// @param next null only to ask
-    /// @param batch rows, except in the last batch, which is one number: a collection's revision or a shard's
-    ///     horizon
+    /// @param batch rows, except in the last batch, which has a shard's horizon, or a collection's revision and
+    ///     perhaps the clock of its timers
     record Load(@Nullable RestoreProgress next, byte[] batch) implements ToGroup {
         @Override
         public void write(Encoder out) {

@@ -15,6 +15,9 @@ public record RestoreProgress(Source source, long batches, boolean finished) {
     /// @param bytes how much of the backup is read, since it may still be growing
     public record Source(long backup, long cut, long millis, long bytes) {}
 
+    /// For a collection that is created after a restore, and whose only batch gives its first revision.
+    public static final RestoreProgress OF_NO_ROWS = new RestoreProgress(new Source(0, 0, 0, 0), 0, true);
+
     public Encoder write(Encoder out) {
         return out.fixed(source.backup)
                 .number(source.cut)

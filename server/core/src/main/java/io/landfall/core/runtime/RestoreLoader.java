@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// is saved, a new role starts from the rows, as after an election. So nobody sees half a restore, and nothing that the
 /// leader knew before it survives.
 public final class RestoreLoader {
-    private static final ToGateway RESTORING = new ToGateway.Declined(ToGateway.Declined.Why.RESTORING, "");
+    public static final ToGateway.Declined RESTORING = new ToGateway.Declined(ToGateway.Declined.Why.RESTORING, "");
 
     private final GroupContext context;
     private final ProposalBatcher proposals;

@@ -7,7 +7,6 @@ import io.landfall.core.wire.Bytes;
 import io.landfall.core.wire.Decoder;
 import io.landfall.core.wire.Encoder;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /// A replica's applied [RestoreProgress].
@@ -27,17 +26,21 @@ public final class RestoreRow {
         return progress;
     }
 
+    public boolean isUnfinished() {
+        return progress != null && !progress.finished();
+    }
+
     /// Applies what a [RestoreLoader] logged.
     ///
     /// @param rows is given a reader of the batch, over bytes that never change
-    /// @param last is given the last batch's number instead
-    public void apply(Decoder entry, Consumer<Decoder> rows, LongConsumer last) {
+    /// @param last is given the last batch instead
+    public void apply(Decoder entry, Consumer<Decoder> rows, Consumer<Decoder> last) {
         progress = RestoreProgress.read(entry);
         changed = true;
         Decoder batch = new Decoder(entry.buffer());
         entry.enterArray(batch);
         if (progress.finished()) {
-            last.accept(batch.number());
+            last.accept(batch);
         } else {
             rows.accept(batch);
         }

@@ -1,5 +1,6 @@
 package io.landfall.server.calls;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -54,10 +55,11 @@ public final class BackupCalls {
                         "this node belongs to the cluster " + cluster + ", and not to " + request.getCluster());
             }
             int millis = (int) RequestLimits.deadlineMillis(deadlineMillis);
-            int group = request.hasTakeCut() || request.hasBackedUp()
+            Message message = request.hasDescribe() ? null : messageFor(request, millis);
+            int group = message instanceof ToLedger
                     ? Cut.DRIVER
-                    : request.hasNumberCollection() ? Catalog.DIRECTORY : request.getGroup();
-            Step step = new Step(requester, group, request.hasDescribe() ? null : messageFor(request, millis), millis);
+                    : message instanceof ToDirectory ? Catalog.DIRECTORY : request.getGroup();
+            Step step = new Step(requester, group, message, millis);
             step.gateway.loop().execute(step::start);
             return step.done;
         } catch (ApiException refusal) {
@@ -66,19 +68,33 @@ public final class BackupCalls {
     }
 
     private Message messageFor(BackupRequest request, int deadlineMillis) {
-        if (request.getLogAfter() < 0 || request.getLogAfter() == Long.MAX_VALUE || request.getBackedUp() < 0) {
+        if (request.getLogAfter() < 0
+                || request.getLogAfter() == Long.MAX_VALUE
+                || request.getBackedUp() < 0
+                || !leavesRoom(request.getOpenAtRevision())) {
             throw ApiException.invalid("that position or time cannot exist");
         }
         return switch (request.getStepCase()) {
             case ROWS_FROM ->
-                new ToGroup.CopyRows(new Bytes(request.getRowsFrom().toByteArray()));
+                new ToGroup.CopyRows(new Bytes(request.getRowsFrom().toByteArray()), true);
+            case FIRST_ROWS -> new ToGroup.CopyRows(Bytes.EMPTY, false);
             case LOG_AFTER -> new ToGroup.CopyLog(request.getLogAfter(), request.getOneEntry() ? 1 : Integer.MAX_VALUE);
             case TAKE_CUT -> new ToLedger.TakeCut(List.of(), true, deadlineMillis * 3 / 4);
-            case NUMBER_COLLECTION -> new ToDirectory.Create(NameRules.collectionName(request.getNumberCollection()));
+            case NUMBER_COLLECTION ->
+                new ToDirectory.CreateForRestore(NameRules.collectionName(request.getNumberCollection()));
+            case SHUT -> new ToDirectory.RecordRestore(new Catalog.Restore(false, 0));
+            case RECORD_BIRTH -> new ToDirectory.RecordBirth(request.getGroup());
+            case OPEN_AT_REVISION ->
+                new ToDirectory.RecordRestore(new Catalog.Restore(true, request.getOpenAtRevision()));
             case BACKED_UP -> new ToLedger.BackedUp(request.getBackedUp());
             case LOAD -> load(request.getLoad(), catalog.get().isCollection(request.getGroup()));
             case DESCRIBE, STEP_NOT_SET -> throw ApiException.invalid("name a step; `landfall backup` sends these");
         };
+    }
+
+    /// Whether a revision or a clock can go on counting from there.
+    private static boolean leavesRoom(long start) {
+        return start >= 0 && start < ProvisionalRevisions.NONE / 2;
     }
 
     /// Every member will apply the batch, so it must be known to decode.
@@ -90,8 +106,8 @@ public final class BackupCalls {
         byte[] records = batch.getRecords().toByteArray();
         try {
             if (next.getFinished()) {
-                long last = new Decoder(records).number();
-                if (last < 0 || last >= ProvisionalRevisions.NONE / 2) {
+                Decoder last = new Decoder(records);
+                if (!leavesRoom(last.number()) || (last.hasMore() && !leavesRoom(last.number()))) {
                     throw new Decoder.Malformed("its number is out of range");
                 }
             } else if (isCollection) {
@@ -114,7 +130,9 @@ public final class BackupCalls {
                 .setOutcomesMillis(known.retention().outcomesMillis())
                 .setChangesMillis(known.retention().changesMillis())
                 .setFeedMillis(known.retention().feedMillis())
-                .addAllRevokedTokens(new TreeSet<>(known.revokedTokens()));
+                .addAllRevokedTokens(new TreeSet<>(known.revokedTokens()))
+                .addAllPreferredZones(known.preferredZones())
+                .setRevisionFloor(known.firstRevision(known.groups().size()));
         for (Catalog.Group group :
                 known.groups().subList(1 + known.ledgerShards(), known.groups().size())) {
             described
@@ -168,7 +186,7 @@ public final class BackupCalls {
         }
 
         void start() {
-            if (message == null || catalog.get().group(group) == null || beginsAShard()) {
+            if (message == null || catalog.get().group(group) == null || beginsWhileOpen(catalog.get())) {
                 withFreshCatalog(this::proceed);
             } else {
                 proceed(catalog.get());
@@ -184,32 +202,48 @@ public final class BackupCalls {
                     () -> done.completeExceptionally(ApiException.noMajority()));
         }
 
-        private boolean beginsAShard() {
+        private boolean beginsWhileOpen(Catalog known) {
             return message instanceof ToGroup.Load load
                     && load.next() != null
                     && load.next().batches() == 0
-                    && !catalog.get().isCollection(group);
+                    && !known.isBeingRestored();
         }
 
         private void proceed(Catalog known) {
             if (message == null) {
-                done.complete(
-                        BackupResponse.newBuilder().setCatalog(describe(known)).build());
+                List<Catalog.Node> nodes =
+                        known.nodes().stream().filter(node -> !node.retired()).toList();
+                done.complete(BackupResponse.newBuilder()
+                        .setCatalog(describe(known))
+                        .setShut(known.isBeingRestored())
+                        .addAllAddresses(nodes.stream().map(Catalog.Node::api).toList())
+                        .addAllZones(nodes.stream()
+                                .map(Catalog.Node::zone)
+                                .distinct()
+                                .toList())
+                        .build());
             } else if ((group == Catalog.DIRECTORY && !(message instanceof ToDirectory))
                     || known.group(group) == null) {
                 done.completeExceptionally(ApiException.invalid("no shard or collection has the number " + group));
             } else {
-                // A restore shuts applications out, so it must never begin in a cluster that is in use.
-                boolean isInUse = beginsAShard() && known.groups().size() > 1 + known.ledgerShards();
-                Message request = isInUse ? new ToGroup.Load(null, new byte[0]) : message;
                 gateway.ask(
                         requester,
                         group,
-                        request,
+                        messageGiven(known),
                         deadlineNanos,
                         this::answered,
                         () -> done.completeExceptionally(silent("", group, known)));
             }
+        }
+
+        private Message messageGiven(Catalog known) {
+            // A restore shuts applications out, so it must never begin in a cluster that is in use.
+            if (beginsWhileOpen(known)) {
+                return new ToGroup.Load(null, new byte[0]);
+            }
+            return message instanceof ToGroup.CopyLog(long after, int limit) && after == 0
+                    ? new ToGroup.CopyLog(known.firstRevision(group), limit)
+                    : requireNonNull(message);
         }
 
         private void answered(ToGateway answer) {

@@ -14,9 +14,13 @@ import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
 import io.landfall.core.message.ToDirectory;
 import io.landfall.core.message.ToGateway;
+import io.landfall.core.message.ToGroup;
 import io.landfall.core.model.ProvisionalRevisions;
+import io.landfall.core.model.RestoreProgress;
 import io.landfall.core.runtime.Metric;
+import io.landfall.core.runtime.RestoreLoader;
 import io.landfall.core.wire.Bytes;
+import io.landfall.core.wire.Encoder;
 import io.landfall.server.budget.HeapFootprints;
 import io.landfall.server.budget.MemoryBudget;
 import io.landfall.server.budget.Requester;
@@ -170,6 +174,10 @@ public final class CallRouter {
 
     /// @param fresh whether the catalog was fetched for this call, so that what it lacks does not exist
     private Plan plan(ClientCall call, Catalog known, boolean fresh) {
+        // A catalog that has any collection of a restore also says that the restore has begun.
+        if (known.isBeingRestored() && call.kind() != Call.RequestCase.REQUEST_NOT_SET) {
+            return fresh ? new Plan(0, CallRouter::refuseAsRestoring) : planAfresh(call);
+        }
         try {
             return planChecked(call, known);
         } catch (ApiException refusal) {
@@ -178,14 +186,22 @@ public final class CallRouter {
             return fresh
                     ? new Plan(
                             0, exchange -> exchange.fail(Status.Code.NOT_FOUND, String.valueOf(unknown.getMessage())))
-                    : new Plan(
-                            0,
-                            exchange -> withFreshCatalog(exchange, newer -> {
-                                Plan again = plan(call, newer, true);
-                                call.planned();
-                                again.steps.accept(exchange);
-                            }));
+                    : planAfresh(call);
         }
+    }
+
+    private Plan planAfresh(ClientCall call) {
+        return new Plan(
+                0,
+                exchange -> withFreshCatalog(exchange, newer -> {
+                    Plan again = plan(call, newer, true);
+                    call.planned();
+                    again.steps.accept(exchange);
+                }));
+    }
+
+    private static void refuseAsRestoring(GatewayCall exchange) {
+        exchange.fail(GatewayCall.failureOf(RestoreLoader.RESTORING));
     }
 
     private Plan planChecked(ClientCall given, Catalog known) {
@@ -256,12 +272,16 @@ public final class CallRouter {
                     Status.Code.OUT_OF_RANGE,
                     "that position is from another cluster, or from before a restore; scan the collection, and go on from the revision of the scan's first page");
         }
-        ToCollection.ListChanges list = RequestMapper.changes(request);
+        ToCollection.ListChanges asked = RequestMapper.changes(request);
         int waitMillis = RequestMapper.waitMillis(request.getWait());
-        if (waitMillis > 0 && list.local()) {
+        if (waitMillis > 0 && asked.local()) {
             throw ApiException.invalid("a node's own copy cannot be waited for or followed; leave out \"local\"");
         }
         int group = NameRules.collection(request.getCollection(), known);
+        ToCollection.ListChanges list = asked.after() != 0
+                ? asked
+                : RequestMapper.changes(
+                        request.toBuilder().setAfter(known.firstRevision(group)).build());
         return new Plan(
                 group,
                 exchange -> awaitChanges(exchange, request, group, list, new LongPollBudget(exchange, waitMillis)));
@@ -299,7 +319,8 @@ public final class CallRouter {
     /// Nobody can use the collection before that. One that this node knows to be born needs no directory.
     private Plan create(String name) {
         return new Plan(0, exchange -> {
-            Consumer<Catalog> awaitService = known -> awaitService(exchange, requireNonNull(known.created(name)));
+            Consumer<Catalog> awaitService =
+                    known -> awaitService(exchange, requireNonNull(known.created(name)), known);
             if (catalog.get().created(name) != null) {
                 awaitService.accept(catalog.get());
             } else {
@@ -308,15 +329,27 @@ public final class CallRouter {
         });
     }
 
-    private void awaitService(GatewayCall exchange, Catalog.Group group) {
+    private void awaitService(GatewayCall exchange, Catalog.Group group, Catalog known) {
+        if (known.isBeingRestored()) {
+            refuseAsRestoring(exchange);
+            return;
+        }
         Answer.Builder created = Answer.newBuilder().setCollection(ResponseMapper.collection(group));
-        exchange.ask(group.id(), new ToCollection.Read(List.of()), ToGateway.KeyStates.class, _ -> {
+        Runnable served = () -> {
             if (group.birth().recorded()) {
                 exchange.answer(created);
             } else {
                 changeDirectory(exchange, new ToDirectory.RecordBirth(group.id()), _ -> exchange.answer(created));
             }
-        });
+        };
+        long first = known.firstRevision(group.id());
+        if (first == 0) {
+            exchange.ask(group.id(), new ToCollection.Read(List.of()), ToGateway.KeyStates.class, _ -> served.run());
+        } else {
+            Message start = new ToGroup.Load(
+                    RestoreProgress.OF_NO_ROWS, new Encoder().number(first).toArray());
+            exchange.ask(group.id(), start, ToGateway.Loaded.class, _ -> served.run());
+        }
     }
 
     private void list(GatewayCall exchange, Catalog known) {

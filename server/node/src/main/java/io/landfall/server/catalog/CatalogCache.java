@@ -522,6 +522,7 @@ public final class CatalogCache {
                 case Catalog.Node node -> platform.network().locate(node.id(), node.peer());
                 case Catalog.Group group -> changed(group, before);
                 case Catalog.Homes homes -> rehomed.addAll(homes.groups());
+                case Catalog.Restore _ -> {}
             }
         }
         rehomed.forEach(id -> changed(next.groups().get(id), before));

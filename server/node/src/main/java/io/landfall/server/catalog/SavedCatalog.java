@@ -103,7 +103,7 @@ final class SavedCatalog {
     private Haste hasteOf(Catalog.Event event, Catalog before) {
         return switch (event) {
             case Catalog.Homes _ -> Haste.WITH_THE_NEXT_FLUSH;
-            case Catalog.Revocation _ -> Haste.AT_ONCE;
+            case Catalog.Restore _, Catalog.Revocation _ -> Haste.AT_ONCE;
             case Catalog.Settled _, Catalog.Term _, Catalog.PreferredZones _ -> Haste.WITHIN_A_PERIOD;
             // Witnesses stay until this node has saved a record that names it.
             case Catalog.Missed missed -> missed.keepsWitnessesFor(self) ? Haste.ONCE_QUIET : Haste.WITHIN_A_PERIOD;

@@ -2,11 +2,11 @@ package io.landfall.server.process;
 
 import io.grpc.Status;
 import io.landfall.api.Answer;
+import io.landfall.api.BackupRequest;
 import io.landfall.api.Call;
 import io.landfall.api.CreateCollectionRequest;
 import io.landfall.api.Faults;
 import io.landfall.api.FormRequest;
-import io.landfall.api.ListCollectionsRequest;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
 import io.landfall.core.directory.FoundingRule;
@@ -22,6 +22,7 @@ import io.landfall.server.api.ApiServer;
 import io.landfall.server.api.ApiSettings;
 import io.landfall.server.api.Backend;
 import io.landfall.server.budget.MemoryBudget;
+import io.landfall.server.budget.Requester;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.NodeIdentity;
 import io.landfall.server.common.NodeSettings;
@@ -116,8 +117,12 @@ final class DevNode implements Backend {
                 0);
         Node node = Node.start(
                 new NodeIdentity(cluster, 0, List.of(self), 1, FoundingRule.ZONES_FIRST), platform, settings, budget);
-        // Answered only once this node's copy of the catalog is up to date.
-        call(node, Call.newBuilder().setListCollections(ListCollectionsRequest.getDefaultInstance()));
+        // Answered only once this node's copy of the catalog is up to date, and also while a restore is unfinished.
+        var _ = node.backup(
+                        Requester.NODE,
+                        BackupRequest.newBuilder().setDescribe(true).build(),
+                        0)
+                .join();
         for (String name : collections) {
             call(
                     node,

@@ -1,0 +1,275 @@
+package io.landfall.simulator;
+
+import static io.landfall.simulator.BackupSimulationTest.SILENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Status;
+import io.landfall.api.Answer;
+import io.landfall.api.BackupCatalog;
+import io.landfall.api.BackupRequest;
+import io.landfall.api.Call;
+import io.landfall.api.Change;
+import io.landfall.api.Outcome;
+import io.landfall.api.Reason;
+import io.landfall.backup.BackupFolder;
+import io.landfall.backup.Restore;
+import io.landfall.backup.RestorePlan;
+import io.landfall.backup.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// A cluster while it is being restored, and what it has besides keys and outcomes afterwards.
+class RestoreTest {
+    @AutoClose
+    private final BackupScene old = new BackupScene(1);
+
+    @AutoClose
+    private final BackupScene restored = new BackupScene(2);
+
+    @TempDir
+    @SuppressWarnings("NullAway.Init")
+    Path folder;
+
+    @Test
+    void everyCallIsRefusedAtEveryStepOfARestore() throws IOException {
+        List<String> names = List.of("a", "b");
+        for (String name : names) {
+            old.access.create(name);
+            old.commit(name, name);
+        }
+        old.backUp(folder);
+        List<String> calls = List.of(
+                "read { collection: 'b' keys: 'n' }",
+                "scan { collection: 'a' local: true }",
+                "changes { collection: 'a' local: true }",
+                "list_collections {}",
+                "resolve { id: 'a' }",
+                "resolve { id: 'b' }",
+                "create_collection { name: 'b' }",
+                "create_collection { name: 'other' }");
+        SimulatedAccess watched = restored.newAccess();
+        AtomicBoolean hasBegun = new AtomicBoolean();
+        watched.beforeStep = step -> {
+            hasBegun.compareAndSet(false, step.getLoad().hasProgress());
+            for (String call : hasBegun.get() ? calls : List.<String>of()) {
+                assertThat(restored.cluster.members())
+                        .as("%s before %s", call, step)
+                        .map(host -> callOnce(host, call))
+                        .allMatch(RestoreTest::isRefusedAsRestoring);
+            }
+        };
+
+        BackupScene.restore(watched, folder, new Target.Latest());
+
+        assertThat(hasBegun).isTrue();
+        assertThat(restored.cluster.members())
+                .allMatch(host ->
+                        callOnce(host, calls.getFirst()).getRead().getEntries(0).getInt() == 1);
+    }
+
+    @Test
+    void revocationsHoldBeforeAnyCollectionExists() throws IOException {
+        old.access.create("secrets");
+        old.access.revoke("leaked");
+        old.backUp(folder);
+
+        restoreUntil(BackupRequest.Builder::hasNumberCollection);
+
+        assertThat(restored.access.describe().getRevokedTokensList()).containsExactly("leaked");
+    }
+
+    @Test
+    void aMemberThatLagsBehindTheEndOfARestoreShowsNoneOfIt() throws IOException {
+        old.access.create("money");
+        old.commit("first", "money");
+        old.backUp(folder);
+        restoreUntil(step -> step.getLoad().getProgress().getFinished());
+        // Every member now lags, as seen from its node's catalog.
+        restored.access.step(BackupRequest.newBuilder().setOpenAtRevision(1));
+
+        assertThat(callOnce(restored.cluster.host(0), "scan { collection: 'money' local: true }"))
+                .matches(RestoreTest::isRefusedAsRestoring);
+    }
+
+    @Test
+    void aLateCopyOfTheFirstStepShutsNobodyOut() throws IOException {
+        old.backUp(folder);
+        restored.restore(folder, new Target.Latest());
+
+        restored.access.step(BackupRequest.newBuilder().setShut(true));
+
+        restored.access.create("money");
+        restored.commit("first", "money");
+    }
+
+    @Test
+    void aClusterThatHasAnsweredForANameIsNotEmpty() throws IOException {
+        old.access.create("money");
+        old.commit("pay", "money");
+        old.backUp(folder);
+        restored.call("resolve { id: 'pay' }");
+
+        assertThatThrownBy(() -> restored.restore(folder, new Target.Latest())).hasMessageContaining("not empty");
+        assertThat(restored.lookUp("pay").getReason()).isEqualTo(Reason.RESOLVED);
+    }
+
+    @Test
+    void everySettingComesBack(@TempDir Path second) throws IOException {
+        old.backUp(folder);
+        restored.restore(folder, new Target.Latest());
+        restored.access.create("money");
+        restored.retain("outcomes { seconds: 7776000 } changes { seconds: 2592000 } feed { seconds: 604800 }");
+        restored.access.revoke("leaked");
+        restored.access.preferZones(List.of("z1"));
+        restored.backUp(second);
+        BackupCatalog settings = restored.access.describe();
+
+        try (BackupScene third = new BackupScene(3)) {
+            third.restore(second, new Target.Latest());
+            BackupCatalog found = third.access.describe();
+            assertThat(found.toBuilder()
+                            .setCluster(settings.getCluster())
+                            .setRevisionFloor(settings.getRevisionFloor())
+                            .build())
+                    .isEqualTo(settings);
+            assertThat(found.getRevisionFloor()).isGreaterThan(settings.getRevisionFloor() + (1L << 40));
+        }
+        assertThat(settings.getAllFields().keySet())
+                .as("this test sets everything")
+                .containsAll(BackupCatalog.getDescriptor().getFields());
+    }
+
+    @Test
+    void aPreferredZoneThatTheNewClusterLacksIsLeftOut() throws IOException {
+        old.access.preferZones(List.of("z1", "z2"));
+        old.backUp(folder);
+        restored.access.afterStep =
+                answer -> answer.toBuilder().clearZones().addZones("z2").build();
+
+        restored.restore(folder, new Target.Latest());
+        restored.pass(10);
+
+        assertThat(restored.cluster.host(0).status().getPreferredZonesList()).containsExactly("z2");
+    }
+
+    @Test
+    void aKeyKeepsOnlyTheTimeThatItHadLeftWhenTheLastExpiryWasSet() throws IOException {
+        old.access.create("holds");
+        putToExpire("n", 500);
+        old.pass(280);
+        putToExpire("last", 1);
+        old.pass(5);
+        old.backUp(folder);
+        restored.restore(folder, new Target.Latest());
+
+        restored.pass(200);
+        assertThat(restored.counter("holds")).isEqualTo(1);
+        restored.pass(25);
+        assertThat(restored.counter("holds")).isZero();
+    }
+
+    @Test
+    void noCheckPassesInACollectionThatTheBackupNeverSaw(@TempDir Path second) throws IOException {
+        old.backUp(folder);
+        old.access.create("later");
+        long stale = old.add("old", "later").getParts(0).getRevision();
+        restored.restore(folder, new Target.Latest());
+        restored.backUp(second);
+        restored.access.create("later");
+        restored.commit("new", "later");
+        restored.access.create("later");
+
+        String check = Scene.part("later", "checks { key: 'n' revision: " + stale + " }");
+        assertThat(restored.call("submit { id: 'stale' " + check + " }")
+                        .getOutcome()
+                        .getReason())
+                .isEqualTo(Reason.STALE);
+        assertThat(restored.call("changes { collection: 'later' }").getChanges().getChangesList())
+                .map(Change::getTransaction)
+                .containsExactly("new");
+        restored.backUp(second);
+        assertThat(new BackupFolder(second).chains()).hasSize(1);
+        try (BackupScene third = new BackupScene(3)) {
+            third.restore(second, new Target.Latest());
+            assertThat(third.counter("later")).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void anOldOpenPartialSurvivesARestartDuringItsRestore() throws IOException {
+        String name = "00000001-0000-7000-8000-000000000000";
+        old.strand(name);
+        old.backUp(folder);
+        restored.retain("outcomes { seconds: 3600 }");
+        restored.pass(10);
+        SimulatedAccess interrupted = restored.newAccess();
+        interrupted.beforeStep = step -> {
+            if (step.getGroup() <= 2 && step.getLoad().getProgress().getBatches() > 0) {
+                restored.cluster.members().forEach(host -> host.machine.losePower());
+                restored.cluster.members().forEach(Host::start);
+                restored.pass(20);
+            }
+        };
+
+        RestorePlan plan = RestorePlan.choose(new BackupFolder(folder), new Target.Latest(), SILENT);
+        var _ = Restore.run(interrupted, plan, SILENT, _ -> {}, 1);
+
+        assertThat(restored.lookUp(name).getOutcome()).isEqualTo(Outcome.Kind.PARTIAL);
+    }
+
+    @Test
+    void aTimeThatTheClocksPassedTwiceIsRefused() throws IOException {
+        old.backUp(folder);
+        Instant time =
+                new BackupFolder(folder).chains().getFirst().get().last().time().plusSeconds(10);
+        old.pass(20);
+        old.cluster.members().forEach(host -> host.machine.skewClocks(-60_000_000, 1));
+        old.pass(10);
+        old.backUp(folder);
+
+        assertThatThrownBy(() -> restored.restore(folder, new Target.AtTime(time)))
+                .hasMessageContaining("clock went back");
+    }
+
+    private void putToExpire(String key, int seconds) {
+        String part = Scene.part("holds", Scene.put(key, 1, "ttl { seconds: " + seconds + " }"));
+        assertThat(old.call("submit { id: '" + key + "' " + part + " }")
+                        .getOutcome()
+                        .getOutcome())
+                .isEqualTo(Outcome.Kind.COMMITTED);
+    }
+
+    private void restoreUntil(Predicate<BackupRequest.Builder> fatal) {
+        SimulatedAccess dying = restored.newAccess();
+        dying.beforeStep = step -> {
+            if (fatal.test(step)) {
+                throw new SimulatedAccess.Killed();
+            }
+        };
+        assertThatThrownBy(() -> BackupScene.restore(dying, folder, new Target.Latest()))
+                .isInstanceOf(SimulatedAccess.Killed.class);
+    }
+
+    private Answer callOnce(Host host, String call) {
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        host.machine
+                .process()
+                .after(0, () -> host.nodeService().call(List.of(Scene.parse(call, Call.class)), answer::complete));
+        assertThat(restored.world.runUntil(answer::isDone, Simulation.PATIENCE)).isTrue();
+        return answer.join();
+    }
+
+    private static boolean isRefusedAsRestoring(Answer answer) {
+        return answer.getFailure().getCode() == Status.Code.UNAVAILABLE.value()
+                && answer.getFailure().getMessage().contains("being restored");
+    }
+}
