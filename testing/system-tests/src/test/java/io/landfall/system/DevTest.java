@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -104,7 +105,8 @@ class DevTest {
             assertThat(landed).containsAll(confirmed);
             assertThat(landfall.changes("b", 0).map(Change::getRevision).limit(landed.size()))
                     .isEqualTo(LongStream.rangeClosed(1, landed.size()).boxed().toList());
-            assertThat(landfall.transact("0-0-0", tx -> tx.add("b", "count", 1)).replay())
+            assertThat(landfall.transact(Collections.min(landed), tx -> tx.add("b", "count", 1))
+                            .replay())
                     .isTrue();
             Await.until(
                     "the log is trimmed",
