@@ -196,6 +196,19 @@ class RestoredNamesTest {
         assertThat(restored.restore(folder, cut)).containsExactly("mistake");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFirstAttemptThatWasLostAfterTheCutStaysLost(boolean fromALaterFull) throws IOException {
+        old.access.create("money");
+        old.commit("pay~2", "money");
+        long cut = old.backUp(folder);
+        old.call("resolve { id: 'pay' }");
+        var _ = fromALaterFull ? old.backUpInFull(folder) : old.backUp(folder);
+        restored.restore(folder, new Target.AtCut(cut));
+
+        assertThat(restored.lookUp("pay").getReason()).isEqualTo(Reason.RESOLVED);
+    }
+
     private void closeAndRepairTooLate() {
         old.call("acknowledge { id: 'booking' note: 'by hand' }");
         assertThat(List.of("booking~repair", "booking~repair~2"))

@@ -157,6 +157,32 @@ class SoundBackupTest {
         assertThatThrownBy(() -> old.backUp(folder)).hasMessageContaining("old copies of its disks");
     }
 
+    @Test
+    void aLaterFullBackupOfAnotherHistoryTakesNoLandingFromTheCut() throws IOException {
+        old.access.create("money");
+        old.retain("feed { seconds: 20 }");
+        List<Machine.Image> copies = copyDisks();
+        old.commit("pay", "money");
+        long cut = old.backUp(folder);
+        returnTo(copies);
+        old.call("resolve { id: 'pay' }");
+        old.backUpInFull(folder);
+
+        restored.restore(folder.resolve("full-000001"), new Target.AtCut(cut));
+
+        assertThat(restored.add("pay~2", "money").getReason()).isEqualTo(Reason.OTHER_ATTEMPT);
+    }
+
+    @Test
+    void aCollectionWithNothingToCopyIsNotAsked() throws IOException {
+        old.access.create("idle");
+        old.commit("first", "idle");
+        old.backUp(folder);
+        old.access.beforeStep = step -> assertThat(step.getGroup()).isLessThanOrEqualTo(2);
+
+        old.backUp(folder);
+    }
+
     private boolean isKilledAfter(int steps, Path to) throws IOException {
         SimulatedAccess dying = old.newAccess();
         // Steps are counted from the cut, since none before it writes.

@@ -59,7 +59,7 @@ public final class Backup {
             Chain chain = toContinue(folder, full, reporter);
             keepEnough(cluster, catalog, reporter);
             // Also before a new chain, since a restore takes a folder's chains for one history.
-            folder.newestWithPages().ifPresent(newest -> new HistoryCheck(cluster, newest).requireAll());
+            folder.newestWithPages().ifPresent(newest -> new HistoryCheck(cluster, newest).requireShards());
             while (true) {
                 boolean isNew = chain == null;
                 chain = chain == null ? folder.begin(catalog) : chain;

@@ -145,6 +145,11 @@ final class CutContents {
             bytesRead.accept((long) Frame.HEAD_BYTES + records.length);
         });
         extents.stream().skip(1).forEachOrdered(later -> readLater(later, ledger));
+        if (extents.size() > 1) {
+            extents.getFirst()
+                    .readShards((frame, records) -> ledger.shard(frame.group())
+                            .repeatLandings(frame.isLog(), frame.after(), new Decoder(records)));
+        }
         ledger.finish();
     }
 

@@ -3,6 +3,7 @@ package io.landfall.backup;
 import io.landfall.api.BackupRequest;
 import io.landfall.api.BackupResponse;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /// Keeps a backup from joining two histories, by comparing its [Anchor]s with the cluster's logs. Any thread may call.
 final class HistoryCheck {
@@ -14,12 +15,13 @@ final class HistoryCheck {
         this.chain = chain;
     }
 
-    /// Call while nothing writes to the chain.
-    void requireAll() {
+    /// Call while nothing writes to the chain. A collection is asked only with a page of it, so that an idle one which
+    /// is down stops no backup.
+    void requireShards() {
         cluster.forEach(
-                chain.manifest.groups(),
+                IntStream.rangeClosed(1, chain.ledgerShards()),
                 CopyPace.MOST_PAGES,
-                group -> require(group, chain.manifest.group(group).anchor));
+                shard -> require(shard, chain.manifest.group(shard).anchor));
     }
 
     /// Call after reading a page and before keeping it, since the cluster may go back between any two calls.

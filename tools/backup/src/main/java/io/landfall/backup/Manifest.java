@@ -92,11 +92,6 @@ final class Manifest {
         return groups.get(number - 1);
     }
 
-    /// The groups of which anything may have been copied.
-    IntStream groups() {
-        return IntStream.rangeClosed(1, groups.size());
-    }
-
     int shards() {
         return catalog.getLedgerShards();
     }

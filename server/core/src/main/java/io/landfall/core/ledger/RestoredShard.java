@@ -43,6 +43,9 @@ public final class RestoredShard {
     /// The names with an undone later attempt whose own row has yet to be met. A backup may end between the two.
     private final Set<Bytes> unmet = new TreeSet<>();
 
+    /// The names that landed in the cut, and whose row is a later one.
+    private final Set<Bytes> amended = new HashSet<>();
+
     /// @param cut the shard's entries in it
     /// @param survey null if this is the survey
     RestoredShard(
@@ -90,6 +93,24 @@ public final class RestoredShard {
         }
     }
 
+    /// Gives the cut's landings again, after the later backups. If the cluster went back to old disks between two
+    /// backups, those may have called the same names lost.
+    ///
+    /// @param after as for [#addFeed], if the page is one of the feed
+    public void repeatLandings(boolean isFeed, long after, Decoder page) {
+        for (long position = after + 1; page.hasMore(); position++) {
+            Bytes key = page.bytes();
+            byte[] stored = page.array();
+            if (key.equals(LedgerRecords.CUT_KEY) || (isFeed && !cut.has(position)) || amended.contains(key)) {
+                continue;
+            }
+            IdRow row = IdRow.of(key, stored);
+            if (row.landedAttempt != 0 || (row.outcome != null && row.outcome.landed())) {
+                rows.accept(key.array(), stored);
+            }
+        }
+    }
+
     /// Gives the indexes of the partials, which are numbered afresh.
     void finish() {
         List.copyOf(unmet).forEach(name -> add(freed(new IdRow(name))));
@@ -117,9 +138,14 @@ public final class RestoredShard {
 
     private void correct(Bytes key, byte[] stored) {
         IdRow row = IdRow.of(key, stored);
-        if (IdKeys.isLastingCopy(key) || hasLandedInTheCut(row)) {
+        if (IdKeys.isLastingCopy(key)) {
             return;
         }
+        if (hasLandedInTheCut(row)) {
+            keepLateFirstAttempt(row);
+            return;
+        }
+        amended.remove(key);
         TransactionId id = IdKeys.id(key);
         TransactionOutcome outcome = row.outcome;
         boolean isUndone = outcome != null && outcome.landed();
@@ -127,8 +153,7 @@ public final class RestoredShard {
             outcome.parts().forEach(part -> ledger.named(part.collection()));
             TransactionOutcome loss = isUndone ? undo(key, outcome) : outcome;
             row.outcome = loss;
-            if (id.attempt() > 1
-                    && (isUndone || loss.reason() == Reason.OTHER_ATTEMPT || loss.reason() == Reason.RESOLVED)) {
+            if (id.attempt() > 1 && (isUndone || mayFollowALanding(loss))) {
                 lateLosses.computeIfAbsent(nameOf(key), _ -> new TreeMap<>()).putIfAbsent(id.attempt(), loss);
             }
         }
@@ -139,7 +164,19 @@ public final class RestoredShard {
         add(isUndone || hasUndoneRetry(key) ? freed(row) : row);
     }
 
-    /// Such a row can only have changed by the closing of its partial.
+    /// The first attempt shares the name's row, and may have been lost after a later one had landed.
+    private void keepLateFirstAttempt(IdRow name) {
+        if (name.outcome != null && mayFollowALanding(name.outcome)) {
+            name.closure = open.contains(name.key) ? Closure.open() : name.closure;
+            amended.add(name.key);
+            add(name);
+        }
+    }
+
+    private static boolean mayFollowALanding(TransactionOutcome loss) {
+        return loss.reason() == Reason.OTHER_ATTEMPT || loss.reason() == Reason.RESOLVED;
+    }
+
     private boolean hasLandedInTheCut(IdRow row) {
         return row.outcome != null && row.outcome.landed()
                 ? ledger.isKept(row.key, row.outcome)

@@ -270,7 +270,7 @@ public final class CallRouter {
         if (!request.getCluster().isEmpty() && !request.getCluster().equals(clusterName)) {
             throw new ApiException(
                     Status.Code.OUT_OF_RANGE,
-                    "that position is from another cluster, or from before a restore; scan the collection, and go on from the revision of the scan's first page");
+                    "that position is from another cluster, or from before a restore; scan the collection, and go on from the revision of the scan's first page, with this cluster's ID");
         }
         ToCollection.ListChanges asked = RequestMapper.changes(request);
         int waitMillis = RequestMapper.waitMillis(request.getWait());
