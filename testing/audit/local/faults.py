@@ -20,7 +20,7 @@ class Faults:
         """A fault lasts for up to `longest` seconds."""
         self.cluster, self.network, self.client, self.recorder = cluster, cluster.network, client, client.recorder
         self.random, self.longest = random.Random(seed), longest
-        self.ids, self.spoiled = {}, set()  # Each node's ID, and the nodes whose disks the present fault has swapped.
+        self.ids, self.spoiled = {}, set()  # Each node's ID, and the nodes that the present fault has spoiled or named.
 
     async def run(self, names, load):
         self.load = load
@@ -43,12 +43,12 @@ class Faults:
         self.recorder.write(stopped_by_themselves=self.cluster.stopped_by_themselves)
 
     async def answer_for_unlisted_nodes(self):
-        """Only with a short --replace-after may a cold start with a lost disk ask whether there are other nodes.
+        """A cold start with a lost disk or a named node asks whether there are other nodes.
 
         The order must hide no other wait. So the checker is told of each question, and while the directory has a
         leader the wait must end by itself.
         """
-        while any(option.startswith("--replace-after") for option in self.cluster.node_options):
+        while True:
             nodes, spoiled = list(self.client.in_use), self.spoiled
             replies = await asyncio.gather(*(self.client.call("status", {"groups": True}, node, 2, False) for node in nodes))
             asking, directory_is_led = [], False

@@ -10,7 +10,6 @@ LOSING_WRITES = ["lose_unsynced", "tear_unsynced", "storm", "storm_while_drainin
 ALL = [*LOSING_WRITES, "slow_links", "move", "proceed_without", "former_members"]
 STORM_STEPS = 6
 
-
 class FurtherFaults(FaultsAndMoves):
     async def lose_unsynced(self, torn=False):
         """A power cut of all five, which costs each what it had not synced."""
@@ -51,10 +50,12 @@ class FurtherFaults(FaultsAndMoves):
             done.append("power cut")
         if may_go_bad and self.random.random() < 0.6:
             self.cluster.rotten.add(node)
+            self.spoiled.add(node)
             done.append(rot.spoil(self.cluster.data(node), self.random))
         elif may_go_bad and self.cluster.data(node).exists():
             old = self.cluster.old_disk(node).exists()
             self.cluster.swap_disk(node, old)
+            self.spoiled.add(node)
             done.append("old" if old else "empty")
         return ", ".join(done) or "killed"
 
@@ -101,7 +102,7 @@ class FurtherFaults(FaultsAndMoves):
         return {"from": mover, "to": moved, "killed": victims}
 
     async def proceed_without(self):
-        """A power cut with two machines dead. One order ends the wait, and still holds after a second power cut."""
+        """A power cut with two machines dead. An order ends the wait, and a second power cut needs no names."""
         everyone = self.pick(5)
         dead, left = everyone[:2], everyone[2:]
         ids = [str(await self.id_of(node)) for node in dead]
@@ -115,6 +116,8 @@ class FurtherFaults(FaultsAndMoves):
             self.cluster.start(*left)
             await self.until_listening(*left)
             await asyncio.sleep(5)
+        self.spoiled.update(dead)
+        self.ids.update(zip(dead, map(int, ids)))
         await self.operate("proceed-without", *ids)
         await self.expect_commits(left, "an order to proceed")
         await self.cluster.kill(*left)

@@ -77,7 +77,8 @@ class ReplacedMemberTest {
         scene.cluster.switchOff();
         List.of(0, 1).forEach(node -> scene.cluster.host(node).machine.wipeDisk());
         List.of(voters).forEach(node -> scene.cluster.host(node).start());
-        scene.world.runFor(REPLACE_AFTER);
+        scene.ruleOutUnlistedNodes();
+        scene.world.runFor(A_WHILE);
         assertThat(scene.cluster.awaitedIds()).isEmpty();
         assertThat(scene.cluster.groupsWithALeader()).hasSize(3);
     }

@@ -19,7 +19,7 @@ class DeadMachineTest {
     private final LocalCluster nodes = cluster.nodes();
 
     @Test
-    void oneOrderOutlastsASecondPowerCutAndTheNodeCanThenBeReplaced() {
+    void aSecondPowerCutNeedsAnOrderWithNoNamesAndTheNodeCanThenBeReplaced() {
         try (Load load = new Load(cluster, 4)) {
             cluster.awaitFullStrength();
             cutThePower();
@@ -30,6 +30,13 @@ class DeadMachineTest {
             load.awaitMore(200);
 
             cutThePower();
+            Await.until(
+                    "they ask about other nodes",
+                    () -> landfall("status", "--cluster", cluster.addresses())
+                            .out()
+                            .contains("proceed-without --unlisted"));
+            landfall("proceed-without", "--unlisted", "--cluster", cluster.addresses())
+                    .succeeded();
             load.awaitMore(200);
 
             landfall("cluster", "replace", DEAD, "--dir", nodes.dir()).succeeded();

@@ -27,6 +27,7 @@ final class Disasters {
     private final Disks disks;
     private final Findings statusIsHonest;
     private final RandomGenerator random;
+    private volatile Set<Integer> spoiledIds = Set.of();
 
     Disasters(Run run, Nodes nodes, Placement placement, MajorityLosses losses, RandomGenerator random) {
         this.run = run;
@@ -46,6 +47,11 @@ final class Disasters {
                 new Fault("two_processes_of_one_node", this::runTwoProcesses));
     }
 
+    /// The nodes whose disks the latest of these episodes has swapped. Each begins with every disk sound.
+    Set<Integer> spoiledIds() {
+        return spoiledIds;
+    }
+
     /// The voters that keep their disks have missed the last commits. The lost disks turn up again later, and since
     /// the group could not serve meanwhile, they are as good as before.
     private void loseDisks(int count) {
@@ -60,6 +66,7 @@ final class Disasters {
         } else {
             nodes.kill(victims);
         }
+        spoiledIds = nodes.idsOf(victims);
         Map<Integer, Path> lost = new TreeMap<>();
         victims.forEach(node -> lost.put(node, disks.remove(node)));
         losses.during(stopped, () -> {
@@ -104,6 +111,7 @@ final class Disasters {
         LocalNode addresses = cluster.node(node);
         int second = cluster.addSpare();
         Runnable returnToMachine;
+        spoiledIds = nodes.idsOf(List.of(node));
         // While it counts as killed, either of its processes may stop.
         nodes.kill(List.of(node));
         cluster.launchWith(node, List.of("--listen", FIRST_MACHINE));

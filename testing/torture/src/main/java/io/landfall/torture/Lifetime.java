@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// The life of a cluster of 5 to 30 nodes under load. Episodes are drawn from a shuffled deck for half of the plan's
@@ -64,7 +65,7 @@ final class Lifetime {
                 .withNodeOptions("--replace-after", "20");
     }
 
-    void playByTheManual() {
+    void playByTheManual(UnlistedNodes unlisted) {
         underLoad(clients -> {
             var badDisks = new BadDisks(run, nodes, placement, losses, clients, random);
             List<Fault> overlaps = List.of(
@@ -72,24 +73,19 @@ final class Lifetime {
                     new Fault("outage_while_groups_move", () -> operator.moveGroupsDuring(outages::strikeAfter)),
                     new Fault("bad_disks_at_a_birth", () -> createDuring(clients, badDisks::spoilTwoAfter)),
                     new Fault("outage_at_a_birth", () -> createDuring(clients, outages::strikeAfter)));
-            var over = new AtomicBoolean();
-            try (var crowd = new Crowd()) {
-                var unlisted = new UnlistedNodes(run, nodes, badDisks);
-                crowd.start(() -> unlisted.answerUntil(over));
-                try {
-                    live(Stream.of(operator.all(), outages.all(), badDisks.all(), retired.all(random), overlaps)
-                            .flatMap(List::stream)
-                            .toList());
-                } finally {
-                    over.set(true);
-                }
-            }
+            unlisted.answerFor(() -> Stream.concat(badDisks.spoiledIds().stream(), outages.namedIds().stream())
+                    .collect(Collectors.toSet()));
+            live(Stream.of(operator.all(), outages.all(), badDisks.all(), retired.all(random), overlaps)
+                    .flatMap(List::stream)
+                    .toList());
         });
     }
 
-    void playDisasters() {
+    void playDisasters(UnlistedNodes unlisted) {
         var rot = new StoreRot(run, nodes, random);
-        List<Fault> disasters = new Disasters(run, nodes, placement, losses, random).all();
+        var deck = new Disasters(run, nodes, placement, losses, random);
+        List<Fault> disasters = deck.all();
+        unlisted.answerFor(deck::spoiledIds);
         underLoad(_ -> {
             rot.writeMarkers();
             live(Stream.of(disasters, disasters, operator.changesOfMembership(), retired.all(random))

@@ -62,6 +62,10 @@ final class Nodes {
         return cluster.members().stream().filter(node -> !dead.contains(node)).toList();
     }
 
+    Set<Integer> idsOf(List<Integer> some) {
+        return Set.copyOf(some.stream().map(node -> cluster.node(node).id()).toList());
+    }
+
     List<Integer> shuffled(RandomGenerator random) {
         var order = new ArrayList<>(all());
         Collections.shuffle(order, random);

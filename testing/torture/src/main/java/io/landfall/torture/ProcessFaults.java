@@ -8,11 +8,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 
 /// Kills, pauses and swapped disks.
@@ -25,7 +25,7 @@ final class ProcessFaults {
     private final LocalCluster cluster;
     private final RandomGenerator random;
     /// Nodes whose disk was swapped, until they are seen to have caught up.
-    private final Set<Integer> badDisks = new HashSet<>();
+    private final Set<Integer> badDisks = ConcurrentHashMap.newKeySet();
 
     private int copies;
 
@@ -52,6 +52,10 @@ final class ProcessFaults {
         faults.add(new Fault("old_disk_in_a_stale_majority", this::oldDiskInAStaleMajority));
         faults.add(new Fault("cold_start", this::coldStart));
         return faults;
+    }
+
+    Set<Integer> badDisks() {
+        return Set.copyOf(badDisks);
     }
 
     private void crash(int count) {

@@ -79,25 +79,28 @@ public enum Scenario {
         }
     }
 
-    void play(Run run, Nodes nodes) {
+    void play(Run run, Nodes nodes, UnlistedNodes unlisted) {
+        Function<RandomGenerator, List<TortureNemesis.Fault>> processes = random -> {
+            var faults = new ProcessFaults(run, nodes, random);
+            unlisted.answerFor(faults::badDisks);
+            return faults.all();
+        };
         Function<RandomGenerator, List<TortureNemesis.Fault>> network =
                 random -> new NetworkFaults(run, nodes, random).all();
         switch (this) {
-            case MIXED -> deal(run, random -> new ProcessFaults(run, nodes, random).all(), network);
+            case MIXED -> deal(run, processes, network);
             case BACKUPS -> {
                 try (var _ = new Backups(run, nodes)) {
                     deal(
                             run,
-                            random -> Stream.concat(
-                                            new ProcessFaults(run, nodes, random).all().stream(),
-                                            network.apply(random).stream())
+                            random -> Stream.concat(processes.apply(random).stream(), network.apply(random).stream())
                                     .toList());
                 }
             }
             case SIDE_LOADS -> {
                 SideLoads loads = new SideLoads(run);
                 try (var _ = loads.start()) {
-                    MIXED.play(run, nodes);
+                    MIXED.play(run, nodes, unlisted);
                 }
                 nodes.heal();
                 loads.judge();
@@ -107,8 +110,8 @@ public enum Scenario {
             case REPLACEMENTS -> deal(run, random -> new Replacements(run, nodes, random).all(), network);
             case RESIZING -> deal(run, random -> new Resizings(run, nodes, random).all(), network);
             case SICK_NODES -> new SickNodes(run, nodes).play();
-            case LIFETIME -> new Lifetime(run, nodes).playByTheManual();
-            case DISASTERS -> new Lifetime(run, nodes).playDisasters();
+            case LIFETIME -> new Lifetime(run, nodes).playByTheManual(unlisted);
+            case DISASTERS -> new Lifetime(run, nodes).playDisasters(unlisted);
             case HOSTILE_CLIENTS -> new HostileClients(run, nodes).play();
             case WRONG_CLOCKS -> new ClockSteps(run, nodes).play();
             case COORDINATOR_CRASH -> new CoordinatorCrash(run, nodes, CoordinatorCrash.Variant.KILLED).play();

@@ -39,9 +39,11 @@ public record Torture(TorturePlan plan, Path evidence, boolean keep, Consumer<St
             try (var run = new Run(plan, cluster.addresses(), scenario.conditions(), progress)) {
                 var nodes = new Nodes(run, cluster);
                 run.note(scenario + " with seed " + plan.seed());
-                scenario.play(run, nodes);
-                nodes.heal();
-                new Ending(run).finish();
+                try (var unlisted = new UnlistedNodes(run, nodes)) {
+                    scenario.play(run, nodes, unlisted);
+                    nodes.heal();
+                    new Ending(run).finish();
+                }
                 nodes.noticeExits();
                 scenario.playAfterCensus(run, nodes);
                 cluster.killAll();

@@ -20,6 +20,7 @@ final class TortureOutages {
     private final TortureOperator operator;
     private final Findings setAside;
     private final RandomGenerator random;
+    private volatile Set<Integer> namedIds = Set.of();
 
     TortureOutages(Run run, Nodes nodes, Placement placement, TortureOperator operator, RandomGenerator random) {
         this.run = run;
@@ -39,6 +40,11 @@ final class TortureOutages {
                 new Fault("planned_restart", this::restart),
                 new Fault("power_cut_in_a_cell", this::cutPowerInACell),
                 new Fault("power_cut_with_late_nodes", this::cutPowerAndProceed));
+    }
+
+    /// The nodes that the latest order has named, until the cluster is back at full strength.
+    Set<Integer> namedIds() {
+        return namedIds;
     }
 
     /// A crash or a power cut, whose victims are chosen beforehand so that it follows at once.
@@ -90,6 +96,7 @@ final class TortureOutages {
         nodes.cutPower(nodes.awake());
         nodes.start(nodes.all().stream().filter(node -> !late.contains(node)).toList());
         Crowd.sleepMillis(random.nextInt(1000, 5000));
+        namedIds = nodes.idsOf(late);
         String ids = late.stream().map(node -> "" + cluster.node(node).id()).collect(Collectors.joining(","));
         var _ = new Commands(run, nodes).run("proceed-without", ids, "--wait", 5);
         TortureNemesis.letItLast(random);
@@ -99,6 +106,7 @@ final class TortureOutages {
             bringBack(late);
         }
         placement.awaitFullStrength();
+        namedIds = Set.of();
         filesSetAside().forEach((node, files) -> {
             Set<Path> earlier = before.getOrDefault(node, Set.of());
             setAside.require(

@@ -7,37 +7,51 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
-/// With a short `--replace-after`, a cold start with a lost disk can ask whether the cluster has other nodes. This
-/// answers, but only under the manual's conditions, so that the order hides no other wait.
-final class UnlistedNodes {
+/// A cold start with a lost disk or a named node asks whether the cluster has other nodes. This answers, but only under
+/// the manual's conditions, so that the order hides no other wait.
+final class UnlistedNodes implements AutoCloseable {
     private static final int POLL_MILLIS = 2000;
 
     private final Run run;
     private final Nodes nodes;
-    private final BadDisks badDisks;
-    private final Findings hasCause;
+    private final Crowd crowd = new Crowd();
+    private final AtomicBoolean over = new AtomicBoolean();
 
-    UnlistedNodes(Run run, Nodes nodes, BadDisks badDisks) {
+    UnlistedNodes(Run run, Nodes nodes) {
         this.run = run;
         this.nodes = nodes;
-        this.badDisks = badDisks;
-        hasCause = run.promise("asks-with-cause", "A group asks about other nodes only if it has lost a disk.");
     }
 
-    void answerUntil(AtomicBoolean over) {
+    /// Answers from now until it is closed.
+    ///
+    /// @param badIds the nodes that a group may rightly count as lost disks at the moment
+    void answerFor(Supplier<Set<Integer>> badIds) {
+        Findings hasCause =
+                run.promise("asks-with-cause", "A group asks about other nodes only if it has lost a disk.");
+        crowd.start(() -> answerUntilClosed(badIds, hasCause));
+    }
+
+    @Override
+    public void close() {
+        over.set(true);
+        crowd.close();
+    }
+
+    private void answerUntilClosed(Supplier<Set<Integer>> badIds, Findings hasCause) {
         while (!over.get()) {
             // An episode may begin or end while the nodes are being asked.
-            Set<Integer> spoiled = new HashSet<>(badDisks.spoiledIds());
+            Set<Integer> spoiled = new HashSet<>(badIds.get());
             List<Health.Group> groups = run.watch().health().groups();
-            spoiled.addAll(badDisks.spoiledIds());
-            answer(groups, spoiled);
+            spoiled.addAll(badIds.get());
+            answer(groups, spoiled, hasCause);
             Crowd.sleepMillis(POLL_MILLIS);
         }
     }
 
     /// While the directory has a leader the wait must end by itself, so no order is given.
-    private void answer(List<Health.Group> groups, Set<Integer> spoiled) {
+    private void answer(List<Health.Group> groups, Set<Integer> spoiled, Findings hasCause) {
         List<Health.Group> asking = groups.stream()
                 .filter(group -> group.loss() == Loss.MAY_HAVE_MOVED)
                 .toList();

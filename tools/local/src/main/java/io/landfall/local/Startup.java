@@ -1,7 +1,10 @@
 package io.landfall.local;
 
+import io.grpc.StatusRuntimeException;
+import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
 import io.landfall.api.NodeStatus;
+import io.landfall.api.ProceedWithoutRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +46,33 @@ record Startup(ClusterFile file, NodeProcesses processes, Admins admins) {
                 processes.kill(List.of(node));
                 file.update(content -> content.with(node.asRetired()));
             } else if (node.index() < file.read().settings().nodes() || !mentions.isEmpty()) {
-                awaitServing(node.index());
+                await(node.index(), "serve", status -> {
+                    if (status.getWaitingForCount() > 0) {
+                        ruleOutUnlistedNodes();
+                    }
+                    return status.getState() == NodeStatus.State.SERVING;
+                });
+            }
+        }
+    }
+
+    /// A cold start with a lost disk asks whether the cluster has nodes that it does not list. `cluster.json` has them
+    /// all, and is on no node's disk.
+    private void ruleOutUnlistedNodes() {
+        List<String> members =
+                file.read().members().stream().map(LocalNode::api).toList();
+        Health health = Health.ask(admins, members);
+        boolean asks = health.groups().stream()
+                .anyMatch(
+                        group -> group.name().equals("directory/0") && group.loss() == GroupStatus.Loss.MAY_HAVE_MOVED);
+        if (!asks || !health.nodes().stream().map(NodeInfo::getApi).toList().containsAll(members)) {
+            return;
+        }
+        for (String address : health.reachable()) {
+            try {
+                var _ = admins.at(address).proceedWithout(ProceedWithoutRequest.getDefaultInstance());
+            } catch (StatusRuntimeException _) {
+                // If the others cannot go on without this one, they are still asking at the next look.
             }
         }
     }

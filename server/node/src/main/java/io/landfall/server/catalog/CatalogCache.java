@@ -197,8 +197,7 @@ public final class CatalogCache {
         return lastGrant != null && !contact.hasHadALease();
     }
 
-    /// Whether `init` has formed this process, which has yet to save a lease. Until one has, a power cut that costs a
-    /// disk needs an order, so the cluster is not ready.
+    /// Whether `init` has formed this process, which has yet to save a lease.
     public boolean owesFirstLease() {
         return owesFirstLease;
     }

@@ -27,10 +27,10 @@ final class ConfigurationSearch {
         worker = member.worker();
     }
 
-    /// @param tooManyWereAway whether voters may have been replaced without hearing of it. Then the silence of
-    ///     other nodes proves nothing, since the group may live on nodes that have joined since.
-    void advance(boolean tooManyWereAway) {
-        conclusive &= !tooManyWereAway || (found != null && found.byDirectory());
+    /// @param hasAnIntactMajority without one, the silence of other nodes proves nothing, since the group may live on
+    ///     nodes that have joined since
+    void advance(boolean hasAnIntactMajority) {
+        conclusive &= hasAnIntactMajority || (found != null && found.byDirectory());
         if (searching || conclusive || worker.now() < searchAgainAt) {
             return;
         }
@@ -41,7 +41,7 @@ final class ConfigurationSearch {
             searching = false;
             searchAgainAt = worker.now() + TimeoutTicks.HEARTBEAT;
             found = whereabouts;
-            conclusive = whereabouts.byDirectory() || !tooManyWereAway;
+            conclusive = whereabouts.byDirectory() || hasAnIntactMajority;
         });
     }
 

@@ -16,6 +16,7 @@ sealed interface ControlMessage {
 
     /// @param applied the last entry in the member's state, which is committed and may be ahead of its log
     /// @param lacks a log that holds all that the member has lost, or an empty one if it has lost nothing
+    /// @param intact whether it is trusted and its log has reached its floor, so that it has forgotten nothing
     /// @param lease its node's, which may have been replaced unawares once that has ended
     record Answer(
             long nonce,
@@ -27,6 +28,7 @@ sealed interface ControlMessage {
             LogEnd lacks,
             Configuration committed,
             Configuration latest,
+            boolean intact,
             Groups.Lease lease)
             implements ControlMessage {
         boolean lostData() {
@@ -79,7 +81,8 @@ sealed interface ControlMessage {
                 ValueCodec.writeEnd(out.writeBoolean(answer.trusted), answer.lacks.term(), answer.lacks.index());
                 ValueCodec.writeMembers(out, answer.committed);
                 ValueCodec.writeMembers(out, answer.latest);
-                out.writeLong(answer.lease.since())
+                out.writeBoolean(answer.intact)
+                        .writeLong(answer.lease.since())
                         .writeLong(answer.lease.allSince())
                         .writeLong(answer.lease.length())
                         .writeLong(answer.lease.shortSince())
@@ -131,6 +134,7 @@ sealed interface ControlMessage {
                         ValueCodec.readEnd(in),
                         ValueCodec.readMembers(in),
                         ValueCodec.readMembers(in),
+                        in.readBoolean(),
                         new Groups.Lease(
                                 in.readLong(),
                                 in.readLong(),

@@ -134,7 +134,17 @@ class OldDiskRuleTest {
             answer(List.of(2, 3, 4), BEST);
             LogEnd none = LogEnd.EMPTY;
             var empty = new ControlMessage.Answer(
-                    ask.nonce(), ask.round(), 0, none, none, false, none, members, members, Groups.Lease.ENDLESS);
+                    ask.nonce(),
+                    ask.round(),
+                    0,
+                    none,
+                    none,
+                    false,
+                    none,
+                    members,
+                    members,
+                    false,
+                    Groups.Lease.ENDLESS);
             group.tell(1, LATER_RUN, empty, Fences.NONE);
         }
         assertThat(group.status().waitingFor()).isEmpty();
@@ -229,6 +239,7 @@ class OldDiskRuleTest {
                     LogEnd.EMPTY,
                     members,
                     members,
+                    false,
                     Groups.Lease.ENDLESS);
             List.of(1, 2, 3).forEach(node -> group.tell(node, trusted));
         }
@@ -284,6 +295,7 @@ class OldDiskRuleTest {
                             LogEnd.EMPTY,
                             members,
                             members,
+                            false,
                             Groups.Lease.ENDLESS));
         }
         assertThat(group.status().blockage())
@@ -360,6 +372,7 @@ class OldDiskRuleTest {
                         LogEnd.EMPTY,
                         members,
                         members,
+                        false,
                         Groups.Lease.ENDLESS),
                 known));
     }

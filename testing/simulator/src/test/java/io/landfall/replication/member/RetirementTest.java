@@ -136,6 +136,7 @@ class RetirementTest {
                         LogEnd.EMPTY,
                         REMOVAL,
                         REMOVAL,
+                        false,
                         Groups.Lease.ENDLESS));
     }
 }
