@@ -75,8 +75,8 @@ final class MessageDispatcher implements Network.Receiver, MessageBus.Local {
             }
             case ToGateway.ShareCatalog asked -> catalog.share(gateway.bus(), letter.from(), asked.after());
             case ToGateway.SharedCatalog(ToGateway.Events events) -> catalog.takeInFrom(fromNode, events, loop);
-            case ToGateway.OtherCatalog(ToGateway.OtherHistory other) ->
-                catalog.compareWithPeer(gateway.bus(), letter.from().node(), other);
+            case ToGateway.OtherCatalog(ToGateway.OtherHistory other) -> catalog.compareWithPeer(gateway.bus(), other);
+            case ToGateway.Fork _ -> catalog.stopForAFork(gateway.bus());
             case ToGateway.Survey survey -> overviewCollector.asked(letter.from(), survey);
             case ToGateway.Surveyed findings ->
                 overviewCollector.answered(letter.from().call(), findings);

@@ -146,6 +146,11 @@ final class StatusCollector {
         if (isRetired(catalog.get())) {
             return new ApiException(Status.Code.UNAVAILABLE, "this node is retired: send the same call to another");
         }
+        if (catalog.isStoppingForAFork()) {
+            return new ApiException(
+                    Status.Code.UNAVAILABLE,
+                    "the cluster has two histories, and stops until its operator has chosen one");
+        }
         return groups.isFenced()
                 ? new ApiException(
                         Status.Code.UNAVAILABLE,

@@ -255,7 +255,7 @@ public final class Catalog {
         }
     }
 
-    /// Comes before the first event of each leader of the directory. See [CatalogHistory.Lineage].
+    /// Comes before the first event of each leader of the directory, so that two histories differ from their fork on.
     ///
     /// @param wallMillis when that leader was elected, by its own clock
     public record Term(long wallMillis) implements Event {}

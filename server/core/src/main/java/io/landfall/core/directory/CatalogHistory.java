@@ -16,7 +16,7 @@ import java.util.SequencedMap;
 /// The directory's events in order, with a digest of each prefix.
 ///
 /// Every copy is normally a prefix of the directory's own. That stops being so only after more bad disks than
-/// the directory survives. When two histories meet, their [Lineage] says whose nodes stop.
+/// the directory survives. When two histories meet, the nodes of both stop.
 ///
 /// No event is ever dropped, and a move repeats all of its group. So all but the latest are kept compressed.
 public final class CatalogHistory {
@@ -31,63 +31,6 @@ public final class CatalogHistory {
         }
     }
 
-    /// The latest terms that wrote a history, and how many events it has.
-    ///
-    /// A history that was taken up again from old disks goes on with a new term, in place of events that had been
-    /// committed. So at the fork, the true one either goes on within its term, or with a term that began earlier.
-    /// What either has done since does not matter.
-    public record Lineage(List<Start> terms, int events) {
-        /// A term takes at most 13 bytes, and a lineage goes in one message.
-        private static final int MOST_TERMS = 1_000_000;
-
-        public Lineage {
-            terms = List.copyOf(terms.subList(Math.max(0, terms.size() - MOST_TERMS), terms.size()));
-        }
-
-        /// @param version the number of events before that term's
-        public record Start(int version, long wallMillis) {}
-
-        /// Whether this history lacks events that the other had logged when the two parted. False of both, if one
-        /// no longer lists the term in which they did.
-        public boolean hasForgotten(Lineage other) {
-            if (Math.max(terms.size(), other.terms.size()) < MOST_TERMS) {
-                return losesAtTheFork(other);
-            }
-            Start first = startOrEnd(0).version > other.startOrEnd(0).version ? startOrEnd(0) : other.startOrEnd(0);
-            return terms.contains(first)
-                    && other.terms.contains(first)
-                    && since(first).losesAtTheFork(other.since(first));
-        }
-
-        private Lineage since(Start term) {
-            return new Lineage(terms.subList(terms.indexOf(term), terms.size()), events);
-        }
-
-        private boolean losesAtTheFork(Lineage other) {
-            int shared = 0;
-            while (shared < Math.min(terms.size(), other.terms.size())
-                    && terms.get(shared).equals(other.terms.get(shared))) {
-                shared++;
-            }
-            Start ours = startOrEnd(shared);
-            Start theirs = other.startOrEnd(shared);
-            return ours.version != theirs.version ? ours.version < theirs.version : ours.wallMillis > theirs.wallMillis;
-        }
-
-        private Start startOrEnd(int term) {
-            return term < terms.size() ? terms.get(term) : new Start(events, Long.MAX_VALUE);
-        }
-
-        public void write(Encoder out) {
-            out.list(terms, (start, to) -> to.number(start.version).fixed(start.wallMillis))
-                    .number(events);
-        }
-
-        public static Lineage read(Decoder in) {
-            return new Lineage(in.list(start -> new Start(start.integer(), start.fixed())), in.integer());
-        }
-    }
-
     private static final int MOST_OPENED = 4;
 
     /// By number, and the one that was used last is last.
@@ -97,8 +40,6 @@ public final class CatalogHistory {
     private final List<CatalogDelta.Packed> packed = new ArrayList<>();
     /// The events after those. It is never full.
     private CatalogDelta latest = new CatalogDelta(0);
-
-    private final List<Lineage.Start> terms = new ArrayList<>();
 
     public CatalogHistory(List<Catalog.Event> first) {
         this(SizeLimits.USUAL.eventsInAPage());
@@ -115,15 +56,11 @@ public final class CatalogHistory {
         copy.packed.addAll(packed);
         copy.latest = new CatalogDelta(latest.digestAfter(0));
         latest.eventsAfter(0).forEach(copy.latest::add);
-        copy.terms.addAll(terms);
         return copy;
     }
 
     public void add(List<? extends Catalog.Event> more) {
         for (Catalog.Event event : more) {
-            if (event instanceof Catalog.Term term) {
-                terms.add(new Lineage.Start(end().version, term.wallMillis()));
-            }
             latest.add(event);
             if (latest.size() == CatalogDelta.MOST_EVENTS) {
                 packed.add(latest.pack());
@@ -135,10 +72,6 @@ public final class CatalogHistory {
     public Position end() {
         return new Position(
                 packed.size() * CatalogDelta.MOST_EVENTS + latest.size(), latest.digestAfter(latest.size()));
-    }
-
-    public Lineage lineage() {
-        return new Lineage(terms, end().version);
     }
 
     public boolean leadsThrough(Position position) {

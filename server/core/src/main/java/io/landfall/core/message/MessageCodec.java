@@ -64,6 +64,7 @@ public final class MessageCodec {
                     ToGateway.ShareCatalog.class,
                     in -> new ToGateway.ShareCatalog(CatalogHistory.Position.read(in))),
             new Kind(38, ToGateway.OtherHistory.class, ToGateway.OtherHistory::read),
+            new Kind(63, ToGateway.Fork.class, _ -> new ToGateway.Fork()),
             new Kind(39, ToDirectory.Share.class, in -> new ToDirectory.Share(CatalogHistory.Position.read(in))),
             new Kind(40, ToGateway.SharedCatalog.class, in -> new ToGateway.SharedCatalog(ToGateway.Events.read(in))),
             new Kind(41, ToDirectory.Revoke.class, ToDirectory.Revoke::read),

@@ -3,8 +3,6 @@ package io.landfall.core.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.core.directory.Catalog.Group;
-import io.landfall.core.directory.Catalog.Term;
-import io.landfall.core.directory.CatalogHistory.Lineage;
 import io.landfall.core.wire.Encoder;
 import java.util.Collections;
 import java.util.List;
@@ -20,48 +18,6 @@ class CatalogHistoryTest {
         CatalogHistory other = new CatalogHistory(List.of(collection(2, "b"), collection(3, "c")));
         assertThat(other.after(one.end())).isEmpty();
         assertThat(one.after(new CatalogHistory(List.of()).end())).hasValue(List.of(collection(2, "a")));
-    }
-
-    @Test
-    void aHistoryThatCutsATermShortHasForgottenWhateverItsClockSaysAndHoweverLongItGrows() {
-        Lineage sound = lineage(new Term(50), collection(2, "a"), collection(3, "b"));
-        Lineage restored =
-                lineage(new Term(50), collection(2, "a"), new Term(1), collection(3, "c"), collection(4, "d"));
-        assertThat(restored.hasForgotten(sound)).isTrue();
-        assertThat(sound.hasForgotten(restored)).isFalse();
-    }
-
-    @Test
-    void ofTwoTermsThatBeginAtTheSamePlaceTheLaterHasForgottenTheEarlier() {
-        Lineage sound = lineage(new Term(50), collection(2, "a"), new Term(60), collection(3, "b"), new Term(99));
-        Lineage restored = lineage(new Term(50), collection(2, "a"), new Term(70), collection(3, "c"));
-        assertThat(restored.hasForgotten(sound)).isTrue();
-        assertThat(sound.hasForgotten(restored)).isFalse();
-    }
-
-    @Test
-    void aForkAfterMillionsOfTermsIsToldInOneMessageAndJudgedAlike() {
-        CatalogHistory sound = new CatalogHistory(List.of());
-        for (long term = 0; term < 1_600_000; term++) {
-            sound.add(List.of(new Term(term)));
-        }
-        CatalogHistory restored = sound.copy();
-        sound.add(List.of(collection(2, "a"), new Term(3_000_000)));
-        restored.add(List.of(new Term(2_000_000), new Term(2_000_001), new Term(2_000_002)));
-
-        Encoder message = new Encoder();
-        sound.lineage().write(message);
-        assertThat(message.size()).isLessThan(14 << 20);
-        assertThat(restored.lineage().hasForgotten(sound.lineage())).isTrue();
-        assertThat(sound.lineage().hasForgotten(restored.lineage())).isFalse();
-
-        Lineage ancient = lineage(new Term(0), new Term(1), collection(2, "a"));
-        assertThat(ancient.hasForgotten(sound.lineage())).isFalse();
-        assertThat(sound.lineage().hasForgotten(ancient)).isFalse();
-    }
-
-    private static Lineage lineage(Catalog.Event... events) {
-        return new CatalogHistory(List.of(events)).lineage();
     }
 
     @Test

@@ -83,7 +83,6 @@ class LongHistoryTest {
         assertThat(new ArrayList<>(listed)).isEqualTo(events.subList(7, 3000));
         copy.add(history.after(copy.end()).orElseThrow());
         assertThat(copy.end()).isEqualTo(history.end());
-        assertThat(copy.lineage()).isEqualTo(history.lineage());
     }
 
     /// Decoded, so that it shares no object with another, as when it comes from the network or the disk.

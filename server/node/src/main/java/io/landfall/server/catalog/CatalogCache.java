@@ -120,6 +120,7 @@ public final class CatalogCache {
         Collection<Catalog.Event> events = history.from(0);
         rivals = new SplitBrainGuard(this, history, platform);
         catalog = founded.with(events);
+        rivals.stopIfStoppedBefore();
         check.accept(catalog);
         saved = new SavedCatalog(self, platform.store(), contact, catalog.version());
         ties = new PlacementCounts(self);
@@ -141,7 +142,7 @@ public final class CatalogCache {
 
     /// Lets a node start again that has stopped for a rival history, until it next meets that. Call before it starts.
     public static CompletableFuture<Void> keepHistory(Store store) {
-        return SplitBrainGuard.forgetDefeat(store);
+        return SplitBrainGuard.keepHistory(store);
     }
 
     private static Catalog founded(NodeIdentity identity) {
@@ -298,8 +299,9 @@ public final class CatalogCache {
                         noteAnswered(run, via.loop());
                         asked.ifPresent(span -> lastGrant = new DirectoryLease.Grant(span, news.oldestLeaseMillis()));
                         refreshed.accept(catalog);
-                    } else if (answer instanceof ToGateway.OtherHistory other) {
-                        compareWithDirectory(via.bus(), other);
+                    } else if (answer instanceof ToGateway.OtherHistory) {
+                        // The directory cannot merely be behind a copy.
+                        stopForAFork(via.bus());
                         via.loop()
                                 .schedule(Math.max(0, deadlineNanos - via.loop().nanoTime()), timedOut);
                     } else {
@@ -347,16 +349,16 @@ public final class CatalogCache {
         }
     }
 
-    public synchronized void compareWithPeer(MessageBus bus, int peer, ToGateway.OtherHistory other) {
-        rivals.compareWithPeer(bus, peer, other);
+    public synchronized void compareWithPeer(MessageBus bus, ToGateway.OtherHistory other) {
+        rivals.compareWithPeer(bus, other);
     }
 
-    private synchronized void compareWithDirectory(MessageBus bus, ToGateway.OtherHistory other) {
-        rivals.compareWithDirectory(bus, other);
+    public synchronized void stopForAFork(MessageBus bus) {
+        rivals.stopForAFork(bus);
     }
 
-    private synchronized void repeatWarning(MessageBus bus) {
-        rivals.repeatWarning(bus);
+    public boolean isStoppingForAFork() {
+        return rivals.isStopping();
     }
 
     private synchronized void noteAnswered(long run, Loop loop) {
@@ -403,7 +405,6 @@ public final class CatalogCache {
 
     private void poll(Gateway own) {
         fetch(own);
-        repeatWarning(own.bus());
         own.loop().schedule(POLL_NANOS, () -> poll(own));
     }
 
@@ -467,7 +468,7 @@ public final class CatalogCache {
                 .orElseGet(() -> rivals.lacks(after));
     }
 
-    private synchronized CatalogHistory.Position position() {
+    synchronized CatalogHistory.Position position() {
         return history.end();
     }
 

@@ -1,7 +1,9 @@
 package io.landfall.server.catalog;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.landfall.core.directory.Catalog;
 import io.landfall.core.directory.CatalogHistory;
-import io.landfall.core.message.ReplyAddress;
 import io.landfall.core.message.ToGateway;
 import io.landfall.replication.loop.Halt;
 import io.landfall.server.common.Platform;
@@ -12,102 +14,88 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Decides what happens when two copies of the catalog follow different histories of the directory. The node whose
-/// history has forgotten events stops for good, and the other tells every node that it knows of.
+/// Stops every node once two copies of the catalog follow different histories of the directory. Either side may have
+/// confirmed writes that the other lacks, so only the operator can choose between them.
 ///
 /// Call with the lock of the [CatalogCache], which guards the history.
 final class SplitBrainGuard {
     private static final Logger LOG = LoggerFactory.getLogger(SplitBrainGuard.class);
     private static final byte[] STOPPED_ROW = {'x'};
-    /// One with each poll of the directory, for nodes that were slow to start.
-    private static final int WARNINGS = 12;
+    /// A node that has just started may still be connecting to its peers, so it tells them for two seconds.
+    private static final int NOTICES = 20;
+    private static final long NOTICE_NANOS = MILLISECONDS.toNanos(100);
 
     private final CatalogCache cache;
     private final CatalogHistory history;
     private final Platform platform;
-    private int warningsLeft;
-    private boolean stopping;
+    private volatile boolean stopping;
 
-    /// Stops the node if it has stopped for a rival history before.
     SplitBrainGuard(CatalogCache cache, CatalogHistory history, Platform platform) {
         this.cache = cache;
         this.history = history;
         this.platform = platform;
+    }
+
+    /// Call once the cache has its catalog.
+    void stopIfStoppedBefore() {
         if (platform.store().readNow(CatalogCache.ROWS, rows -> rows.get(Store.Table.STATE, STOPPED_ROW)) != null) {
-            throw hasLostEvents();
+            throw halt();
         }
     }
 
-    /// The operator may have restored the disks on purpose, or a clock was wrong, so the operator has the last word.
-    static CompletableFuture<Void> forgetDefeat(Store store) {
+    static CompletableFuture<Void> keepHistory(Store store) {
         return store.write(CatalogCache.ROWS, rows -> rows.delete(Store.Table.STATE, STOPPED_ROW))
                 .thenCompose(_ -> store.flush());
     }
 
-    /// The directory cannot be behind a copy. If it follows the false history, so may any node.
-    void compareWithDirectory(MessageBus bus, ToGateway.OtherHistory other) {
-        if (history.leadsThrough(other.end()) || other.lineage().hasForgotten(history.lineage())) {
-            warnEveryNode(bus);
-        } else {
-            stopForGood(bus, other);
-        }
-    }
-
     /// Two copies follow different histories only if neither leads through the other's end.
-    void compareWithPeer(MessageBus bus, int peer, ToGateway.OtherHistory other) {
-        if (other.asked().version() == 0 || !history.leadsThrough(other.asked()) || history.leadsThrough(other.end())) {
-            return;
-        }
-        if (history.lineage().hasForgotten(other.lineage())) {
-            stopForGood(bus, other);
-        } else if (other.lineage().hasForgotten(history.lineage())) {
-            bus.sendTo(peer, -1, new ReplyAddress(bus.self(), -1, 0), lacks(other.end()));
-            warnEveryNode(bus);
-        }
-    }
-
-    private void warnEveryNode(MessageBus bus) {
-        if (warningsLeft == 0) {
-            LOG.error(
-                    "Some nodes follow a directory that has lost events which this node knows, so their answers may have lacked confirmed writes. They will stop. See \"More than two bad disks\" in docs/operating/failures.md.");
-            cache.askEveryNode(bus);
-        }
-        warningsLeft = WARNINGS;
-    }
-
-    void repeatWarning(MessageBus bus) {
-        if (warningsLeft > 0) {
-            warningsLeft--;
-            cache.askEveryNode(bus);
+    void compareWithPeer(MessageBus bus, ToGateway.OtherHistory other) {
+        if (other.asked().version() > 0 && history.leadsThrough(other.asked()) && !history.leadsThrough(other.end())) {
+            stopForAFork(bus);
         }
     }
 
     ToGateway lacks(CatalogHistory.Position asked) {
-        return new ToGateway.OtherCatalog(new ToGateway.OtherHistory(asked, history.end(), history.lineage()));
+        return new ToGateway.OtherCatalog(new ToGateway.OtherHistory(asked, history.end()));
     }
 
-    /// Passes the evidence on, to those that follow either history. The reason is saved before the node stops, or a
-    /// supervisor's restart would have it answer again.
-    private void stopForGood(MessageBus bus, ToGateway.OtherHistory sound) {
+    /// Any thread may call.
+    boolean isStopping() {
+        return stopping;
+    }
+
+    /// The reason is saved before the node stops, or a supervisor's restart would have it answer again.
+    void stopForAFork(MessageBus bus) {
         if (stopping) {
             return;
         }
         stopping = true;
-        cache.sendToEveryNode(bus, new ToGateway.OtherCatalog(sound));
-        cache.sendToEveryNode(bus, lacks(sound.end()));
-        StoredRows.then(
-                platform.store()
-                        .write(CatalogCache.ROWS, rows -> rows.put(Store.Table.STATE, STOPPED_ROW, new byte[] {1}))
-                        .thenCompose(_ -> platform.store().flush()),
-                bus.loop(),
-                _ -> {
-                    throw hasLostEvents();
-                });
+        LOG.error("The cluster has two histories. This node refuses clients, tells its peers, and stops.");
+        CompletableFuture<Void> saved = platform.store()
+                .write(CatalogCache.ROWS, rows -> rows.put(Store.Table.STATE, STOPPED_ROW, new byte[] {1}))
+                .thenCompose(_ -> platform.store().flush());
+        tellEveryNode(
+                bus,
+                NOTICES,
+                () -> StoredRows.then(saved, bus.loop(), _ -> {
+                    throw halt();
+                }));
     }
 
-    private static Error hasLostEvents() {
+    private void tellEveryNode(MessageBus bus, int times, Runnable then) {
+        cache.sendToEveryNode(bus, new ToGateway.Fork());
+        bus.loop().schedule(NOTICE_NANOS, times == 1 ? then : () -> tellEveryNode(bus, times - 1, then));
+    }
+
+    private Error halt() {
+        Catalog own = cache.get();
         return Halt.because(
-                "it follows a directory that has lost events which other nodes know, so its answers may have lacked confirmed writes. Keep this data folder, and see \"More than two bad disks\" in docs/operating/failures.md",
+                "the cluster has two histories, and each may lack writes that the other confirmed. This node's has %d events (digest %016x), %d collections, and the directory on nodes %s. Keep this data folder, and choose one: see \"Two histories\" in docs/operating/failures.md"
+                        .formatted(
+                                cache.position().version(),
+                                cache.position().digest(),
+                                own.collections().size(),
+                                own.groups().get(Catalog.DIRECTORY).members()),
                 null);
     }
 }
