@@ -107,8 +107,8 @@ public final class LogReplay implements SharedLog.BlockReader {
         while (in.isReadable()) {
             RecordKind kind = RecordKind.read(in);
             int group = ValueCodec.readInt(in);
-            if (kind == RecordKind.RUN) {
-                lastRun = NodeIncarnation.Saved.read(in);
+            if (kind == RecordKind.RUN || kind == RecordKind.RUNS) {
+                lastRun = NodeIncarnation.Saved.read(kind, in);
                 continue;
             }
             if (kind == RecordKind.LEASE) {
@@ -125,7 +125,7 @@ public final class LogReplay implements SharedLog.BlockReader {
                 }
                 case HARD_STATE -> found.hardState = HardState.read(in);
                 case BASE, RESET -> found.base(ValueCodec.readPoint(in), kind == RecordKind.RESET, position);
-                case RUN, LEASE -> {}
+                case RUN, RUNS, LEASE -> {}
             }
         }
     }

@@ -31,15 +31,23 @@ public final class NodeIncarnation {
     /// What the log holds of its node's latest run.
     ///
     /// @param disks the numbers that the disk has had since it was last known to have forgotten anything
-    public record Saved(long run, List<Integer> disks) {
-        static final Saved NOTHING = new Saved(NONE, List.of());
+    /// @param earlier the latest runs that it has had since then, before this one
+    public record Saved(long run, List<Integer> disks, List<Long> earlier) {
+        static final Saved NOTHING = new Saved(NONE, List.of(), List.of());
+        private static final int MOST_EARLIER = 32;
 
-        static Saved read(ByteBuf in) {
-            return new Saved(in.readLong(), ValueCodec.readNodes(in));
+        static Saved read(RecordKind kind, ByteBuf in) {
+            long run = in.readLong();
+            List<Integer> disks = ValueCodec.readNodes(in);
+            int earlier = kind == RecordKind.RUNS ? ValueCodec.readCount(in) : 0;
+            return new Saved(
+                    run, disks, Stream.generate(in::readLong).limit(earlier).toList());
         }
 
         void write(ByteBuf out) {
-            ValueCodec.writeNodes(out.writeLong(run), disks);
+            ValueCodec.writeNodes(RecordKind.RUNS.begin(out, 0).writeLong(run), disks);
+            ValueCodec.writeInt(out, earlier.size());
+            earlier.forEach(out::writeLong);
         }
 
         /// A later run, in which the disk still holds all that it did.
@@ -48,7 +56,12 @@ public final class NodeIncarnation {
                     next,
                     Stream.concat(disks.stream(), Stream.of(diskOf(next)))
                             .distinct()
-                            .toList());
+                            .toList(),
+                    run == NONE
+                            ? List.of()
+                            : Stream.concat(Stream.of(run), earlier.stream())
+                                    .limit(MOST_EARLIER)
+                                    .toList());
         }
     }
 
@@ -153,6 +166,13 @@ public final class NodeIncarnation {
         return !current.disks.contains(diskOf(run));
     }
 
+    /// Whether that run was on this disk, with no sign since that anything was lost. The number alone would not do,
+    /// since an empty disk can draw that of an earlier one. A run of long ago counts as another disk's.
+    boolean isOnThisDisk(long run) {
+        Saved own = current;
+        return diskOf(run) == diskOf(own.run) && (run == own.run || own.earlier.contains(run));
+    }
+
     /// Peers must not record a run before the disk has, or a power cut would make the disk look older than it is.
     public boolean isRecorded(long run) {
         return recorded == run;
@@ -219,7 +239,7 @@ public final class NodeIncarnation {
     void write(LogWriter writer) {
         long run = current();
         LogBlock block = writer.begin();
-        current.write(RecordKind.RUN.begin(writer.bytes(), 0));
+        current.write(writer.bytes());
         block.whenDurable(() -> {
             log.forgetDamage();
             if (run == current()) {

@@ -82,7 +82,7 @@ public sealed interface RaftObservation {
                     List<Integer> voters = point.members().voters();
                     observer.accept(new Base(group, point.index(), point.term(), voters, kind == RecordKind.RESET));
                 }
-                case RUN -> NodeIncarnation.Saved.read(in);
+                case RUN, RUNS -> NodeIncarnation.Saved.read(kind, in);
                 case LEASE -> in.skipBytes(Long.BYTES);
             }
         }

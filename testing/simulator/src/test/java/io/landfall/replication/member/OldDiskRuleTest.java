@@ -30,6 +30,18 @@ class OldDiskRuleTest {
 
     private final ScriptedGroup group = new ScriptedGroup();
 
+    /// The birth names a run with the same disk number as the drawn one, and a lower count.
+    @Test
+    void anEmptyDiskThatDrawsTheNumberOfTheFoundersDiskHasStillLostData() {
+        ScriptedGroup emptied = new ScriptedGroup(drawn -> new Groups.Birth(
+                ScriptedGroup.FOUNDERS,
+                List.of(drawn - (1L << 43), OTHERS_RUN, OTHERS_RUN, OTHERS_RUN, OTHERS_RUN),
+                true));
+        emptied.runFor(Duration.ofSeconds(2));
+        emptied.tell(1, new ControlMessage.Ask(42, 0, true, ScriptedGroup.BIRTH, LogEnd.EMPTY));
+        assertThat(emptied.lastSent(ControlMessage.Answer.class).lostData()).isTrue();
+    }
+
     @Test
     void aColdStartWaitsForTheLastVoter() {
         answer(List.of(1, 2, 3), SHORTER);
@@ -52,6 +64,15 @@ class OldDiskRuleTest {
         confirmWith(BEST);
         assertThat(votesFor(TERM, BEST)).isFalse();
         assertThat(votesFor(TERM + 1, BEST)).isTrue();
+    }
+
+    @Test
+    void aConfirmedMemberBelowItsFloorDoesNotSayThatItIsIntact() {
+        confirmWith(BEST);
+        group.tell(1, new ControlMessage.Ask(42, 0, true, ScriptedGroup.BIRTH, LogEnd.EMPTY));
+        ControlMessage.Answer answer = group.lastSent(ControlMessage.Answer.class);
+        assertThat(answer.trusted()).isTrue();
+        assertThat(answer.intact()).isFalse();
     }
 
     @Test
