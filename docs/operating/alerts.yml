@@ -14,6 +14,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Some groups have no leader, so their bookings wait. See landfall status.
+      - alert: LandfallWritesMayBeLost
+        expr: landfall_loss_warning{file="COMMITTED-ENTRIES-DROPPED"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A group went on without entries that this node knows were committed. See landfall status.
+      - alert: LandfallLastEntriesDropped
+        expr: landfall_loss_warning{file="LAST-ENTRIES-DROPPED"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A group dropped the last entries of a named node. If a disk had been restored, writes may be lost.
       - alert: LandfallPartialOutcome
         expr: sum(increase(landfall_outcomes_total{outcome="partial"}[15m])) > 0
         labels: {severity: warning}

@@ -25,6 +25,28 @@ tests:
               summary: Some groups have no leader, so their bookings wait. See landfall status.
   - interval: 1m
     input_series:
+      - {series: 'landfall_loss_warning{job="landfall",instance="a",file="COMMITTED-ENTRIES-DROPPED"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: LandfallWritesMayBeLost, eval_time: 10m}
+      - alertname: LandfallWritesMayBeLost
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: "landfall", instance: "a", file: "COMMITTED-ENTRIES-DROPPED", severity: "critical"}
+            exp_annotations:
+              summary: A group went on without entries that this node knows were committed. See landfall status.
+  - interval: 1m
+    input_series:
+      - {series: 'landfall_loss_warning{job="landfall",instance="a",file="LAST-ENTRIES-DROPPED"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {alertname: LandfallLastEntriesDropped, eval_time: 10m}
+      - alertname: LandfallLastEntriesDropped
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {job: "landfall", instance: "a", file: "LAST-ENTRIES-DROPPED", severity: "warning"}
+            exp_annotations:
+              summary: A group dropped the last entries of a named node. If a disk had been restored, writes may be lost.
+  - interval: 1m
+    input_series:
       - {series: 'landfall_outcomes_total{job="landfall",instance="a",outcome="partial"}', values: 0x15 1x15}
     alert_rule_test:
       - {alertname: LandfallPartialOutcome, eval_time: 10m}

@@ -44,9 +44,10 @@ class SickNodeStatusTest {
 
     @Test
     void aCopyThatItsGroupMayLackIsAWarning() {
-        StatusReport report = ifNodeOne(status -> status.putCounters("copies_unmatched", 1));
+        StatusReport report = ifNodeOne(status -> status.addLossWarnings("COMMITTED-ENTRIES-DROPPED"));
 
-        assertThat(report.text()).contains("Confirmed writes may be lost", "set-aside/");
+        assertThat(report.text())
+                .contains("Confirmed writes may be lost", "set-aside/", "delete COMMITTED-ENTRIES-DROPPED");
     }
 
     @Test

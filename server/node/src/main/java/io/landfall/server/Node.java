@@ -112,7 +112,7 @@ public final class Node implements NodeService {
                 ? SoloGroups.start(
                         first.loop(),
                         platform.log(),
-                        new StateStoreAdapter(platform.store(), catalog),
+                        new StateStoreAdapter(platform.store(), catalog, platform.warnings()),
                         members,
                         settings.raft().checkpointBytes())
                 : RaftGroups.start(
@@ -121,7 +121,7 @@ public final class Node implements NodeService {
                         platform.loops(),
                         platform.network(),
                         platform.log(),
-                        new StateStoreAdapter(platform.store(), catalog),
+                        new StateStoreAdapter(platform.store(), catalog, platform.warnings()),
                         members,
                         settings.raft(),
                         platform.random(),
@@ -147,7 +147,7 @@ public final class Node implements NodeService {
                 new RequestMapper(settings, clusterClock, platform.random().nextInt()),
                 ClusterIdentity.of(identity),
                 () -> groups.isShunned() || groups.isOutOfTouch());
-        report = new StatusCollector(identity, catalog, groups, members, meters);
+        report = new StatusCollector(identity, catalog, groups, members, meters, platform.warnings());
         backups =
                 new BackupCalls(gateways, catalog, ClusterIdentity.of(identity).peerName());
         reporter.start();

@@ -1,8 +1,10 @@
 package io.landfall.server;
 
 import io.landfall.core.runtime.Replica;
+import io.landfall.replication.LossWarning;
 import io.landfall.replication.StateStore;
 import io.landfall.server.catalog.CatalogCache;
+import io.landfall.server.common.LossWarnings;
 import io.landfall.storage.Store;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,8 +13,10 @@ import java.util.concurrent.CompletableFuture;
 final class StateStoreAdapter implements StateStore {
     private final Store store;
     private final CatalogCache catalog;
+    private final LossWarnings warnings;
 
-    StateStoreAdapter(Store store, CatalogCache catalog) {
+    StateStoreAdapter(Store store, CatalogCache catalog, LossWarnings warnings) {
+        this.warnings = warnings;
         this.catalog = catalog;
         this.store = store;
     }
@@ -47,6 +51,11 @@ final class StateStoreAdapter implements StateStore {
     public CompletableFuture<Optional<Import>> salvage(int group, long leastIndex) {
         return store.salvage(group, Replica.APPLIED_ROW.array(), row -> Replica.appliedIndex(row) >= leastIndex)
                 .thenApply(rows -> rows.map(Imported::new));
+    }
+
+    @Override
+    public void warn(LossWarning warning) {
+        warnings.raise(warning);
     }
 
     @Override

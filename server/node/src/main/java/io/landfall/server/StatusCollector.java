@@ -9,10 +9,12 @@ import io.landfall.api.NodeStatus;
 import io.landfall.core.directory.Catalog;
 import io.landfall.core.runtime.OldestLock;
 import io.landfall.replication.Groups;
+import io.landfall.replication.LossWarning;
 import io.landfall.server.calls.LockAdvice;
 import io.landfall.server.catalog.CatalogCache;
 import io.landfall.server.common.ApiException;
 import io.landfall.server.common.ClusterIdentity;
+import io.landfall.server.common.LossWarnings;
 import io.landfall.server.common.NodeIdentity;
 import io.landfall.server.common.NodeInfos;
 import io.landfall.server.group.LocalGroups;
@@ -34,10 +36,17 @@ final class StatusCollector {
     private final Groups groups;
     private final LocalGroups members;
     private final MetricsCollector meters;
+    private final LossWarnings warnings;
     private volatile @Nullable Digest digest;
 
     StatusCollector(
-            NodeIdentity identity, CatalogCache catalog, Groups groups, LocalGroups members, MetricsCollector meters) {
+            NodeIdentity identity,
+            CatalogCache catalog,
+            Groups groups,
+            LocalGroups members,
+            MetricsCollector meters,
+            LossWarnings warnings) {
+        this.warnings = warnings;
         this.meters = meters;
         this.identity = identity;
         this.catalog = catalog;
@@ -56,6 +65,9 @@ final class StatusCollector {
                             .setOpenParts(open.parts())
                             .setBackedUpMillis(members.backedUpMillis())
                             .setSlowLog(groups.hasSlowLog())
+                            .addAllLossWarnings(warnings.raised().stream()
+                                    .map(LossWarning::file)
+                                    .toList())
                             .putAllCounters(groups.counters());
                     groups.shunnedFor()
                             .ifPresent(symptom ->

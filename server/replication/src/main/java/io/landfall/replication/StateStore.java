@@ -27,6 +27,9 @@ public interface StateStore {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 
+    /// Returns once the warning is durable. Only the first of a kind waits for the disk.
+    void warn(LossWarning warning);
+
     /// Stands for the read or write that has been under way the longest, and is 0 if there is none. It stays the
     /// same only while that one hangs.
     default long oldestTask() {

@@ -14,6 +14,7 @@ import io.landfall.server.common.NodeSettings;
 import io.landfall.server.common.Platform;
 import io.landfall.server.process.DataFolder;
 import io.landfall.server.process.IdentityResolver;
+import io.landfall.server.process.LossWarningFiles;
 import io.landfall.server.process.NodeStartup;
 import io.landfall.simulator.world.SimulatedFolder;
 import io.landfall.simulator.world.SimulatedProcess;
@@ -139,6 +140,7 @@ final class SimulatedNode implements NodeStartup.Parts {
                 process.network(),
                 log,
                 store,
+                new LossWarningFiles(SimulatedFolder.ROOT, process.folder()),
                 process::wallMicros,
                 () -> process.loops().getFirst().nanoTime() - startNanos,
                 process.random(),

@@ -1,6 +1,7 @@
 package io.landfall.server.api;
 
 import io.landfall.api.NodeStatus;
+import io.landfall.replication.LossWarning;
 import io.landfall.replication.health.Symptom;
 import io.landfall.server.metrics.LatencyPhase;
 import io.landfall.server.metrics.MetricsSnapshot;
@@ -164,6 +165,11 @@ final class PrometheusMetrics {
             symptoms.put(symptom.label(), symptom.label().equals(status.getShunned()) ? 1L : 0L);
         }
         gauges("shunned", "1 for the reason why this node is shunned, if it is.", "reason", symptoms);
+        Map<String, Long> warnings = new HashMap<>();
+        for (LossWarning warning : LossWarning.values()) {
+            warnings.put(warning.file(), status.getLossWarningsList().contains(warning.file()) ? 1L : 0L);
+        }
+        gauges("loss_warning", "1 while that file in its data folder warns of lost writes.", "file", warnings);
         gauge("collections", "Collections in the cluster.", status.getCollections());
         all.metricSnapshot(InfoSnapshot.builder()
                 .name("landfall_build")

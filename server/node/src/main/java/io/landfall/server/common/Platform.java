@@ -24,6 +24,7 @@ public record Platform(
         Network network,
         SharedLog log,
         Store store,
+        LossWarnings warnings,
         LongSupplier wallMicros,
         LongSupplier upNanos,
         RandomGenerator random,

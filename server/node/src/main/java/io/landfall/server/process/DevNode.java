@@ -111,6 +111,7 @@ final class DevNode implements Backend {
                 new NoPeers(),
                 log,
                 store,
+                new LossWarningFiles(folder.root(), new FileTree.Local()),
                 () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                 () -> System.nanoTime() - startNanos,
                 new SecureRandom(),

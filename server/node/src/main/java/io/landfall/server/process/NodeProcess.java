@@ -238,6 +238,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                 network,
                 log,
                 store,
+                new LossWarningFiles(folder.root(), new FileTree.Local()),
                 wallMicros,
                 () -> System.nanoTime() - startNanos,
                 new SecureRandom(),

@@ -274,11 +274,15 @@ final class MicroRaftAdapter
     /// entries would replace its last copy as they do any uncommitted entry.
     private boolean mustKeepACopyBefore(AppendEntriesRequest append) {
         LogIndex own = log.index();
-        return member.recovery().mayHoldWhatAnOrderLost(append.getTerm())
+        boolean pauses = member.recovery().mayHoldWhatAnOrderLost(append.getTerm())
                 && append.getLogEntries().stream()
                         .anyMatch(entry ->
                                 own.covers(entry.getIndex()) && own.termAt(entry.getIndex()) != entry.getTerm())
                 && member.pausesToKeepACopy(append.getTerm(), "the leader replaces its last entries");
+        if (pauses) {
+            member.recovery().warnOfDropping(member.uncommitted());
+        }
+        return pauses;
     }
 
     void tick() {

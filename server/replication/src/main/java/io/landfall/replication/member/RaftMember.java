@@ -425,7 +425,7 @@ final class RaftMember {
             installed.run();
         });
         if (recovery.mayHoldWhatAnOrderLost(point.term())) {
-            recovery.warnIfUnmatched();
+            recovery.warnIfUnmatched(tail);
             keepCopy(tail, "a snapshot replaces it", replace);
         } else {
             replace.run();

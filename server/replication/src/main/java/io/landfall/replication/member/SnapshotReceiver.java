@@ -36,7 +36,9 @@ final class SnapshotReceiver {
             return;
         }
         if (member.machine().appliedIndex() >= oldest.index()) {
-            if (!member.pausesToKeepACopy(oldest.term(), "its log is replaced")) {
+            if (member.pausesToKeepACopy(oldest.term(), "its log is replaced")) {
+                member.recovery().warnIfUnmatched(member.uncommitted());
+            } else {
                 useOwnState(oldest, offer.term());
             }
         } else if (worker.copySlots().take()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.replication.Groups;
 import io.landfall.replication.Leadership;
+import io.landfall.replication.LossWarning;
 import io.landfall.replication.RaftGroups;
 import io.landfall.replication.RaftSettings;
 import io.landfall.replication.StateMachine;
@@ -328,6 +329,9 @@ final class ScriptedGroup {
     private final class Stateless implements StateMachine, StateStore {
         private long applied = savedState.index();
         private int appliedTerm = savedState.term();
+
+        @Override
+        public void warn(LossWarning warning) {}
 
         @Override
         public CompletableFuture<Void> flush() {

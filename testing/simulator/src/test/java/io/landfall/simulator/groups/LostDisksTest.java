@@ -5,6 +5,7 @@ import static io.landfall.replication.Groups.Blockage.Cause.MOST_LOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.landfall.replication.Groups;
+import io.landfall.replication.LossWarning;
 import io.landfall.replication.RaftSettings;
 import io.landfall.simulator.world.Machine;
 import java.time.Duration;
@@ -14,6 +15,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// More disks go bad than a group can survive. It then refuses work, says why, and destroys nothing.
 class LostDisksTest {
@@ -269,19 +272,67 @@ class LostDisksTest {
         replaceTheNamedNodeAndStartIt();
         assertThat(cluster.setAside).containsExactly(new Cluster.SetAside(4, 0));
         assertThat(cluster.count("copies_unmatched")).isOne();
+        assertThat(cluster.warnings).containsExactly(LossWarning.COMMITTED_ENTRIES);
     }
 
     /// No later entry has told its disk that the write is committed, so the leader's entries show no fork.
     @Test
     void aNamedNodeKeepsItsCopyBeforeALeaderReplacesItsLastEntry() {
-        loseWritesByAnOrder(() -> {
-            long before = cluster.truth(0).acknowledged();
-            cluster.world.runUntil(() -> cluster.truth(0).acknowledged() > before, A_WHILE);
-        });
+        loseWritesByAnOrder(this::awaitOneWrite);
         cluster.boot(4);
         cluster.awaitConvergence();
         assertThat(cluster.count("forks_found")).as("the scene").isZero();
         assertThat(cluster.setAside).containsExactly(new Cluster.SetAside(4, 0));
+        assertThat(cluster.warnings).containsExactly(LossWarning.LAST_ENTRIES);
+    }
+
+    @Test
+    void aNamedNodeThatWasReplacedWarnsOfItsLastEntry() {
+        loseWritesByAnOrder(this::awaitOneWrite);
+        replaceTheNamedNodeAndStartIt();
+        assertThat(cluster.warnings).containsExactly(LossWarning.LAST_ENTRIES);
+    }
+
+    /// Both orders leap from the same entry, and the seed decides which to the higher term.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aSecondOrderOnDisksFromBeforeTheFirstDoesNotHideItsLoss(int seed) {
+        cluster = new Cluster(seed, 1, RaftSettings.tiny());
+        settle();
+        ALL.forEach(node -> cluster.machine(node).losePower());
+        long kept = cluster.truth(0).last();
+        List<Machine.Image> old =
+                ALL.stream().map(node -> cluster.machine(node).copyDisk()).toList();
+        goOnWithout(3);
+        IntStream.range(0, 30).forEach(_ -> cluster.awaitWrites(A_WHILE));
+        // The judge can excuse only entries that it has seen applied.
+        cluster.loaded = false;
+        cluster.world.runFor(Duration.ofSeconds(1));
+        cluster.loaded = true;
+
+        ALL.forEach(node -> cluster.machine(node).losePower());
+        List.of(0, 1, 2).forEach(node -> cluster.machine(node).restoreDisk(old.get(node)));
+        List<Long> lost = cluster.truth(0).forgetAfter(kept);
+        goOnWithout(4);
+        IntStream.range(0, 60).forEach(_ -> cluster.awaitWrites(A_WHILE));
+        // Only now, since both histories begin with the same empty entries.
+        cluster.truth(0).allowAgain(lost);
+        replaceTheNamedNodeAndStartIt();
+
+        assertThat(cluster.setAside).containsExactly(new Cluster.SetAside(4, 0));
+        assertThat(cluster.warnings).containsExactly(LossWarning.COMMITTED_ENTRIES);
+    }
+
+    private void goOnWithout(int named) {
+        List<Integer> others = ALL.stream().filter(node -> node != named).toList();
+        others.forEach(cluster::boot);
+        others.forEach(node -> cluster.node(node).proceedWithout(Set.of(named)));
+        cluster.awaitWrites(A_WHILE);
+    }
+
+    private void awaitOneWrite() {
+        long before = cluster.truth(0).acknowledged();
+        cluster.world.runUntil(() -> cluster.truth(0).acknowledged() > before, A_WHILE);
     }
 
     /// Nodes 0, 1 and 4 take the writes. The first two come back with older disks, and the order names the third.

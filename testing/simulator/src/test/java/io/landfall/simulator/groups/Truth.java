@@ -33,10 +33,20 @@ final class Truth {
 
     /// For a scene that loses the later entries on purpose. A member that still has them may apply them again.
     void allowLossAfter(long index) {
+        allowAgain(forgetAfter(index));
+    }
+
+    /// Returns the hashes of the later entries.
+    List<Long> forgetAfter(long index) {
         List<Long> after = hashes.subList((int) index + 1, hashes.size());
-        lost.addAll(after);
+        List<Long> forgotten = List.copyOf(after);
         after.clear();
         acknowledged = index;
+        return forgotten;
+    }
+
+    void allowAgain(List<Long> forgotten) {
+        lost.addAll(forgotten);
     }
 
     void leads(int term, Object leadership) {
