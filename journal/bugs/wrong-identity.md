@@ -71,4 +71,4 @@ A retired node's address may still be taken. To stale peers that is a retired no
 
 **Tests.** In `NewAddressesTest`, the expected failure now passes, and the two tests of the refusals failed before.
 
-**Cost.** Two nodes can no longer swap their peer addresses: one takes another port. Stable names over changing IP addresses are as before. An address that changed hands under an earlier build stays where it is, with the old risk for disks from before that change.
+**Cost.** Two nodes can no longer swap their peer addresses: one takes another port. Stable names over changing IP addresses are as before. An address that changed hands under an earlier build was [left at first](address-changed-hands-before-an-upgrade.md).

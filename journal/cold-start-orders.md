@@ -1,0 +1,51 @@
+# Which cold starts need an order
+
+**The problem.** Members that a group has left can start it again as it once was, and deny confirmed writes. [Leases and witnesses](bugs/former-cluster.md) narrowed that through fourteen fixes, and in eight of those a former cluster could still start.
+We had written that [no fix exists](former-cluster-limits.md) for what was left. That proof takes for granted that a power cut must end with no command. The job asks only that a commit survives the loss of a minority, so we had kept the wrong promise.
+
+It is also wider than we had said. A reviewer showed it on nine real nodes with no power cut, 2 of 2: two former members were only killed, the four newer nodes only paused, and three nodes rebooted from copies, one of them a present member.
+`status` said "It can take 2 more failures". So an order whenever no node has its note would not close it. The rule must count the members that have forgotten nothing.
+
+## Two designs
+
+Call a voter *intact* if it was confirmed in its node's present run, and its log has reached its floor. A change of members is committed on a majority, so one of any intact majority knows of it.
+Without one, only memory outside the group can tell: the directory for a collection, and the operator for the directory. No clock is involved.
+
+**A gate** ([cold-start-gate.patch](experiments/former-cluster/cold-start-gate.patch)). With no intact majority, the directory waits for all its members and then for an order, and every other group waits for the directory.
+The order carries the operator's list of nodes, and is refused unless that equals the cluster's own. A timer can repeat it with a list from the name server or the orchestrator, so an ordinary power cut still needs nobody.
+The list must not be on a node's disk, which is restored with the rest. A bare confirmation would end up in a start script, and protect nothing. The patch has neither the list nor the floor.
+
+**Kept witnesses** ([kept-witnesses.patch](experiments/former-cluster/kept-witnesses.patch)). Only a cold start with a lost disk asks. The witnesses of a move stay until every node that missed it has caught up or is retired, with no lease.
+The hope was that a former cluster would then take three bad disks of present members.
+
+Both patches apply to `25a6fc9a`.
+
+| | Before | The gate | Kept witnesses |
+| --- | --- | --- | --- |
+| Forks in 120 former-member seeds, with any number of restored disks and at most two of present members | 7 | 0, with the witnesses switched off | 4, all with retired machines' data |
+| Three restored disks on real nodes | write lost, 2 of 2 | not run; waits in the simulator | write lost, 2 of 2; and 3 of 4 once the dead were retired |
+| Usual seeds, of 120, that asked for an order | 13 | 52 | 20, and 3 hung until a dead node was retired |
+| Five deaths, 20 minutes apart, each with a spare | serves | serves | the fifth stops every group, 3 of 3 |
+| A full power cut with sound disks | by itself | an order | by itself |
+| Three of the directory's containers lose `/dev/shm` together | by itself | an order | by itself |
+| Code that could go, by estimate | | 700 lines and two models | half of that |
+
+The hope was false. Witnesses keep a disk from being emptied, which asking already catches. They cannot keep it from being restored, so they only move the loss outside the promise.
+
+## What we chose
+
+The gate, since it saves writes that kept witnesses lose. It comes in three steps, because without the list its order is blind.
+
+1. **Built.** A cold start that knows of a lost disk or a named node always asks, unless a majority is intact or the directory answers. That closed [an order that came back](bugs/order-comes-back-with-a-disk.md) and [two ways round the leases](bugs/leases-let-empty-disks-through.md).
+   [Both sides of a fork stop](bugs/fork-stops-the-wrong-side.md), and [a warning of lost writes stays](bugs/warning-of-loss-is-missing.md).
+2. **Not built.** The same with no lost disk, which is the shortcut in `RecoveryProbe.rulesOutASuccessor` and `blockage`. It needs the command with the list, its timer in the manual's deployment, and that command in every fault test that cuts the power.
+   Until then three restored disks can start a former cluster.
+3. **Not built.** Delete the leases and witnesses, once the rule has a model. Since step 1 no cold start reads a lease, though nodes still save and send theirs, and moves still keep witnesses.
+
+**The cost of step 1.** These starts used to end by themselves, and now need `proceed-without --unlisted`:
+
+- Three or more of the directory's five are rebooted or bad at once, and one of them is known to have lost data. Before, one such disk passed within ten minutes, and two within 30 s.
+- The same while a named node has neither returned nor been replaced. Before, one order lasted for good.
+- The same in any other group, while the directory has no leader.
+
+**What no design closes:** an order with a false list, a write whose three holders were all rolled back, a disk that lies about fsync, and a machine whose memory is restored with its disk.
