@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The cluster's nodes and groups at one version. It is the sum of the directory's events, which every node caches.
@@ -272,8 +273,8 @@ public final class Catalog {
     private final Map<Integer, Long> runs = new HashMap<>();
     private final Map<Integer, Ordered> drainOrders = new HashMap<>();
     private final Map<Integer, Integer> heaps = new HashMap<>();
-    /// Every peer address that has been on record, with the last node that had it.
-    private final Map<String, Integer> peerOwners = new HashMap<>();
+    /// Every peer address that has been on record, with the nodes that have had it.
+    private final Map<String, List<Integer>> peerOwners = new HashMap<>();
 
     private final PendingMoves moves = new PendingMoves();
     private Retention retention = Retention.EVERYTHING;
@@ -345,7 +346,12 @@ public final class Catalog {
                 case Revocation revocation -> next.revokedTokens.add(revocation.tokenId);
                 case Node node -> {
                     set(next.nodes, node.id, node);
-                    next.peerOwners.put(node.peer, node.id);
+                    next.peerOwners.merge(
+                            node.peer,
+                            List.of(node.id),
+                            (before, now) -> Stream.concat(before.stream(), now.stream())
+                                    .distinct()
+                                    .toList());
                 }
                 case Term _ -> {}
                 case Homes homes -> {
@@ -406,15 +412,33 @@ public final class Catalog {
     /// The node that has or once had that peer address, unless it is retired. No other node may take the address.
     /// An empty node is known only by it, and peers that missed the change would give that one the owner's ID.
     public Optional<Node> ownerOfPeer(String peer) {
-        return Optional.ofNullable(peerOwners.get(peer)).map(nodes::get).filter(node -> !node.retired());
+        return ownersOfPeer(peer).findFirst();
     }
 
-    /// The node whose claim keeps this one from moving to that peer address.
+    /// The node whose claim keeps this one from running at that peer address.
+    ///
+    /// An earlier build let nodes take each other's addresses. Those must leave too, but only two at a time:
+    /// the rest keep the directory running, and stay where those that move can find them.
     public Optional<Node> rivalForPeer(int node, String peer) {
-        return ownerOfPeer(peer)
-                .filter(owner -> owner.id != node
-                        && node < nodes.size()
-                        && !nodes.get(node).peer.equals(peer));
+        boolean mayStay = node >= nodes.size() || (nodes.get(node).peer.equals(peer) && !isDueToMove(node));
+        return mayStay ? Optional.empty() : otherOwner(node, peer);
+    }
+
+    private boolean isDueToMove(int node) {
+        return isAtAnothersAddress(nodes.get(node))
+                && nodes.stream().filter(this::isAtAnothersAddress).limit(2).anyMatch(due -> due.id == node);
+    }
+
+    private boolean isAtAnothersAddress(Node node) {
+        return !node.retired() && otherOwner(node.id, node.peer).isPresent();
+    }
+
+    private Optional<Node> otherOwner(int node, String peer) {
+        return ownersOfPeer(peer).filter(owner -> owner.id != node).findFirst();
+    }
+
+    private Stream<Node> ownersOfPeer(String peer) {
+        return peerOwners.getOrDefault(peer, List.of()).stream().map(nodes::get).filter(node -> !node.retired());
     }
 
     public List<Group> groups() {

@@ -315,13 +315,14 @@ public final class CatalogCache {
     private void stopAtAnothersAddress() {
         String peer = platform.self().getPeer();
         if (catalog.rivalForPeer(self, peer).orElse(null) instanceof Catalog.Node owner) {
+            String recorded = catalog.nodes().get(self).peer();
             throw Halt.andStayDown(
-                    "it is node %d, and %s is or was the address of node %d, which keeps it until it is retired. Keep the data folder, and start it with --peer %s, or with an address that no other node has had"
+                    "it is node %d, and %s is or was the address of node %d, which keeps it until it is retired. Keep the data folder, and start it with %sa --peer that no other node has had"
                             .formatted(
                                     self,
                                     peer,
                                     owner.id(),
-                                    catalog.nodes().get(self).peer()));
+recorded.equals(peer) ? "" : "--peer " + recorded + ", or with "));
         }
     }
 
