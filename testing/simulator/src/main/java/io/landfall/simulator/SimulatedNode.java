@@ -50,7 +50,7 @@ final class SimulatedNode implements NodeStartup.Parts {
         this.self = self;
         this.settings = settings;
         drawnRun = NodeIncarnation.draw(process.random());
-        identityResolver = new IdentityResolver(self, null);
+        identityResolver = new IdentityResolver(self, drawnRun, null);
         try {
             startup = new NodeStartup(new DataFolder(SimulatedFolder.ROOT, process.folder()), identityResolver);
         } catch (IOException e) {

@@ -322,7 +322,7 @@ public final class CatalogCache {
                                     self,
                                     peer,
                                     owner.id(),
-recorded.equals(peer) ? "" : "--peer " + recorded + ", or with "));
+                                    recorded.equals(peer) ? "" : "--peer " + recorded + ", or with "));
         }
     }
 

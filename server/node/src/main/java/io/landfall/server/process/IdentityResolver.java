@@ -15,12 +15,15 @@ import org.jspecify.annotations.Nullable;
 /// Any thread may call.
 public final class IdentityResolver {
     private final NodeInfo self;
+    private final long run;
     private final @Nullable String expectedCluster;
     private final CompletableFuture<NodeIdentity> identity = new CompletableFuture<>();
 
     /// @param self this process's addresses and zone
-    public IdentityResolver(NodeInfo self, @Nullable String expectedCluster) {
+    /// @param run the one that this process begins if its folder is empty
+    public IdentityResolver(NodeInfo self, long run, @Nullable String expectedCluster) {
         this.self = self;
+        this.run = run;
         this.expectedCluster = expectedCluster;
     }
 
@@ -72,6 +75,8 @@ public final class IdentityResolver {
         }
     }
 
+    /// An empty process takes only a request that names its own run. An older request cannot know whose address this
+    /// is by now, so it could hand out the ID of a node that has been retired.
     public void form(FormRequest request) {
         ClusterIdentity clusterIdentity = ClusterIdentity.of(request);
         if (!isExpected(clusterIdentity.cluster())) {
@@ -82,6 +87,10 @@ public final class IdentityResolver {
                     .founderAt(self.getPeer())
                     .orElseThrow(() -> ApiException.invalid(
                             "no founder has this node's peer address: list it as " + self.getPeer()));
+            if (founder.getRun() != run) {
+                throw conflict("the request names the run of another process than the one at " + self.getPeer()
+                        + ": run `landfall init` again. If the cluster has been formed, its nodes will call this one");
+            }
             identity.complete(clusterIdentity.forNode(founder.getId()));
         }
         ClusterIdentity ours = ClusterIdentity.of(identity.join());

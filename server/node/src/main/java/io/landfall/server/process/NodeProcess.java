@@ -97,18 +97,20 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     private final PacketBudget packets;
     private final CompletableFuture<NodeService> node = new CompletableFuture<>();
     private final DiskFaults diskFaults = new DiskFaults();
-    private final long drawnRun = NodeIncarnation.draw(new SecureRandom());
+    private final long drawnRun;
     private final Coalescer<NodeStatus> statusAlone = new Coalescer<>(() -> gatherStatus(false));
     private final Coalescer<NodeStatus> statusWithGroups = new Coalescer<>(() -> gatherStatus(true));
     private volatile @Nullable ApiServer api;
     private volatile boolean stopping;
     private volatile boolean refusingCalls;
 
-    private NodeProcess(Options options, DataFolder folder, IdentityResolver identityResolver, NodeStartup startup)
+    private NodeProcess(
+            Options options, DataFolder folder, long drawnRun, IdentityResolver identityResolver, NodeStartup startup)
             throws IOException {
         this.startup = startup;
         this.options = options;
         this.folder = folder;
+        this.drawnRun = drawnRun;
         this.identityResolver = identityResolver;
         this.loops = new NettyLoops(options.loops(), options.beat());
         String peer = options.self().getPeer();
@@ -127,7 +129,8 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
     /// Returns once both ports are open.
     static NodeProcess start(Options options) throws IOException {
         LOG.info("Landfall {} is starting.", Build.THIS);
-        IdentityResolver identityResolver = new IdentityResolver(options.self(), options.expectedCluster());
+        long drawnRun = NodeIncarnation.draw(new SecureRandom());
+        IdentityResolver identityResolver = new IdentityResolver(options.self(), drawnRun, options.expectedCluster());
         DataFolder folder;
         NodeStartup startup;
         try {
@@ -136,7 +139,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         } catch (IOException e) {
             throw new StartupException("%s", explain(options.data(), e));
         }
-        NodeProcess process = new NodeProcess(options, folder, identityResolver, startup);
+        NodeProcess process = new NodeProcess(options, folder, drawnRun, identityResolver, startup);
         Halt.unless(process::restartIfDamaged);
         var _ = identityResolver
                 .identity()

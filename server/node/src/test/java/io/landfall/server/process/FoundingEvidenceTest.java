@@ -42,7 +42,7 @@ class FoundingEvidenceTest {
     void anEmptiedNodeLearnsTheRuleFromItsPeers() throws IOException {
         ClusterIdentity cluster = ClusterIdentity.of(start(unpack("630ad18")));
         NodeInfo emptied = cluster.founders().get(2);
-        IdentityResolver resolver = new IdentityResolver(emptied, null);
+        IdentityResolver resolver = new IdentityResolver(emptied, 0, null);
 
         resolver.invited(cluster.peerName(), 2, emptied.getPeer(), cluster.encode());
 
@@ -91,7 +91,7 @@ class FoundingEvidenceTest {
     }
 
     private static NodeIdentity start(DataFolder folder) throws IOException {
-        IdentityResolver resolver = new IdentityResolver(NodeInfo.getDefaultInstance(), null);
+        IdentityResolver resolver = new IdentityResolver(NodeInfo.getDefaultInstance(), 0, null);
         var _ = new NodeStartup(folder, resolver);
         return resolver.identity().join();
     }

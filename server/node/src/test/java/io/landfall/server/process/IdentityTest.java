@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,7 @@ class IdentityTest {
 
     @Test
     void formingIsHarmlessToRepeatButCannotBeChanged() {
-        IdentityResolver identityResolver = new IdentityResolver(node(2), null);
+        IdentityResolver identityResolver = resolver(2, null);
         identityResolver.form(form("tide", 5).build());
         identityResolver.form(form("tide", 5).setLedgerShards(20).build());
         assertThatThrownBy(() -> identityResolver.form(form("other", 5).build()))
@@ -55,12 +56,12 @@ class IdentityTest {
         Handshakes handshakes = new Handshakes(_ -> {}, nanos::get, _ -> {});
         var _ = handshakes.admit(new Hello(CHARTER.peerName(), 0, 1, "host0:7500", 2, "host2:7500", new byte[0]));
         String claimant = handshakes.claimedBy().orElseThrow();
-        IdentityResolver empty = new IdentityResolver(node(2), null);
+        IdentityResolver empty = resolver(2, null);
 
         assertThatThrownBy(() -> empty.requireUnclaimed(form("tide", 6).build(), claimant))
                 .hasMessageContaining("cluster tide counts on this node");
         empty.requireUnclaimed(form("tide", 5).build(), claimant);
-        new IdentityResolver(node(2), "other").requireUnclaimed(form("other", 5).build(), claimant);
+        resolver(2, "other").requireUnclaimed(form("other", 5).build(), claimant);
         nanos.set(Duration.ofSeconds(10).toNanos());
         assertThat(handshakes.claimedBy()).isEmpty();
     }
@@ -88,7 +89,7 @@ class IdentityTest {
 
     @Test
     void aBadFormLeavesTheNodeEmpty() {
-        IdentityResolver identityResolver = new IdentityResolver(node(5), null);
+        IdentityResolver identityResolver = resolver(5, null);
         assertThatThrownBy(() -> identityResolver.form(form("tide", 4).build())).hasMessageContaining("needs 5");
         assertThatThrownBy(() -> identityResolver.form(form("tide", 5).build())).hasMessageContaining("host5:7500");
         assertThatThrownBy(() -> identityResolver.form(form("a/b", 6).build()))
@@ -101,7 +102,7 @@ class IdentityTest {
 
     @Test
     void anEmptyNodeBelievesTheFirstPeerOfTheExpectedCluster() {
-        IdentityResolver identityResolver = new IdentityResolver(node(2), "tide");
+        IdentityResolver identityResolver = resolver(2, "tide");
         byte[] stranger = ClusterIdentity.of(form("other", 5).build()).encode();
         assertThatThrownBy(() -> identityResolver.invited(
                         ClusterIdentity.decode(stranger).peerName(), 1, node(2).getPeer(), stranger))
@@ -115,7 +116,7 @@ class IdentityTest {
     @Test
     void anEmptyFounderDoesNotBecomeAnotherFounder() {
         ClusterIdentity clusterIdentity = ClusterIdentity.of(NODE_2);
-        IdentityResolver identityResolver = new IdentityResolver(node(2), null);
+        IdentityResolver identityResolver = resolver(2, null);
         assertThatThrownBy(() -> identityResolver.invited(
                         clusterIdentity.peerName(), 3, node(3).getPeer(), clusterIdentity.encode()))
                 .hasMessageContaining("--peer is host2:7500");
@@ -126,7 +127,7 @@ class IdentityTest {
     /// The caller has resolved another node's name to the IP address that this process now has.
     @Test
     void anEmptyNodeThatJoinedLaterDoesNotBecomeAnotherNode() {
-        IdentityResolver identityResolver = new IdentityResolver(node(6), null);
+        IdentityResolver identityResolver = resolver(6, null);
         for (int other : new int[] {3, 5}) {
             assertThatThrownBy(() -> identityResolver.invited(
                             CHARTER.peerName(), other, node(other).getPeer(), CHARTER.encode()))
@@ -138,10 +139,9 @@ class IdentityTest {
 
     @Test
     void aFolderFromAnotherClusterOrNodeIsRefused() {
-        assertThatThrownBy(() -> new IdentityResolver(node(2), "other").resume(NODE_2, root))
+        assertThatThrownBy(() -> resolver(2, "other").resume(NODE_2, root))
                 .hasMessageContaining("is from cluster tide");
-        assertThatThrownBy(() -> new IdentityResolver(node(1), null).resume(NODE_2, root))
-                .hasMessageContaining("is node 2's");
+        assertThatThrownBy(() -> resolver(1, null).resume(NODE_2, root)).hasMessageContaining("is node 2's");
     }
 
     @Test
@@ -243,6 +243,10 @@ class IdentityTest {
             form.addNodes(node(i));
         }
         return form;
+    }
+
+    private static IdentityResolver resolver(int host, @Nullable String expectedCluster) {
+        return new IdentityResolver(node(host), node(host).getRun(), expectedCluster);
     }
 
     private static NodeInfo node(int host) {
