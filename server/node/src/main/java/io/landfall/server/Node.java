@@ -58,6 +58,7 @@ import java.util.function.Supplier;
 /// One node of a cluster: members of many groups, and gateways for clients' calls. This class only joins them up.
 public final class Node implements NodeService {
     private static final long LEARN_NANOS = SECONDS.toNanos(5);
+    private static final long HAND_OVER_AGAIN_NANOS = SECONDS.toNanos(1) / 2;
 
     private final CatalogCache catalog;
     private final boolean isAlone;
@@ -325,7 +326,19 @@ public final class Node implements NodeService {
 
     @Override
     public CompletableFuture<Void> finishSubmits() {
-        return CompletableFuture.allOf(
+        CompletableFuture<Void> answered = CompletableFuture.allOf(
                 gateways.stream().map(Gateway::finishSubmits).toArray(CompletableFuture<?>[]::new));
+        gateways.getFirst().loop().execute(() -> keepHandingOver(answered));
+        return answered;
+    }
+
+    /// A handover may have found no fit successor, and a leadership may have come home since.
+    private void keepHandingOver(CompletableFuture<Void> until) {
+        gateways.getFirst().loop().schedule(HAND_OVER_AGAIN_NANOS, () -> {
+            if (!until.isDone()) {
+                var _ = groups.stepDown();
+                keepHandingOver(until);
+            }
+        });
     }
 }

@@ -86,6 +86,6 @@ public interface NodeService {
     /// Hands over every leadership without waiting. It is a fault, for tests.
     void stepDown();
 
-    /// Completes once every submit that is under way now has been answered.
+    /// Completes once every submit that is under way now has been answered. Until then it goes on handing over.
     CompletableFuture<Void> finishSubmits();
 }

@@ -125,6 +125,20 @@ class HandoverForBalanceTest {
         assertThat(leads(drained)).isFalse();
     }
 
+    @Test
+    void aStoppingNodeHandsOverWhatItStillLeadsWhileItWaitsForItsSubmits() {
+        Host home = leader();
+        var _ = home.nodeService().handOver();
+        pass(10_000);
+        assertThat(leads(home)).as("the shard has come home meanwhile").isTrue();
+        stallPends(true);
+        submit(home);
+        pass(100);
+        var _ = home.nodeService().finishSubmits();
+        assertThat(world.runUntilSeen(() -> !leads(home), Duration.ofSeconds(2)))
+                .isTrue();
+    }
+
     private Host drainLeaderWhileStaging() {
         Host drained = leader();
         stallPends(true);
