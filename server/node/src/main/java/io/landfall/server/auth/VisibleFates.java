@@ -1,8 +1,6 @@
 package io.landfall.server.auth;
 
 import io.landfall.api.Answer;
-/// Cuts a name's fate down to the attempts that a caller could look up. Attempts of one name may differ in their
-/// collections. If the one that holds the name is hidden, the caller learns only that it must not retry.
 import io.landfall.api.Attempt;
 import io.landfall.api.Failure;
 import io.landfall.api.Fate;
@@ -11,6 +9,9 @@ import io.landfall.server.calls.RetryAdvice;
 import java.util.List;
 import java.util.function.Predicate;
 
+/// Cuts a name's fate down to the attempts that a caller could look up. Attempts of one name may differ in their
+/// collections. If the one that holds the name is hidden, or one that a restore undid, the caller learns only that it
+/// must not retry.
 final class VisibleFates {
     private final Predicate<Outcome> maySee;
     private final Predicate<String> mayRead;
@@ -57,18 +58,23 @@ final class VisibleFates {
 
     private Fate narrow(Fate fate) {
         if (fate.hasOutcome() && !maySee.test(fate.getOutcome())) {
-            return Fate.newBuilder()
-                    .setName(fate.getName())
-                    .setState(Fate.State.WITHHELD)
-                    .build();
+            return withheld(fate);
         }
         List<Attempt> visible = fate.getAttemptsList().stream()
                 .filter(attempt -> attempt.getCollectionsList().stream().allMatch(mayRead))
                 .toList();
-        return fate.toBuilder()
+        Fate cut = fate.toBuilder()
                 .clearAttempts()
                 .addAllAttempts(visible)
                 .setUnlisted(fate.getUnlisted() + fate.getAttemptsCount() - visible.size())
+                .build();
+        return RetryAdvice.isUndone(fate) && !RetryAdvice.isUndone(cut) ? withheld(fate) : cut;
+    }
+
+    private static Fate withheld(Fate fate) {
+        return Fate.newBuilder()
+                .setName(fate.getName())
+                .setState(Fate.State.WITHHELD)
                 .build();
     }
 }

@@ -61,6 +61,11 @@ public final class RetryAdvice {
         failure.setMessage(what + heldBy(fate));
     }
 
+    /// Whether the name is free only because a restore undid it, and so must not be retried.
+    public static boolean isUndone(Fate fate) {
+        return fate.getState() == Fate.State.LOST && undone(fate).isPresent();
+    }
+
     /// What an undone attempt did outside Landfall may remain, so no loss of its name advises a retry. A repair is the
     /// exception: its partial is open again, and still needs one.
     private static Optional<Attempt> undone(Fate fate) {
