@@ -8,4 +8,4 @@
 
 **Cost.** Such a restore loads those rows twice. The other history's names may still be listed as undone.
 
-**Tests.** `SoundBackupTest.aLaterFullBackupOfAnotherHistoryTakesNoLandingFromTheCut`.
+**Tests.** `SoundBackupTest.aLaterFullBackupOfAnotherHistoryTakesNoLandingFromTheCut`. `SoundBackupTest.knownIssueALaterFullBackupOfAnotherHistoryTakesADeclineFromTheCut` shows what is still open, and is expected to fail.

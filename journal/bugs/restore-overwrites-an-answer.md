@@ -8,4 +8,4 @@
 
 **Cost.** One read for each shard. A `resolve` in the moment between that read and the shard's shutting is still overwritten: an empty cluster cannot know that a restore will come, so applications must be stopped first.
 
-**Tests.** `RestoreTest.aClusterThatHasAnsweredForANameIsNotEmpty`.
+**Tests.** `RestoreTest.aClusterThatHasAnsweredForANameIsNotEmpty`. `RestoreTest.knownIssueANameThatIsResolvedJustBeforeTheClusterIsShutIsOverwritten` shows what is still open, and is expected to fail.

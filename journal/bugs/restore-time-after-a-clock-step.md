@@ -10,4 +10,4 @@
 
 **Cost.** The operator must choose. A step that falls between two full backups is not noticed.
 
-**Tests.** `RestoreTest.aTimeThatTheClocksPassedTwiceIsRefused`.
+**Tests.** `RestoreTest.aTimeThatTheClocksPassedTwiceIsRefused`. `RestoreTest.knownIssueATimeThatTheClocksPassedTwiceBetweenFullBackupsTakesTheLaterOne` shows what is still open, and is expected to fail.

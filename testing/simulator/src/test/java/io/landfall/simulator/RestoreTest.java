@@ -122,6 +122,30 @@ class RestoreTest {
         assertThat(restored.lookUp("pay").getReason()).isEqualTo(Reason.RESOLVED);
     }
 
+    /// See "A restore overwrites a name that is resolved just as it begins" among the known issues.
+    @Test
+    void knownIssueANameThatIsResolvedJustBeforeTheClusterIsShutIsOverwritten() throws IOException {
+        old.access.create("money");
+        old.commit("pay", "money");
+        old.backUp(folder);
+        SimulatedAccess raced = restored.newAccess();
+        AtomicBoolean wasCalledLost = new AtomicBoolean();
+        raced.beforeStep = step -> {
+            if (step.getShut() && !wasCalledLost.get()) {
+                Outcome resolved = restored.call("resolve { id: 'pay' }").getOutcome();
+                wasCalledLost.set(resolved.getReason() == Reason.RESOLVED);
+            }
+        };
+
+        BackupScene.restore(raced, folder, new Target.Latest());
+
+        assertThat(wasCalledLost).isTrue();
+        Outcome.Kind outcome = restored.lookUp("pay").getOutcome();
+        assertThatThrownBy(() -> assertThat(outcome).isEqualTo(Outcome.Kind.LOST))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("COMMITTED");
+    }
+
     @Test
     void everySettingComesBack(@TempDir Path second) throws IOException {
         old.backUp(folder);
@@ -238,6 +262,25 @@ class RestoreTest {
 
         assertThatThrownBy(() -> restored.restore(folder, new Target.AtTime(time)))
                 .hasMessageContaining("clock went back");
+    }
+
+    /// See "`restore --time` misses a clock that went back between two full backups" among the known issues.
+    @Test
+    void knownIssueATimeThatTheClocksPassedTwiceBetweenFullBackupsTakesTheLaterOne() throws IOException {
+        old.access.create("money");
+        old.backUp(folder);
+        Instant time =
+                new BackupFolder(folder).chains().getFirst().get().last().time().plusSeconds(10);
+        old.pass(20);
+        old.commit("mistake", "money");
+        old.cluster.members().forEach(host -> host.machine.skewClocks(-60_000_000, 1));
+        old.pass(10);
+        old.backUpInFull(folder);
+
+        restored.restore(folder, new Target.AtTime(time));
+
+        long mistakes = restored.counter("money");
+        assertThatThrownBy(() -> assertThat(mistakes).isZero()).isInstanceOf(AssertionError.class);
     }
 
     private void putToExpire(String key, int seconds) {

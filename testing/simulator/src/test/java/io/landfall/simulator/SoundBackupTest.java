@@ -173,6 +173,30 @@ class SoundBackupTest {
         assertThat(restored.add("pay~2", "money").getReason()).isEqualTo(Reason.OTHER_ATTEMPT);
     }
 
+    /// See "A full backup can join a folder of another history" among the known issues.
+    @Test
+    void knownIssueALaterFullBackupOfAnotherHistoryTakesADeclineFromTheCut() throws IOException {
+        old.access.create("money");
+        old.retain("feed { seconds: 20 }");
+        List<Machine.Image> copies = copyDisks();
+        old.commit("dropped", "money");
+        old.call("decline { name: 'pay' why { note: 'fraud' } }");
+        assertThat(old.lookUp("pay").getReason()).isEqualTo(Reason.DECLINED);
+        long cut = old.backUp(folder);
+        returnTo(copies);
+        old.commit("pay", "money");
+        // The feed drops the entries by which a backup could tell the histories apart.
+        old.pass(120);
+        old.backUpInFull(folder);
+
+        restored.restore(folder.resolve("full-000001"), new Target.AtCut(cut));
+
+        Reason reason = restored.lookUp("pay").getReason();
+        assertThatThrownBy(() -> assertThat(reason).isEqualTo(Reason.DECLINED))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("UNDONE");
+    }
+
     @Test
     void aCollectionWithNothingToCopyIsNotAsked() throws IOException {
         old.access.create("idle");
