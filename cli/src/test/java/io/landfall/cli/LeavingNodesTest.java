@@ -2,6 +2,7 @@ package io.landfall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.landfall.api.GroupStatus;
 import io.landfall.api.NodeInfo;
@@ -79,6 +80,19 @@ class LeavingNodesTest {
                     .hasMessageContaining("was cancelled");
         } finally {
             fresh.server.shutdownNow();
+        }
+    }
+
+    /// See "`replace` can name a replacement that never happened" among the known issues. Node 0 is older than node 1.
+    @Test
+    void knownIssueAnyMemberPassesForTheReplacementOfARetiredNode() {
+        try (Admins admins = new Admins()) {
+            Replacement replacement = new Replacement(admins, List.of(member.address()), 1);
+            assertThat(replacement.requireDead().getRetired()).as("the scene").isTrue();
+
+            Throwable refusal = catchThrowable(() -> replacement.decide(member.address()));
+
+            assertThatThrownBy(() -> assertThat(refusal).isNotNull()).isInstanceOf(AssertionError.class);
         }
     }
 

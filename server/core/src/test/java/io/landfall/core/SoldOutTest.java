@@ -6,6 +6,7 @@ import static io.landfall.core.Trio.A;
 import static io.landfall.core.Trio.B;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.core.message.Message;
 import io.landfall.core.message.ToCollection;
@@ -44,6 +45,23 @@ class SoldOutTest {
         trio.submit("revoker", null, check(PALLETS, 0));
         trio.submit("booking", check(LANE, 0), pallets(delta));
         assertThat(reason("booking")).isEqualTo(expected);
+    }
+
+    /// See "A true "sold out" can stay `BUSY`" among the known issues.
+    @Test
+    void knownIssueARevokedWriterThatNobodySettlesKeepsItBusy() {
+        trio.heldUp = (_, message) -> Trio.isStep(message, Verb.COMMIT);
+        trio.holdMillis = 0;
+        trio.submit("restock", null, pallets(10));
+        trio.submit("revoker", null, check(PALLETS, 0));
+        for (int attempt = 1; attempt <= 4; attempt++) {
+            trio.submit("booking" + attempt, check(LANE, 0), pallets(-1));
+            trio.pass(10_000);
+        }
+
+        Reason last = reason("booking4");
+
+        assertThatThrownBy(() -> assertThat(last).isNotEqualTo(Reason.BUSY)).isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.Answer;
 import io.landfall.api.Call;
@@ -100,6 +101,40 @@ class NewCollectionsTest {
         assertThat(create(cluster.host(directory.home()), 0, 4)).hasSize(4).allMatch(Answer::hasCollection);
     }
 
+    /// See "A new collection waits for its founders" among the known issues.
+    @Test
+    void knownIssueACollectionWhoseFoundersDieAfterTheRollCallIsNeverBorn() {
+        SimulatedCluster cluster = started(10);
+        Catalog catalog = catalogOf(cluster.host(0));
+        Catalog.Group directory = catalog.groups().getFirst();
+        Host gateway = cluster.host(directory.home());
+        for (int made = 0; made < 10; made++) {
+            int before = made;
+            List<Answer> answers = startCreating(gateway, made, 1);
+            assertThat(world.runUntil(() -> catalogOf(gateway).collections().size() > before, Duration.ofSeconds(20)))
+                    .isTrue();
+            Catalog.Group placed = catalogOf(gateway).groups().getLast();
+            if (placed.cell() != directory.cell()) {
+                assertThat(answers).as("the scene").isEmpty();
+                placed.birth().founders().stream()
+                        .limit(3)
+                        .forEach(node -> cluster.host(node).machine.losePower());
+                world.runFor(Duration.ofMinutes(1));
+                assertThat(create(gateway, 100, 1))
+                        .as("another name")
+                        .singleElement()
+                        .matches(Answer::hasCollection);
+
+                List<Answer> again = create(gateway, made, 1);
+
+                assertThatThrownBy(() -> assertThat(again).anyMatch(Answer::hasCollection))
+                        .isInstanceOf(AssertionError.class);
+                return;
+            }
+        }
+        throw new AssertionError("every collection went to the directory's cell");
+    }
+
     private static Catalog catalogOf(Host host) {
         return CatalogCache.saved(
                 host.node().orElseThrow().identity(), host.machine.process().store());
@@ -128,6 +163,12 @@ class NewCollectionsTest {
     }
 
     private List<Answer> create(Host gateway, int first, int count) {
+        List<Answer> answers = startCreating(gateway, first, count);
+        world.runUntil(() -> answers.size() == count, Duration.ofSeconds(20));
+        return answers;
+    }
+
+    private static List<Answer> startCreating(Host gateway, int first, int count) {
         List<Answer> answers = new ArrayList<>();
         List<Call> calls = IntStream.range(first, first + count)
                 .mapToObj(number -> Call.newBuilder()
@@ -136,7 +177,6 @@ class NewCollectionsTest {
                         .build())
                 .toList();
         gateway.nodeService().runnerFor(new Requester(1)).call(calls, answers::add);
-        world.runUntil(() -> answers.size() == count, Duration.ofSeconds(20));
         return answers;
     }
 }

@@ -1,6 +1,7 @@
 package io.landfall.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.api.DrainRequest;
 import io.landfall.api.NodeStatus;
@@ -8,6 +9,7 @@ import io.landfall.simulator.NodeRecoveryTest.Scene;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +57,22 @@ class SuccessiveDrainsTest {
         drain(0);
 
         await("node 0 is retired", () -> isRetired(0), Simulation.PATIENCE);
+    }
+
+    /// See "A drain's wait for a dead node starts again" among the known issues.
+    @Test
+    void knownIssueTheWaitForADeadNodeStartsAgainWithEachLeader() {
+        formWithout(1, 4);
+        IntStream.of(0, 1).forEach(this::drain);
+        for (int leaders = 0; leaders < 2; leaders++) {
+            scene.world.runFor(Duration.ofMinutes(7));
+            restartTheDirectorysLeader();
+        }
+
+        boolean areRetired = isRetired(0) && isRetired(1);
+
+        await("one lasting leader retires both", () -> isRetired(0) && isRetired(1), Duration.ofMinutes(13));
+        assertThatThrownBy(() -> assertThat(areRetired).isTrue()).isInstanceOf(AssertionError.class);
     }
 
     private void formWithout(int seed, int... dead) {

@@ -2,6 +2,7 @@ package io.landfall.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,16 @@ class HostsTest {
         assertThat(hosts.apis()).containsExactly("a:7400", "a:7401", "b:9000", "c:7400");
         assertThat(hosts.named("a").peer(1)).isEqualTo("a:7501");
         assertThat(hosts.all()).extracting(Hosts.Host::zone).containsExactly("east", "", "");
+    }
+
+    /// See "A hosts file refuses IPv6 addresses" among the known issues.
+    @Test
+    void knownIssueAnIpv6AddressIsRefused() {
+        assertThat(Hosts.parse(List.of("127.0.0.1:9000 east 1")).apis()).containsExactly("127.0.0.1:9000");
+
+        Throwable refusal = catchThrowable(() -> Hosts.parse(List.of("[::1]:9000 east 1")));
+
+        assertThatThrownBy(() -> assertThat(refusal).isNull()).isInstanceOf(AssertionError.class);
     }
 
     @ParameterizedTest

@@ -1,10 +1,12 @@
 package io.landfall.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.linecorp.armeria.client.grpc.GrpcClients;
+import io.grpc.Compressor;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.StatusRuntimeException;
@@ -29,12 +31,14 @@ import io.landfall.api.PartOutcome;
 import io.landfall.api.StatusRequest;
 import io.landfall.api.Transaction;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
+import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -206,6 +210,34 @@ class GrpcApiTest {
                         "landfall/v1/landfall.proto",
                         "google/protobuf/descriptor.proto",
                         "google/protobuf/duration.proto");
+    }
+
+    /// See "An unknown gRPC compression gets `INTERNAL`" among the known issues.
+    @Test
+    void knownIssueAnUnknownCompressionIsNotCalledUnimplemented() {
+        Compressor deflate = new Compressor() {
+            @Override
+            public String getMessageEncoding() {
+                return "deflate";
+            }
+
+            @Override
+            public OutputStream compress(OutputStream plain) {
+                return new DeflaterOutputStream(plain);
+            }
+        };
+        LandfallBlockingStub stub = GrpcClients.builder(node.url())
+                .responseTimeoutMillis(0)
+                .compressor(deflate)
+                .build(LandfallBlockingStub.class);
+
+        Status.Code code = assertThrows(StatusRuntimeException.class, () -> stub.submit(ofBytes(10)))
+                .getStatus()
+                .getCode();
+
+        assertThatThrownBy(() -> assertThat(code).isEqualTo(Status.Code.UNIMPLEMENTED))
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("INTERNAL");
     }
 
     private BlockingClientCall<Calls, Answers> session() {

@@ -2,6 +2,7 @@ package io.landfall.replication.log;
 
 import static io.landfall.replication.log.SharedLog.Condition.UNCONFIRMED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -91,14 +92,7 @@ class LogScrubTest {
     /// The log would go on writing to files that no start can find.
     @Test
     void aFolderThatWasReplacedByItsCopyIsFoundAndCanBeTrimmedAway(@TempDir Path elsewhere) throws IOException {
-        for (int block = 0; block < 3; block++) {
-            append(4);
-        }
-        Path original = Files.move(folder, elsewhere.resolve("original"));
-        Files.createDirectory(folder);
-        for (String name : new RealDisk(original).list()) {
-            Files.copy(original.resolve(name), folder.resolve(name));
-        }
+        replaceTheFolderByItsCopy(elsewhere);
         append(4);
 
         scrub(1000);
@@ -110,6 +104,28 @@ class LogScrubTest {
         assertThat(log.damageEnd()).isZero();
         assertThat(firstSegment()).isNotEmptyFile();
         assertThat(log.start()).isEqualTo(afterwards);
+    }
+
+    /// See "A node whose log folder is swapped looks sound" among the known issues.
+    @Test
+    void knownIssueUntilTheScrubWritesGoToTheFolderThatWasReplaced(@TempDir Path elsewhere) throws IOException {
+        replaceTheFolderByItsCopy(elsewhere);
+        append(4);
+
+        long damageEnd = log.damageEnd();
+
+        assertThatThrownBy(() -> assertThat(damageEnd).isPositive()).isInstanceOf(AssertionError.class);
+    }
+
+    private void replaceTheFolderByItsCopy(Path elsewhere) throws IOException {
+        for (int block = 0; block < 3; block++) {
+            append(4);
+        }
+        Path original = Files.move(folder, elsewhere.resolve("original"));
+        Files.createDirectory(folder);
+        for (String name : new RealDisk(original).list()) {
+            Files.copy(original.resolve(name), folder.resolve(name));
+        }
     }
 
     @Test

@@ -1,10 +1,12 @@
 package io.landfall.simulator.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.Groups;
 import io.landfall.replication.RaftSettings;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +25,18 @@ class FarMemberTest {
     @ValueSource(ints = {250, 300, 450, 1000})
     void aNewMemberWhoseRoundTripTakesOverTwoHeartbeatsGetsItsVote(int oneWayMillis) {
         awaitItsVote(withANewMember(Duration.ofMillis(oneWayMillis), RaftSettings.defaults()));
+    }
+
+    /// See "A member over 5 s away never gets its vote" among the known issues.
+    @Test
+    void knownIssueANewMemberSixSecondsAwayGetsNoVote() {
+        Cluster cluster = withANewMember(Duration.ofSeconds(6), RaftSettings.defaults());
+        cluster.world.runFor(Duration.ofMinutes(3));
+        assertThat(cluster.status(5).getFirst().appliedIndex()).as("the scene").isPositive();
+
+        List<Integer> voters = cluster.status(0).getFirst().voters();
+
+        assertThatThrownBy(() -> assertThat(voters).contains(5)).isInstanceOf(AssertionError.class);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.landfall.simulator.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.landfall.replication.RaftSettings;
 import io.landfall.simulator.world.Machine;
@@ -110,6 +111,22 @@ class OutrunCopyTest {
         long pauses = cluster.count("write_pauses");
         cluster.world.runFor(Duration.ofSeconds(60));
         assertThat(cluster.count("write_pauses")).isEqualTo(pauses);
+    }
+
+    /// See "A copy can be outrun for ever" among the known issues. But for the slow log, this is
+    /// [#aCopyFinishesAlthoughTheLogOutrunsItsSendersStore].
+    @Test
+    void knownIssueASlowCopyToANodeWithASlowLogNeverArrives() {
+        fallBehind();
+        cluster.pageDelay = Duration.ofSeconds(10);
+        cluster.boot(4);
+        cluster.machine(4).delayLog(Duration.ofSeconds(3));
+        cluster.world.runFor(A_WHILE.multipliedBy(3));
+        assertThat(cluster.count("copies_outrun")).as("the scene").isPositive();
+
+        long arrived = cluster.count("catch_ups_by_copy");
+
+        assertThatThrownBy(() -> assertThat(arrived).isPositive()).isInstanceOf(AssertionError.class);
     }
 
     private void assertThatNobodyPausesSoonAfterTheLastPage(Consumer<Machine> fault, Duration toNotice) {

@@ -2,6 +2,7 @@ package io.landfall.bench.verify;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.landfall.api.Change;
@@ -223,6 +224,22 @@ class AuditTest {
                 committed("b", 13).answer().toBuilder().setReplay(true).build()));
         lander.answered(committed("b", 13));
         assertCaught("something else than the key held");
+    }
+
+    /// See "`bench` can skip a check" among the known issues. But for the twin, this is
+    /// [#catchesAStaleCheckOfABookingThatWasPending].
+    @Test
+    void knownIssueAStaleCheckOfAPendingCopyWithATwinIsMissed() {
+        var lander = read(answers.watch(CHECKS_STOCK));
+        var twin = read(answers.watch(CHECKS_STOCK));
+        refill(12);
+        store("b", order("b", "order/b"));
+        resolved(lander, committed("b", 13));
+        resolved(twin, committed("b", 13));
+
+        List<String> found = check();
+
+        assertThatThrownBy(() -> assertThat(found).isNotEmpty()).isInstanceOf(AssertionError.class);
     }
 
     @Test
