@@ -1,0 +1,14 @@
+# What the fixes since `25a6fc9a` cost a booking
+
+Several are on a booking's path or behind it: no insert hint in the store, a flush that waits, the bound on the log, Netty 4.2.22, and small checks in the router, the coordinator and the clients. They were timed together, and not each by itself.
+
+Five nodes and the benchmark ran on 32 cores (AMD EPYC), alternately, with `tools/measure.sh --rate 30000 --ramp 10 --warmup 18 --seconds 40`. Every run committed all its 1.05 million bookings, and every answer agreed with the stored data.
+
+| Build | p50, ms | p99, ms | Steal, cores | Nodes' CPU for a booking, ms |
+| --- | --- | --- | --- | --- |
+| `25a6fc9a` | 46, 25, 22 | 149, 47, 37 | 5.6, 1.1, 0.08 | 0.47, 0.46, 0.42 |
+| With the fixes | 31, 22, 20 | 68, 38, 31 | 3.1, 0.04, 0.02 | 0.45, 0.43, 0.39 |
+
+No cost shows. Nor is this a gain: steal fell from run to run, and the old build always went first. At like steal, the p99 was 37 against 38 and 31.
+
+The fixes of backup, restore, export and import were not timed.
