@@ -6,4 +6,4 @@
 
 **Fix.** It compares the closure with the note, advises the repair's next ID, draws at once, and wants a note that is not blank. An open partial's page makes one more lookup every two seconds.
 
-**Test.** The other four of `ConsolePartialTest`.
+**Test.** The last four of `ConsolePartialTest`.

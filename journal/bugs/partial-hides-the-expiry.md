@@ -6,4 +6,4 @@
 
 **Fix.** Both show them. It costs nothing.
 
-**Test.** `WordsTest` and `ConsoleTest.aMissingPutIsShownWithItsExpiry`.
+**Test.** `WordsTest` and `ConsolePartialTest.aMissingPutIsShownWithItsExpiry`.

@@ -47,6 +47,17 @@ class ConsolePartialTest {
     }
 
     @Test
+    void aMissingPutIsShownWithItsExpiry() {
+        openPartial("""
+                {"put": {"key": "hold", "int": "2", "ttl": "900s",
+                 "onExpiry": [{"key": "lane", "delta": "2"}, {"collection": "credit", "key": "acme"}]}}
+                """);
+
+        assertThat(tab.find(".part li").allInnerTexts())
+                .containsExactly("hold = 2, ttl 900s, on expiry add 2 to lane, on expiry add 0 to acme in credit");
+    }
+
+    @Test
     void afterALostRepairItAdvisesTheNextId() {
         answer("booking~repair", 200, """
                 {"id": "booking~repair", "outcome": "LOST", "fate": {"state": "LOST", "nextId": "booking~repair~2"}}

@@ -68,25 +68,6 @@ class ConsoleTest {
     }
 
     @Test
-    void aMissingPutIsShownWithItsExpiry() {
-        String body = """
-                {"id": "booking", "outcome": "PARTIAL", "parts": [{"collection": "capacity", "state": "NOT_LANDED",
-                 "actions": [{"put": {"key": "hold", "int": "2", "ttl": "900s",
-                   "onExpiry": [{"key": "lane", "delta": "2"}, {"collection": "credit", "key": "acme"}]}}]}]}
-                """;
-        try (Tab tab = tabOf(0)) {
-            tab.page()
-                    .route(
-                            "**/v1/transactions/booking",
-                            route -> route.fulfill(new Route.FulfillOptions().setBody(body)));
-            tab.open().lookUp("booking");
-
-            tab.awaitText(
-                    ".part.partial", "hold = 2, ttl 900s, on expiry add 2 to lane, on expiry add 0 to acme in credit");
-        }
-    }
-
-    @Test
     void itFollowsABookingFromPendingToPartialAndSaysWhy() {
         String invoices = cluster.newCollection("invoices");
         String capacity = cluster.newCollection("capacity");
