@@ -183,9 +183,17 @@ public final class DataFolder implements AutoCloseable {
         Path file = root.resolve("identity");
         PageCache.evict(file, 0);
         // Without its lock the folder has been emptied or unmounted, and must not pass for this node's.
-        if (files.exists(root.resolve("lock")) && !(files.exists(file) && isIntact(files.read(file)))) {
+        if (files.exists(root.resolve("lock")) && !(files.exists(file) && readsIntact(file))) {
             LOG.warn("{} is damaged or missing, and is written again. Check the disk.", file);
             replaceIdentity(identity);
+        }
+    }
+
+    private boolean readsIntact(Path identity) throws IOException {
+        try {
+            return isIntact(files.read(identity));
+        } catch (FileTree.UnreadableException _) {
+            return false;
         }
     }
 

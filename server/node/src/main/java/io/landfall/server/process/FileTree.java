@@ -16,9 +16,18 @@ import java.nio.file.Path;
 ///
 /// Power loss may undo any change to a folder until that folder is synced, and may empty a file until it is.
 public interface FileTree {
+    /// The disk goes on failing the reads of a file, whose bytes may yet be intact.
+    final class UnreadableException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        UnreadableException(Path file) {
+            super("the disk fails the reads of " + file);
+        }
+    }
+
     boolean exists(Path path);
 
-    /// A file with a bad sector reads as empty, which its checksum then shows to be damage.
+    /// @throws UnreadableException if retries did not help
     byte[] read(Path file) throws IOException;
 
     void write(Path file, byte[] content) throws IOException;
@@ -47,7 +56,7 @@ public interface FileTree {
                 return new FileReadRetries()
                         .attempt(() ->
                                 Channels.newInputStream(channel.position(0)).readAllBytes())
-                        .orElse(new byte[0]);
+                        .orElseThrow(() -> new UnreadableException(file));
             }
         }
 

@@ -135,7 +135,7 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
         NodeStartup startup;
         try {
             folder = DataFolder.lock(options.data());
-            startup = new NodeStartup(folder, identityResolver);
+            startup = awaitReadableIdentity(folder, identityResolver);
         } catch (IOException e) {
             throw new StartupException("%s", explain(options.data(), e));
         }
@@ -153,6 +153,22 @@ final class NodeProcess implements Backend, NodeStartup.Parts {
                     options.self().getApi());
         }
         return process;
+    }
+
+    /// A node that started without its identity would set all its data aside, and disks can falter under most at once.
+    private static NodeStartup awaitReadableIdentity(DataFolder folder, IdentityResolver resolver) throws IOException {
+        for (boolean first = true; ; first = false) {
+            try {
+                return new NodeStartup(folder, resolver);
+            } catch (FileTree.UnreadableException e) {
+                if (first) {
+                    LOG.error(
+                            "This node keeps its data and waits, because {}. If that lasts, and every group serves, delete that file: peers then restore the node.",
+                            e.getMessage());
+                }
+                Uninterruptibles.sleepUninterruptibly(DISK_POLL);
+            }
+        }
     }
 
     private void serveApi() {

@@ -212,6 +212,14 @@ class IdentityTest {
         assertThat(root.resolve("set-aside/2/state/bad")).exists();
     }
 
+    /// A folder opens as a file does, and then fails every read.
+    @Test
+    void anIdentityThatCannotBeReadIsNotTakenForDamaged() throws IOException {
+        Files.createDirectory(root.resolve("identity"));
+
+        assertThatThrownBy(folder::readIdentity).isInstanceOf(FileTree.UnreadableException.class);
+    }
+
     @Test
     void aNewIdentityNeverInheritsData() throws IOException {
         folder.makeParts();
